@@ -9,6 +9,7 @@ A dies, and its successor computes y too. The old rule had the second hole whene
 ## The rules
 Let the *jury* be the three processes that the saved log has named for longest. A wave is released when two of its *voters* agree.
 All three vote on the waves since a juror last left. On earlier waves only the two most senior do.
+A juror that retires leaves with the last wave that it got. Only its leader knows that wave, and the next goes by the log, which names fewer voters.
 
 A voter on a wave stays one for as long as it runs the cell. While the wave's three are there, any two pairs share one. After that every voter must agree.
 So a released value stands while one that agreed on it stays. A move takes none away, since its old runner first retires until two others have released all that it got.
@@ -39,6 +40,7 @@ The proof that a wave is [unseen](quarantines-and-seen-waves.md) needed no chang
 | `one-ballot` | a runner starts again, and is in two pairs |
 | `saved-juries` | a new leader goes back to a jury that was replaced |
 | `retirement` | a move and one fault take both that agreed |
+| `handover` | a successor sides with the outvoted on a wave that the old runner agreed to |
 | `seconders` | a quarantine reaches back to a released wave |
 
 The model corrected the first design twice. Seats were nodes, and a move only waited for the last change of the jury to settle.
@@ -87,6 +89,6 @@ In the sites the median is 1.04 times theirs, and in the one run that was traced
 - With 80 µs for a packet, jurors on the leader's one core made the median 311 ms in one seed and 100 ms in another. They now avoid the leader where distance crowds the near nodes.
 
 ## What is left
-- While a runner retires, and after a loss, only two vote. A difference just then withholds some waves: 4 of 30 seeds of `juries-change`, which aims at that.
+- After a loss only two vote. A difference just then withholds some waves.
 - A reactor with few possible outputs, such as a bool, always has two copies that agree. Sinks then get that value until the quarantine.
 - Placement knows only each zone's distance from the leader. Where delays differ by pair, it would need the jurors' distances from each other.

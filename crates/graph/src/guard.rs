@@ -6,7 +6,7 @@
 #![expect(clippy::disallowed_types, reason = "a watchdog reads the subject from its own thread")]
 
 use crate::error::excerpt;
-use crate::{Error, Result, SignalId};
+use crate::{Error, PriceBar, Result, SignalId};
 use std::any::Any;
 use std::cell::Cell;
 use std::fmt::{self, Write};
@@ -19,7 +19,6 @@ const STACK_BYTES: usize = 24 << 20;
 /// What a node gives each call. It is address space, of which only the part in use takes memory.
 pub const RUN_STACK_BYTES: usize = 32 << 20;
 const NO_SIGNAL: u32 = u32::MAX;
-const PRICE_KIND: &str = "the price kind";
 
 /// What an author's code is called for. Each has its own limit on time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,7 +57,10 @@ pub struct Watch {
     /// A count of the calls so far, above two bits for the [`Activity`].
     call: AtomicU64,
     is_supervised: AtomicBool,
-    is_pricing: AtomicBool,
+    /// The signal whose next run of an author's code is never to begin.
+    halted: AtomicU32,
+    /// What it runs for a reader that needs an earlier price.
+    price: Mutex<Option<PriceBar>>,
     subject: Mutex<String>,
 }
 
@@ -81,7 +83,8 @@ thread_local! {
         has_key: false.into(),
         call: 0.into(),
         is_supervised: false.into(),
-        is_pricing: false.into(),
+        halted: NO_SIGNAL.into(),
+        price: Mutex::default(),
         subject: Mutex::default(),
     });
     static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
@@ -112,15 +115,38 @@ impl Watch {
         self.subject.try_lock().map_or_else(|_| "a reactor".into(), |subject| subject.clone())
     }
 
-    /// Why the thread was stopped, if it was working out an earlier price for its reader. See [`faulty_price`].
+    /// Why the thread was stopped, if it was working out an earlier price for its reader. See [`PriceBar::blamed_by`].
     pub fn blame_price(&self, stop: Stop) -> Option<String> {
-        self.is_pricing.load(Relaxed).then(|| format!("{} {stop} for a time in the past", self.subject()))
+        self.price.try_lock().ok()?.as_ref().map(|price| format!("{price} {stop} for a time in the past"))
+    }
+
+    fn set_price(&self, price: Option<PriceBar>) {
+        *self.price.lock().expect("setting it does not panic") = price;
+    }
+
+    /// Has the next run for this signal hang, with the whole signal to blame. Unlike a thread that is stopped between
+    /// many short calls, one that hangs there holds no lock.
+    pub fn halt(&self, signal: Option<SignalId>) {
+        self.halted.store(signal.map_or(NO_SIGNAL, |id| id.0), Relaxed);
+    }
+
+    #[cold]
+    fn hang(&self) -> ! {
+        self.has_key.store(false, Relaxed);
+        self.set_price(None);
+        loop {
+            std::thread::park();
+        }
     }
 
     /// Gives what `call` was, unless a call is under way already.
     fn enter(&self, activity: Activity) -> Option<u64> {
         let before = Some(self.call.load(Relaxed)).filter(|call| call & 3 == 0)?;
         self.call.store(before | activity as u64, Relaxed);
+        let halted = self.halted.load(Relaxed);
+        if halted != NO_SIGNAL && halted == self.signal.load(Relaxed) && activity == Activity::Run {
+            self.hang();
+        }
         Some(before)
     }
 
@@ -155,7 +181,7 @@ pub(crate) fn leave_all() {
     WATCH.with(|watch| {
         watch.set_signal(None);
         watch.has_key.store(false, Relaxed);
-        watch.is_pricing.store(false, Relaxed);
+        watch.set_price(None);
         watch.call.store((watch.call.load(Relaxed) | 3) + 1, Relaxed);
     });
 }
@@ -170,17 +196,11 @@ pub(crate) fn name_subject(role: &str, name: &str) {
 }
 
 /// Runs an author's kind for another reactor that needs an earlier price, and is not to blame for it.
-pub(crate) fn as_a_price<T>(kind: &str, work: impl FnOnce() -> T) -> T {
-    name_subject(PRICE_KIND, kind);
-    WATCH.with(|watch| watch.is_pricing.store(true, Relaxed));
+pub(crate) fn as_a_price<T>(price: PriceBar, work: impl FnOnce() -> T) -> T {
+    WATCH.with(|watch| watch.set_price(Some(price)));
     let outcome = work();
-    WATCH.with(|watch| watch.is_pricing.store(false, Relaxed));
+    WATCH.with(|watch| watch.set_price(None));
     outcome
-}
-
-/// The kind that a quarantine's cause blames in place of its reactor, which then only gives up running that kind.
-pub fn faulty_price(cause: &str) -> Option<&str> {
-    Some(cause.strip_prefix(PRICE_KIND)?.strip_prefix(" \"")?.rsplit_once('"')?.0)
 }
 
 /// Calls an author's code where a watchdog sees it. A call within another is a part of that one.

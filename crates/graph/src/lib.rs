@@ -122,6 +122,8 @@ pub use kinds::Kinds;
 #[doc(hidden)]
 pub use kinds::{Code, check_code};
 #[doc(hidden)]
+pub use metering::prices::{BarredKeys, PriceBar};
+#[doc(hidden)]
 pub use paging::{ChunkSource, NewPage, Prospect, with_pages};
 #[doc(hidden)]
 pub use past::counted::{Amend, Amending};

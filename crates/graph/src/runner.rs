@@ -7,11 +7,11 @@ use crate::author::reactor::{Moment, Passed};
 use crate::chunk::{scoped, staggered, unscoped};
 use crate::error::excerpt;
 use crate::graph::Setup;
-use crate::guard::{Activity, faulty_price, guarded, watched};
+use crate::guard::{Activity, guarded, watched};
 use crate::keys::{Operators, Site};
 use crate::kinds::Migration;
 use crate::live::{Board, Wires};
-use crate::metering::prices::{Barred, barring};
+use crate::metering::prices::{Barred, PriceBar, add_bar, barring};
 use crate::past::counted::Counted;
 use crate::past::history::converting_histories;
 use crate::state::{Codec, Form, NEW_KIND, Survey};
@@ -335,7 +335,7 @@ pub(crate) struct Runner {
     wiring_seen: u32,
     /// `wiring_seen` is what earlier rules gave to the same params and inputs.
     awaits_new_rules: bool,
-    barred: Option<Barred>,
+    pub barred: Option<Barred>,
     pub counted: Option<Box<Counted>>,
     /// Of an author's kind that has a list.
     formers: Option<Box<FormerInputs>>,
@@ -565,13 +565,10 @@ impl Runner {
         self.body.as_ref().is_ok_and(|body| body.is_outdated(rule_set))
     }
 
-    /// The first cause stays. One that blames a [price](faulty_price) costs no state.
+    /// The first cause stays. One that blames a [price](PriceBar::blamed_by) costs no state.
     pub fn quarantine(&mut self, cause: &str) {
-        if let Some(kind) = faulty_price(cause) {
-            let barred = Arc::make_mut(self.barred.get_or_insert_default());
-            if !barred.iter().any(|known| known == kind) {
-                barred.push(kind.to_owned());
-            }
+        if let Some(bar) = PriceBar::blamed_by(cause) {
+            add_bar(&mut self.barred, bar);
         } else if self.body.is_ok() {
             self.set_body(Err(cause.into()));
         }

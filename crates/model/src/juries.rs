@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use clap::{Parser, ValueEnum};
 use stateright::{Model, Property};
-use wavefront_core::rules::{AGREEING, is_unseen, keeps_jurors, voters};
+use wavefront_core::rules::{AGREEING, is_unseen, keeps_jurors, keeps_other_jurors, voters};
 
 pub const CONSTANCY: &str = "a released value changes only after faults have taken two runners that voted for it";
 pub const UNSEEN: &str = "a wave that the leader takes for unseen was not released";
@@ -56,6 +56,8 @@ pub enum Rule {
     SavedJuries,
     /// A runner that is moved goes only once two others have released all waves that it got
     Retirement,
+    /// Its successor votes only on the waves that it never got
+    Handover,
     /// A runner that gave up over a difference may still have agreed with another
     Seconders,
 }
@@ -68,6 +70,10 @@ struct Entry {
     processes: Vec<Process>,
     /// The place in the log of the last entry by which a juror left.
     number: usize,
+    /// The same, but for jurors that had retired before the wave.
+    since: usize,
+    /// It drops such a one, and its leader still leads.
+    retired: Option<Process>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -167,7 +173,11 @@ impl State {
     /// The leader counts those that were enrolled in the wave or later.
     fn looks_unseen(&self, counts_seconders: bool) -> bool {
         let Some(first) = self.closed else { return false };
-        let candidates = BTreeSet::from_iter(self.log[first..].iter().flat_map(|entry| &entry.processes));
+        let mut candidates = BTreeSet::<&Process>::new();
+        for entry in &self.log[first..] {
+            candidates.retain(|&&it| Some(it) != entry.retired);
+            candidates.extend(entry.processes.iter());
+        }
         let (reported, unknown): (Vec<Process>, Vec<_>) =
             candidates.into_iter().partition(|&&it| self.living(it).is_some_and(|node| node.has_given_up));
         let seconders = reported.iter().filter(|&&it| counts_seconders && self.values(it).next().is_some());
@@ -187,22 +197,25 @@ impl Juries {
     }
 
     fn counts(&self, state: &State, jury: &Entry, ballot: &Ballot) -> bool {
-        let is_early = self.keeps(Rule::Since) && state.is_after_wave(jury.number);
+        let is_early = self.keeps(Rule::Since) && state.is_after_wave(jury.since);
         let seats = if self.keeps(Rule::ThreeSeats) || is_early { voters(is_early) } else { usize::MAX };
         let is_sender =
             |it: &Process| *it == ballot.process || (it.0 == ballot.process.0 && !self.keeps(Rule::Processes));
         jury.processes.iter().take(seats).any(is_sender) && (ballot.number <= jury.number || !self.keeps(Rule::Numbers))
     }
 
-    fn enrol(&self, state: &mut State, processes: Vec<Process>) {
-        let latest = state.latest();
-        let number = if keeps_jurors(&latest.processes, &processes) { latest.number } else { state.log.len() };
-        state.log.push(Entry { processes, number });
+    fn enrol(&self, state: &mut State, processes: Vec<Process>, retired: Option<Process>) {
+        let (latest, place) = (state.latest(), state.log.len());
+        let number = if keeps_jurors(&latest.processes, &processes) { latest.number } else { place };
+        let keeps_voters = keeps_other_jurors(&latest.processes, &processes, |&it| Some(it) == retired);
+        let since = if keeps_voters { latest.since } else { place };
+        state.log.push(Entry { processes, number, since, retired });
         state.changes += 1;
     }
 
-    fn drop_runner(&self, state: &mut State, process: Process) {
-        self.enrol(state, state.latest().processes.iter().copied().filter(|&other| other != process).collect());
+    fn drop_runner(&self, state: &mut State, process: Process, lacks_wave: bool) {
+        let others = state.latest().processes.iter().copied().filter(|&other| other != process).collect();
+        self.enrol(state, others, lacks_wave.then_some(process));
         let node = &mut state.nodes[usize::from(process.0)];
         (node.granted, node.retired) = (None, None);
     }
@@ -223,7 +236,12 @@ impl Model for Juries {
         let node = |node| Node { granted: (node < self.runners).then_some(0), ..Node::default() };
         let (ballots, released, dropped, lost) = Default::default();
         let nodes = (0..self.nodes).map(node).collect();
-        let log = vec![Entry { processes: (0..self.runners).map(|node| (node, 0)).collect(), number: 0 }];
+        let log = vec![Entry {
+            processes: (0..self.runners).map(|node| (node, 0)).collect(),
+            number: 0,
+            since: 0,
+            retired: None,
+        }];
         vec![State { nodes, log, saved: 0, closed: None, changes: 0, ballots, released, dropped, lost, losses: 0 }]
     }
 
@@ -281,16 +299,19 @@ impl Model for Juries {
             Step::Add { node } => {
                 let mut processes = state.latest().processes.clone();
                 processes.insert(if self.keeps(Rule::Seniority) { processes.len() } else { 0 }, state.process(node));
-                self.enrol(&mut state, processes);
+                self.enrol(&mut state, processes, None);
             }
             Step::Retire { node } => {
                 let node = &mut state.nodes[usize::from(node)];
                 (node.granted, node.retired) = (None, Some(before.closed.is_some()));
             }
             Step::CallOffMove { node } => state.nodes[usize::from(node)].retired = None,
-            Step::EndMove { from } => self.drop_runner(&mut state, from),
+            Step::EndMove { from } => {
+                let lacks_wave = state.living(from)?.retired == Some(false) || !self.keeps(Rule::Handover);
+                self.drop_runner(&mut state, from, lacks_wave);
+            }
             Step::Lose { process, restarts } => {
-                self.drop_runner(&mut state, process);
+                self.drop_runner(&mut state, process, false);
                 state.lost.insert(process);
                 state.losses += 1;
                 if restarts && state.living(process).is_some() {
@@ -304,6 +325,7 @@ impl Model for Juries {
             }
             Step::Elect => {
                 state.log.pop();
+                state.log.iter_mut().for_each(|entry| entry.retired = None);
                 state.nodes.iter_mut().for_each(|node| (node.granted, node.retired) = (None, None));
             }
             Step::Grant { node, knowing } => state.nodes[usize::from(node)].granted = Some(knowing),

@@ -321,8 +321,86 @@ impl Reactor for Fickle {
     }
 }
 
+/// Its input's value, which one node takes without its sign in a series or a replay.
+#[derive(Default, Serialize, Deserialize)]
+struct OddOneOut;
+
+impl Reactor for OddOneOut {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        let is_odd = std::env::args().any(|it| it == "n0") && std::thread::current().name() == Some("background");
+        input.value().map(|value| if is_odd { value.abs() } else { value })
+    }
+}
+
+fn no_series_or_replay_gives_a_bill_by_an_outvoted_price(per: Option<&str>) {
+    let graph = json!({"keys": {"meter": {"expected": 10, "retain_days": 9}},
+        "sources": [{"name": "spot", "initial": 7}, {"name": "use", "per": per}],
+        "reactors": [{"name": "price", "kind": "odd_one_out", "inputs": ["spot"]},
+            {"name": "bill", "kind": "bill", "per": per, "inputs": ["price", "use"]}]});
+    let cluster = Cluster::of(std::env::current_exe().unwrap(), 3, Some(&graph), &[]);
+    let node = cluster.node(0);
+    let write = |seq, updates: Value| {
+        eventually("a write", || Some(node.try_write(seq, updates.clone())).filter(|it| it.0 == 200)).1
+    };
+    let now_ms = write(1, json!([{"source": "spot", "value": 7}]))["time_ms"].as_u64().unwrap();
+    let dated =
+        |source, value, ago_s: u64| json!({"source": source, "key": 0, "value": value, "at_ms": now_ms - 1000 * ago_s});
+    let wave = write(2, json!([dated("spot", -2, 90), dated("use", 10, 80), dated("spot", 7, 70)]))["wave"].take();
+    // It takes a checkpoint.
+    node.download("/v1/backup");
+    for node in (0..9).map(|nth| cluster.node(nth % 3)) {
+        let series = node.get(&format!("/v1/series?signal=bill&from_ms={}&to_ms={now_ms}", now_ms - 100_000));
+        assert_eq!(series.get("rows").unwrap_or(&series["keys"]["0"])[0][1], -20, "{series}");
+    }
+    assert_eq!(node.call("GET", &format!("/v1/read?signals=bill&wave={wave}"), "").1["error"], "history_gone");
+    assert_eq!(node.get("/v1/status")["quarantined"], json!([]));
+}
+
+/// Takes as many milliseconds as its input says.
+#[derive(Default, Serialize, Deserialize)]
+struct Sleepy;
+
+impl Reactor for Sleepy {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        input.value().inspect(|ms| std::thread::sleep(Duration::from_millis(ms.unsigned_abs())))
+    }
+}
+
+fn a_reactor_whose_keys_together_take_an_hour_can_be_removed() {
+    let graph = json!({"keys": {"meter": {"expected": 10, "retain_days": 1, "parts": 1}},
+        "sources": [{"name": "in"}, {"name": "ms", "per": "meter"}],
+        "reactors": [{"name": "slow", "kind": "sleepy", "per": "meter", "inputs": ["ms"]}]});
+    let timeout = format!("reactor_timeout_ms={TIMEOUT_MS}");
+    let cluster = Cluster::of(std::env::current_exe().unwrap(), 3, Some(&graph), &[&timeout]);
+    let updates = Value::from_iter((0..36_000).map(|key| json!({"source": "ms", "key": key, "value": 100})));
+    eventually("a write", || Some(()).filter(|()| cluster.node(0).try_write(1, updates.clone()).0 == 200));
+    assert_eq!(edit(&cluster, json!({"remove": ["slow"]})).0, 200);
+    assert_unharmed(cluster);
+}
+
+fn an_edit_withholds_no_waves_from_other_signals() {
+    let reactor = |name, kind| json!({"name": name, "kind": kind, "inputs": ["in"]});
+    let mut cluster = start(1, json!([reactor("bad", "touchy"), reactor("total", "total")]));
+    let wave = cluster.node(0).write(1, "in", -1);
+    cluster.kill(0);
+    cluster.restart(0).unwrap();
+    let node = cluster.node(0);
+    assert_eq!(edit(&cluster, json!({"sources": [{"name": "other"}]})).0, 200);
+    let read = |signal| node.call("GET", &format!("/v1/read?signals={signal}&wave={wave}"), "").1;
+    assert_eq!((&read("total")["values"]["total"], &read("bad")["error"]), (&json!(-1), &json!("history_gone")));
+}
+
 fn kinds() -> Kinds {
     let kinds = Kinds::standard().kind::<Faulty<1>>("faulty").kind::<Faulty<2>>("faulty_v2").migration(migrate);
+    let kinds = kinds.kind::<OddOneOut>("odd_one_out").kind::<Sleepy>("sleepy");
     kinds.kind::<Touchy>("touchy").kind::<Fickle>("fickle").kind::<Obedient>("obedient").value_type::<OnRead>()
 }
 
@@ -385,7 +463,12 @@ fn main() -> ExitCode {
         scope.spawn(a_faulty_drop_harms_nothing);
         scope.spawn(a_slow_save_or_restore_keeps_its_state);
     });
-    (1..=2).for_each(a_faulty_price_costs_its_bill_nothing);
+    std::thread::scope(|scope| {
+        scope.spawn(a_reactor_whose_keys_together_take_an_hour_can_be_removed);
+        scope.spawn(an_edit_withholds_no_waves_from_other_signals);
+        [None, Some("meter")].into_iter().for_each(no_series_or_replay_gives_a_bill_by_an_outvoted_price);
+        (1..=2).for_each(a_faulty_price_costs_its_bill_nothing);
+    });
     a_faulty_key_costs_the_others_nothing();
     a_replay_compares_a_reactor_up_to_the_edit_that_ends_it(json!({"remove": ["used"]}));
     a_replay_compares_a_reactor_up_to_the_edit_that_ends_it(json!({"reactors": used("total")}));

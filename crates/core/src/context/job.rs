@@ -3,7 +3,7 @@
 //! Each layer defines its own [`Task`]s. A [`Job`] hides which one it holds, and the node asks [`Done`] for the outcome.
 
 use super::pages::{self, PageStore};
-use crate::types::{Micros, Progress};
+use crate::types::{Micros, Outlook, Progress};
 use std::any::Any;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -62,6 +62,11 @@ pub(crate) trait Task: Send + 'static {
     /// Whether its reactors get longer than `reactor_timeout_ms`.
     fn is_patient(&self) -> bool {
         false
+    }
+
+    /// For a task that a change of the graph has to wait for.
+    fn outlook(&self) -> Option<Arc<Outlook>> {
+        None
     }
 
     /// See [`Job::patience_beside_runs`].
@@ -133,9 +138,9 @@ impl Job {
             manners: task.manners(),
             is_patient: task.is_patient(),
             patience_beside_runs: task.patience_beside_runs(),
+            progress: Arc::new(Progress { outlook: task.outlook(), ..Progress::default() }),
             work: Box::new(move |progress, work_ns| Box::new(Finished::<T>(task.run(progress, work_ns)))),
             kinds,
-            progress: Arc::default(),
         }
     }
 

@@ -62,8 +62,7 @@ impl CellBlueprint {
         routes.iter().for_each(|&route| _ = program.routes[route as usize].sources());
         let part_for = |cell| part.downstream.binary_search(cell).expect("a reader's cell is downstream");
         let reactors = owned.iter().map(|&id| graph.visible(id)).filter(|&id| !graph.is_source(id));
-        let own_kinds = graph.own_kinds();
-        let has_own_kinds = reactors.clone().any(|reactor| own_kinds.contains(graph.kind(reactor)));
+        let has_own_kinds = program.own_cells.contains(&id);
         let mut exports = FxHashMap::<_, BTreeSet<_>>::default();
         for (reactor, cells) in reactors.zip(&readers).filter(|(_, cells)| !cells.is_empty()) {
             exports.entry(reactor).or_default().extend(cells.iter().map(part_for));
@@ -103,7 +102,7 @@ impl CellBlueprint {
             parts: vec![vec![]; part.downstream.len() + 3],
             fresh,
             has_own_kinds,
-            is_harmless: !program.graph().has_authors_code(),
+            is_harmless: !has_own_kinds && !program.graph().has_authors_code(),
             program,
         })
     }
@@ -184,13 +183,7 @@ impl Cell {
         let (upstream, shares) = frames.split_at(self.upstream.min(frames.len()));
         self.engine.begin(wave, share.time);
         [&share.bytes].into_iter().chain(shares).for_each(|share| self.take_share(share));
-        for (signal, news) in upstream.iter().flat_map(|frame| codec::news(frame)) {
-            let slot = self.engine.slot(signal).expect("a frame holds only what its cell reads");
-            match news {
-                News::Value(value) => self.engine.import(slot, value),
-                News::Dated(change) => self.engine.import_passed(slot, *change),
-            }
-        }
+        upstream.iter().for_each(|frame| import(&mut self.engine, frame));
         *work_ns += WORK_NS_PER_BYTE * frames.iter().chain([&share.bytes]).map(Bytes::len).sum::<usize>() as u64;
 
         let (graph, exports) = (self.program.graph(), &self.exports);
@@ -241,6 +234,18 @@ impl Cell {
                 continue;
             };
             write_run(&mut self.engine, run.updates, |place| Some(slots[place]));
+        }
+    }
+}
+
+/// Takes the news of another cell.
+#[inline]
+pub fn import(engine: &mut Engine, frame: &[u8]) {
+    for (signal, news) in codec::news(frame) {
+        let slot = engine.slot(signal).expect("a frame holds only what its cell reads");
+        match news {
+            News::Value(value) => engine.import(slot, value),
+            News::Dated(change) => engine.import_passed(slot, *change),
         }
     }
 }

@@ -43,7 +43,7 @@ use crate::store::quorum::COPIED_BYTES_MAX;
 use crate::store::sealing::Planned;
 use crate::types::roster::Roster;
 use crate::types::timeout::OVERDUE;
-use crate::types::{Invariant, Micros, NodeId, Usage, Wave, holds};
+use crate::types::{Invariant, Micros, NodeId, Outlook, Usage, Wave, holds};
 use deduplicator::Answers;
 
 use run::Ran;
@@ -69,22 +69,11 @@ pub struct Cells {
     /// These are kept until all cells have their seeds.
     spare: BTreeMap<(u64, CellId), spare::Spare>,
     pub succession: succession::Succession,
+    /// The runners of each program share one.
+    outlook: Arc<Outlook>,
     pub transfers: transfers::Transfers,
     pub extracts: extracts::Extracts,
     pub warming: paging::Warming,
-}
-
-/// The cells that may have run waves that would differ with this quarantine.
-fn rewound(program: &Program, quarantine: &Quarantine) -> BTreeSet<CellId> {
-    let mut found =
-        Vec::from_iter(quarantine.struck(program, quarantine.from).into_iter().map(|id| program.cell_of(id)));
-    let mut cells = BTreeSet::new();
-    while let Some(cell) = found.pop() {
-        if cells.insert(cell) && quarantine.is_withheld() {
-            found.extend(&program.cells[cell as usize].downstream);
-        }
-    }
-    cells
 }
 
 /// Freeing a large cell takes tens of milliseconds, for which the node must not fall silent.
@@ -101,6 +90,9 @@ impl Cells {
         self.computed.retain(|&(epoch, _), _| generation(epoch) + 1 >= new.program.generation());
         let is_new_program = old.is_none_or(|old| old.view.epoch != new.view.epoch);
         let mut dropped: Vec<_> = self.runners.extract_if(.., |_, _| is_new_program).collect();
+        if is_new_program {
+            self.outlook = Arc::default();
+        }
         let is_next = old.is_some_and(|old| old.program.generation() + 1 == new.program.generation());
         if is_next && new.view.epoch == self.succession.epoch {
             for (cell, runner) in &mut dropped {
@@ -141,7 +133,9 @@ impl Cells {
     }
 
     /// See [`Succession::prepare`](succession::Succession::prepare).
-    pub fn prepare_for(&mut self, cx: &mut Context, next: &Arc<Program>) -> bool {
+    pub fn prepare_for(&mut self, cx: &mut Context, present: Option<&ClusterState>, next: &Arc<Program>) -> bool {
+        let present = present.filter(|it| it.program.generation() + 1 == next.generation());
+        *self.outlook.graphs() = present.map(|it| [it.program.graph().clone(), next.graph().clone()]);
         let runs_here = |cell| self.runners.get(&cell).is_some_and(|it| generation(it.epoch) + 1 == next.generation());
         self.succession.prepare(cx, next, runs_here)
     }
@@ -158,7 +152,7 @@ impl Cells {
     }
 
     fn rewind(&mut self, cluster_state: &ClusterState, quarantine: &Quarantine) {
-        for cell in rewound(&cluster_state.program, quarantine) {
+        for cell in quarantine.rewound(&cluster_state.program) {
             self.runners.retain(|&other, runner| other != cell || runner.taken < quarantine.from);
             let votes = self.votes.entry((cluster_state.view.epoch, cell));
             votes.and_modify(|votes| votes.retain(|&wave, _| wave < quarantine.from));
@@ -192,7 +186,14 @@ impl Cells {
             let spare = self.spare.values().filter(|_| own.is_none()).flat_map(spare::Spare::hot_chunks);
             let chunks = own.into_iter().flat_map(|it| &it.chunks).chain(spare);
             let at_hand = Found { chunks: chunks.map(|it| (hash_of(it), it.clone())).collect(), ..Found::default() };
-            let runner = CellRunner::new(cx, cluster_state, seed, (at_hand, head_start, pages), computed_before);
+            let runner = CellRunner::new(
+                cx,
+                cluster_state,
+                seed,
+                (at_hand, head_start, pages),
+                computed_before,
+                self.outlook.clone(),
+            );
             self.runners.insert(cell, runner);
             self.unpark(cx, cluster_state);
         }
@@ -393,6 +394,9 @@ impl Cells {
         let mut unseeded: Vec<CellId> = late.map(|(&cell, _)| cell).collect();
         if self.seeding.is_empty() {
             self.spare.clear();
+        }
+        if !self.succession.is_on_offer(cx) {
+            self.outlook.graphs().take().into_iter().for_each(|graphs| discard(cx, graphs));
         }
         self.succession.tick(cx, self.seeding.is_empty().then_some(cluster_state.view.epoch));
         if self.seeding.is_empty() && !self.runners.values().any(CellRunner::is_seeding) {

@@ -18,7 +18,7 @@ use crate::protocol::carry::{Basis, StoredCell};
 use crate::protocol::scan::Sought;
 use crate::protocol::state::Found;
 use crate::protocol::stream::Slice;
-use crate::types::{Micros, Progress, Wave};
+use crate::types::{Micros, Outlook, Progress, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
 use wavefront_graph::Unsaved;
@@ -31,6 +31,7 @@ pub struct Run {
     /// For each wave, the share from the log, and the frames or else the blobs that the share names.
     pub waves: Vec<(Slice, Vec<Bytes>)>,
     pub is_patient: bool,
+    pub outlook: Arc<Outlook>,
     pub is_background: bool,
     pub manners: Manners,
     pub brief_us: Option<Micros>,
@@ -70,6 +71,10 @@ impl Task for Run {
 
     fn is_patient(&self) -> bool {
         self.is_patient
+    }
+
+    fn outlook(&self) -> Option<Arc<Outlook>> {
+        Some(self.outlook.clone())
     }
 
     fn is_background(&self) -> bool {

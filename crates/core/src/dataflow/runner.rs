@@ -29,7 +29,7 @@ use crate::protocol::stream::{Consumer, Flow, Producer, Pull, Slice, Stream};
 use crate::protocol::view::ClusterState;
 use crate::store::StateFetch;
 use crate::types::timeout::{BEHIND, LASTING_US, OVERDUE, RETRY};
-use crate::types::{Invariant, Micros, NodeId, Wave, holds};
+use crate::types::{Invariant, Micros, NodeId, Outlook, Wave, holds};
 use bytes::Bytes;
 use std::sync::Arc;
 use wavefront_graph::WaveTime;
@@ -73,6 +73,7 @@ pub struct CellRunner {
     costs: Costs,
     /// Whether its cell is known to have only standard kinds.
     is_standard: bool,
+    outlook: Arc<Outlook>,
 }
 
 enum State {
@@ -107,6 +108,7 @@ impl CellRunner {
         seed: Seed,
         (at_hand, head_start, pages): (Found, HeadStart, Option<RunnerPages>),
         computed_before: Wave,
+        outlook: Arc<Outlook>,
     ) -> Self {
         let pages = RunnerPages::new(&seed, pages);
         let Seed { cell: id, wave: base, time_ms, stored, patient_through, jury, .. } = seed;
@@ -135,7 +137,8 @@ impl CellRunner {
             readings_set_aside: None,
             sizes: Arc::default(),
             costs: Costs::default(),
-            is_standard: cluster_state.program.graph().own_kinds().is_empty(),
+            outlook,
+            is_standard: cluster_state.program.own_cells.is_empty(),
         };
         runner.follow(cx, cluster_state);
         runner
@@ -377,6 +380,7 @@ impl CellRunner {
         let is_astray = |since_us| cx.is_past(since_us, RETRY.doubled(1));
         match &self.state {
             _ if self.has_lost_page => Some("runner_left_behind"),
+            _ if self.twins.overdue_doubt(cx).as_ref().is_some_and(is_freed) => Some("runner_retried"),
             State::Stopped { stuck, .. } => stuck.as_ref().is_some_and(is_freed).then_some("runner_retried"),
             // What it looks for may have been deleted.
             State::Seeding(..) if self.base < cluster_state.marks.history => Some("runner_left_behind"),
@@ -468,7 +472,9 @@ impl CellRunner {
         let count = if self.saves.is_full() { 0 } else { self.runnable(cx).min(JOB_WAVES_MAX) };
         // Until its cost is known, a restored cell runs one wave at a time.
         let count = if is_live && self.costs.turnaround_us > 0 { count } else { count.min(usize::from(is_live)) };
-        let count = self.orders.stop().saturating_sub(self.taken).min(count as Wave) as usize;
+        // The longer time-out is for a whole job, and later waves must not have it.
+        let stop = if self.taken < self.patient_through { self.patient_through } else { Wave::MAX };
+        let count = self.orders.stop().min(stop).saturating_sub(self.taken).min(count as Wave) as usize;
         let stretch @ Stretch { waves: count, .. } = self.costs.stretch((0..count).map(|place| self.is_fed(place)));
         let (snapshots, scans) = (self.snapshots.wanted(), self.orders.due(self.taken + count as Wave));
         let (is_read, saves_soon) = (!snapshots.is_empty() || !scans.is_empty(), cx.tempo.saves_soon);
@@ -498,6 +504,7 @@ impl CellRunner {
             first,
             waves,
             is_patient,
+            outlook: self.outlook.clone(),
             snapshots,
             scans,
         };
@@ -575,7 +582,7 @@ impl CellRunner {
             is_standard,
             is_sealing: self.saves.is_busy(),
             unsaved: self.unsaved.iter().take(UNSAVED_REPORTED_MAX).cloned().collect(),
-            stuck: self.stuck().cloned(),
+            stuck: self.twins.overdue_doubt(cx).or_else(|| self.stuck().cloned()),
             is_state_lost: matches!(&self.state, State::Seeding(_, fetch) if fetch.is_lost),
             readings_set_aside: self.readings_set_aside,
         }

@@ -5,14 +5,14 @@ use crate::program::plan::CellId;
 use crate::program::{Program, batch, codec};
 use crate::protocol::blob::BlobRef;
 use crate::protocol::block::Block;
-use crate::protocol::quarantine::Quarantine;
-use crate::types::Wave;
+use crate::protocol::quarantine::{Blow, Quarantine};
 use std::collections::BTreeMap;
 use wavefront_graph::{IdRuns, SignalId, WaveTime};
 
 /// A record with one part for each cell, and then the references for each shard's deduplicator.
 pub fn deal(program: &Program, shards: usize, block: &Block, quarantines: &[Quarantine]) -> Record {
-    let notices = quarantines.iter().flat_map(|quarantine| notices(program, quarantine, block.wave));
+    let blows = quarantines.iter().flat_map(|quarantine| quarantine.blows(program, block.wave));
+    let notices = blows.flat_map(|blow| notices(program, blow));
     let blob_refs = block
         .blobs
         .batches
@@ -66,18 +66,15 @@ fn sort<'a>(parts: usize, time: WaveTime, runs: impl Iterator<Item = (&'a [CellI
 }
 
 /// A quarantine travels as a run on a route that does not exist, so every runner meets it in the same wave.
-fn notices(program: &Program, quarantine: &Quarantine, wave: Wave) -> impl Iterator<Item = ([CellId; 1], Vec<u8>)> {
+fn notices(program: &Program, Blow { struck, key, cause }: Blow) -> impl Iterator<Item = ([CellId; 1], Vec<u8>)> {
     let mut by_cell = BTreeMap::<CellId, Vec<SignalId>>::new();
-    for reactor in quarantine.struck(program, wave) {
+    for reactor in struck {
         by_cell.entry(program.cell_of(reactor)).or_default().push(reactor);
     }
-    by_cell.into_iter().map(|(cell, reactors)| {
+    by_cell.into_iter().map(move |(cell, reactors)| {
         let mut run = vec![];
         codec::put_varint(&mut run, program.routes.len() as u64);
-        codec::put_bytes(
-            &mut run,
-            &crate::types::encode(&(IdRuns::new(&reactors), quarantine.key(), &quarantine.cause)),
-        );
+        codec::put_bytes(&mut run, &crate::types::encode(&(IdRuns::new(&reactors), key, &cause)));
         ([cell], run)
     })
 }

@@ -73,6 +73,11 @@ impl Succession {
         (self.epoch, self.origins, self.offered_us, self.is_asked) = (epoch, origins, cx.mono_us(), true);
     }
 
+    /// The leader does not say when it has given a change up, but does so within this time.
+    pub fn is_on_offer(&self, cx: &Context) -> bool {
+        self.epoch != 0 && cx.since(self.offered_us) < OPERATION_US
+    }
+
     /// Lays out the heirs of the cells that run here. Gives `true` once for each offer, when that is done.
     pub fn prepare(&mut self, cx: &mut Context, program: &Arc<Program>, runs_here: impl Fn(CellId) -> bool) -> bool {
         let heirs = (0..).zip(&self.origins).filter(|(_, origin)| origin.is_some_and(&runs_here));

@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::program::codec;
 use crate::program::plan::CellId;
 use crate::protocol::jury::{Juror, Jury};
+use crate::protocol::message::Stuck;
 use crate::protocol::stream::{Consumer, Flow, Producer, Pull, Stream};
 use crate::protocol::view::{ClusterState, View};
 use crate::types::rules::{AGREEING, Incarnation};
@@ -38,8 +39,8 @@ pub struct Twins {
     /// The last wave that was let go, and those since.
     released: Wave,
     held: VecDeque<Held>,
-    /// When a ballot first differed on the next wave.
-    doubted_us: Option<Micros>,
+    /// When a ballot first differed on the next wave, and in which reactor, while another may yet decide.
+    doubt: Option<(Micros, SignalId)>,
     /// This runner's ballots, and those of each other juror.
     pub outlet: Outlet,
     inlets: BTreeMap<Juror, Inlet>,
@@ -85,7 +86,7 @@ impl Twins {
             jury_number,
             released: base,
             held: VecDeque::new(),
-            doubted_us: None,
+            doubt: None,
             outlet: Outlet::new(base, false),
             inlets: BTreeMap::new(),
         }
@@ -161,23 +162,23 @@ impl Twins {
             return Some(Err(reactor));
         }
         let Held { computed, .. } = self.held.pop_front()?;
-        (self.released, self.doubted_us) = (self.released + 1, None);
+        self.released += 1;
         self.drop_late_ballots();
         Some(Ok(computed))
     }
 
     /// `None` while the next wave is undecided.
     fn count(&mut self, cx: &Context) -> Option<Result<(), SignalId>> {
-        let Held { outputs, ballot: own, .. } = self.held.front()?;
+        let (Held { outputs, ballot: own, .. }, doubt) = (self.held.front()?, self.doubt.take());
         let with_itself = first_difference(outputs, Ballot::read(own)?.outputs);
         let (Some(jury), None) = (&self.jury, with_itself) else { return Some(with_itself.map_or(Ok(()), Err)) };
         let wave = if planted!(cx, NewcomerVotesOnThePast) { jury.since } else { self.released + 1 };
-        let (mut agreeing, mut awaited, mut differing) = (0, 0, vec![]);
+        let (mut agreeing, mut awaited, mut differing) = (0, jury.vacancies(wave), vec![]);
         for juror in jury.voters(wave) {
             let theirs = self.inlets.get(&juror).and_then(Inlet::peek).map(|frame| &frame.bytes);
             let ballot = if juror == (cx.me, cx.incarnation) { Some(own) } else { theirs };
             // A runner that knows of a later jury may have lost this seat, and come back without one.
-            match ballot.and_then(|bytes| Ballot::read(bytes)).filter(|ballot| ballot.jury <= jury.since) {
+            match ballot.and_then(|bytes| Ballot::read(bytes)).filter(|ballot| jury.has_heard_of(ballot.jury)) {
                 None => awaited += 1,
                 Some(ballot) => match first_difference(outputs, ballot.outputs) {
                     None => agreeing += 1,
@@ -189,9 +190,15 @@ impl Twins {
             return Some(Ok(()));
         }
         let reactor = differing.into_iter().min()?;
-        // The juror that could decide may have given up itself.
-        let is_overdue = cx.is_past(*self.doubted_us.get_or_insert(cx.mono_us()), LAG);
-        (agreeing + awaited < AGREEING || is_overdue).then_some(Err(reactor))
+        let is_open = agreeing + awaited >= AGREEING;
+        self.doubt = is_open.then(|| (doubt.map_or(cx.mono_us(), |(since_us, _)| since_us), reactor));
+        (!is_open).then_some(Err(reactor))
+    }
+
+    /// The juror that could decide is late. Only the leader can tell whether it has given up.
+    pub fn overdue_doubt(&self, cx: &Context) -> Option<Stuck> {
+        let (_, reactor) = self.doubt.filter(|&(since_us, _)| cx.is_past(since_us, LAG))?;
+        Some(Stuck::doubt(reactor, self.released + 1))
     }
 
     /// Whether too few jurors still have their ballots on the next wave, or a leader with other settings has come.

@@ -1,19 +1,20 @@
 //! Runs blocks through one engine, which holds only what the wanted signals depend on.
 
-use crate::dataflow::cell::write_run;
+use crate::dataflow::cell::{import, write_run};
 use crate::program::moves::Parting;
 use crate::program::plan::CellId;
 use crate::program::{Program, batch, cell_state};
+use crate::protocol::Selection;
 use crate::protocol::block::Block;
 use crate::protocol::checkpoint::Checkpoint;
-use crate::protocol::quarantine::{Quarantine, strike};
+use crate::protocol::quarantine::{Blow, Quarantine, strike};
 use crate::protocol::state::Found;
-use crate::types::Progress;
-use std::collections::BTreeMap;
+use crate::types::{Progress, Wave};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use wavefront_graph::{
-    Engine, Extract, Graph, KeyMap, SeriesQuery, SetAside, SignalId, SignalState, Slot, Table, Value,
+    Engine, Extract, Graph, KeyMap, Passed, SeriesQuery, SetAside, SignalId, SignalState, Slot, Table, Value,
 };
 
 const WORK_NS_PER_WAVE: u64 = 200;
@@ -23,6 +24,8 @@ pub struct Evaluator {
     /// That of the blocks.
     program: Arc<Program>,
     engine: Engine,
+    /// Rising.
+    owned: Vec<SignalId>,
     /// For each route of the program that packed the blocks, where its sources are. Empty if none is held.
     feeds: Vec<Vec<Option<Slot>>>,
     /// The signals with `per` that have changed in the last wave, each with that change.
@@ -47,11 +50,13 @@ pub struct Bench<'a> {
     pub work_ns: u64,
     /// The work after which a job should end.
     pub budget_ns: u64,
+    /// The `logged` waves of the quarantines that withhold some of its waves, and changed nothing that it ran in those.
+    pub spared: BTreeSet<Wave>,
 }
 
 impl<'a> Bench<'a> {
     pub fn unlimited(quarantines: &'a [Quarantine], progress: &'a Progress) -> Self {
-        Self { quarantines, progress, work_ns: 0, budget_ns: u64::MAX }
+        Self { quarantines, progress, work_ns: 0, budget_ns: u64::MAX, spared: BTreeSet::new() }
     }
 
     pub fn has_time(&self) -> bool {
@@ -60,14 +65,15 @@ impl<'a> Bench<'a> {
 }
 
 impl States {
-    /// Reads only these cells.
+    /// Reads only these cells. Of any other, it has the copies that they hold.
     pub fn of(checkpoint: &Checkpoint, program: &Program, cells: &[CellId], found: &Found) -> Result<Self, String> {
         let (mut by_signal, mut fresh) = (vec![None; program.graph().id_count()], vec![]);
         for &id in cells {
             let stored = checkpoint.stored(id).ok_or("the checkpoint lacks a cell")?;
             let cell_state::Opened { states, fresh: brought, .. } = stored.open(&stored.basis(found)?.saved, found)?;
             fresh.extend(brought);
-            for (signal, state) in states.into_iter().filter(|(signal, _)| program.cell_of(*signal) == id) {
+            let is_best = |home| home == id || !cells.contains(&home);
+            for (signal, state) in states.into_iter().filter(|(signal, _)| is_best(program.cell_of(*signal))) {
                 by_signal[signal.index()] = Some(state);
             }
         }
@@ -118,6 +124,12 @@ pub fn cone(graph: &Graph, signals: impl IntoIterator<Item = SignalId>) -> Vec<S
     graph.units().filter(|id| is_needed[id.index()]).collect()
 }
 
+/// Its plain signals and parts, and the reactors that those depend on.
+pub fn needed_by(selection: &Selection) -> Vec<SignalId> {
+    let (graph, wanted) = (selection.program.graph(), selection.holders());
+    cone(graph, wanted.iter().copied()).into_iter().filter(|&it| !graph.is_source(it)).chain(wanted).collect()
+}
+
 impl Evaluator {
     /// `graph` may differ from the program's. Sources then get the updates of their namesakes.
     pub fn new(
@@ -133,7 +145,8 @@ impl Evaluator {
             let taken = engine.take_over(&states.graph, |signal| states.get(&states.graph, signal));
             taken.map_err(|error| error.to_string())?;
         }
-        let mut evaluator = Self { program: program.clone(), engine, feeds: vec![], deltas: BTreeMap::new() };
+        let owned = BTreeSet::from_iter(owned.iter().copied()).into_iter().collect();
+        let mut evaluator = Self { program: program.clone(), engine, owned, feeds: vec![], deltas: BTreeMap::new() };
         evaluator.listen_to(program)?;
         Ok(evaluator)
     }
@@ -224,15 +237,46 @@ impl Evaluator {
         States { graph: self.graph().clone(), by_signal, cells: vec![], fresh: vec![], parting: vec![] }
     }
 
+    pub fn owns(&self, id: SignalId) -> bool {
+        self.owned.binary_search(&id).is_ok()
+    }
+
+    /// Without its copies of the reactors that it does not run.
+    pub fn own_states(&self) -> States {
+        let mut states = self.states();
+        (0..).zip(&mut states.by_signal).filter(|&(id, _)| !self.owns(SignalId(id))).for_each(|(_, it)| *it = None);
+        states
+    }
+
+    pub fn passed_on(&self) -> &[(SignalId, Passed)] {
+        self.engine.passed_on()
+    }
+
     /// Runs one wave, and reports the owned signals that changed, rising.
     pub fn step(&mut self, block: &Block, bench: &mut Bench, mut changed: impl FnMut(SignalId)) {
+        self.step_after(block, &[], bench, |signal, _| changed(signal));
+    }
+
+    /// The same after other engines, whose news it reads.
+    pub fn step_after(
+        &mut self,
+        block: &Block,
+        news: &[u8],
+        bench: &mut Bench,
+        mut changed: impl FnMut(SignalId, &Value),
+    ) {
         for quarantine in bench.quarantines {
-            for struck in quarantine.struck(&self.program, block.wave) {
-                let (own, theirs) = (self.graph(), self.program.graph());
-                let namesake = || own.find(theirs.name(struck));
-                if let Some(id) = theirs.part(struck).map_or_else(namesake, |_| theirs.predecessor(struck, own)) {
-                    strike(&mut self.engine, id, quarantine.key(), &quarantine.cause);
+            for Blow { struck, key, cause } in quarantine.blows(&self.program, block.wave) {
+                for struck in struck {
+                    let (own, theirs) = (self.graph(), self.program.graph());
+                    let namesake = || own.find(theirs.name(struck));
+                    if let Some(id) = theirs.part(struck).map_or_else(namesake, |_| theirs.predecessor(struck, own)) {
+                        strike(&mut self.engine, id, key, &cause);
+                    }
                 }
+            }
+            if quarantine.withholds(block.wave, false) && !bench.spared.contains(&quarantine.logged) {
+                bench.spared.extend(quarantine.spares(&self.program, &self.owned).then_some(quarantine.logged));
             }
         }
         bench.work_ns += WORK_NS_PER_WAVE;
@@ -242,13 +286,14 @@ impl Evaluator {
             bench.work_ns += WORK_NS_PER_BYTE * run.updates.len() as u64;
             write_run(&mut self.engine, run.updates, |place| slots[place]);
         }
+        import(&mut self.engine, news);
         let graph = self.graph().clone();
         bench.progress.wave.store(block.wave, Relaxed);
         self.deltas.clear();
         self.engine.run(&mut |signal, value| {
             self.deltas.extend(matches!(value, Value::Keys(_)).then(|| (signal, value.clone())));
             bench.work_ns += graph.cost_hint_ns(signal);
-            changed(signal);
+            changed(signal, value);
         });
     }
 }

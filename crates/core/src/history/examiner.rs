@@ -45,8 +45,18 @@ impl Examiner {
         state: &PlaybackState,
         is_wanted: impl Fn(SignalId) -> bool,
     ) -> Result<(), String> {
+        self.on_units(block, state, |id| is_wanted(state.program.graph().visible(id)))
+    }
+
+    /// The same for some plain signals and parts.
+    pub fn on_units(
+        &mut self,
+        block: Block,
+        state: &PlaybackState,
+        is_wanted: impl Fn(SignalId) -> bool,
+    ) -> Result<(), String> {
         if block.checkpoint {
-            self.pending = Some((block.wave, state.evaluator.states()));
+            self.pending = Some((block.wave, state.evaluator.own_states()));
         }
         let (Some((wave, replayed)), Some(chunk)) = (&self.pending, &block.chunk) else { return Ok(()) };
         // At a change of the graph, the checkpoint holds what the next program took over.
@@ -68,12 +78,12 @@ impl Examiner {
         };
         recorded.parting.iter().for_each(|it| compare(&replayed.graph, it.reactor, &it.value, it.outputs_hash));
         let graph = state.program.graph();
-        let is_compared = |signal| is_wanted(signal) && recorded.fresh.binary_search(&signal).is_err();
+        let is_compared = |id| is_wanted(id) && recorded.fresh.binary_search(&graph.visible(id)).is_err();
         // A part has no value, and a source's has no hash either.
         let has_evidence = |id| graph.part(id).is_none_or(|part| !graph.is_source(part.signal));
         // A change of the graph may also take a cell out of the replay's scope.
         let is_read = |id| recorded.cells.binary_search(&state.program.cell_of(id)).is_ok();
-        for signal in graph.units().filter(|&id| has_evidence(id) && is_read(id) && is_compared(graph.visible(id))) {
+        for signal in graph.units().filter(|&id| has_evidence(id) && is_read(id) && is_compared(id)) {
             match (recorded.get(graph, signal), replayed.get(graph, signal)) {
                 (Some(theirs), _) => compare(graph, signal, &theirs.value, theirs.outputs.hash),
                 (None, Some(_)) => return Err(format!("the checkpoint of wave {wave} lacks a signal")),

@@ -21,7 +21,7 @@ pub struct FrameReplay {
     examiner: Box<Examiner>,
     /// The last checkpoint that there is to compare with, if it may be needed.
     evidence: Wave,
-    /// For the program of this epoch, the replay's reactors of a user's kinds.
+    /// For the program of this epoch, the replay's reactors that run a user's code.
     doubted: (Option<u64>, FixedBitSet),
     /// Each with the wave up to which the replay must be borne out first.
     waiting: VecDeque<(Wave, Frame)>,
@@ -43,8 +43,7 @@ impl FrameReplay {
         bookmark: Bookmark,
         kinds: &Kinds,
     ) -> (Self, Wave) {
-        let may_doubt =
-            bookmark.since != cluster_state.view.since || !cluster_state.program.graph().own_kinds().is_empty();
+        let may_doubt = bookmark.since != cluster_state.view.since || !cluster_state.program.own_cells.is_empty();
         let evidence = if may_doubt { cluster_state.marks.checkpoint } else { 0 };
         let (scope, known) = (Scope::Selected(selection.clone()), Some(selection.program.clone()));
         let replay = Self {
@@ -101,9 +100,9 @@ impl FrameReplay {
         };
         let (epoch, doubted) = &mut self.doubted;
         if self.evidence > 0 && epoch.replace(state.program.epoch()) != Some(state.program.epoch()) {
-            let (graph, own_kinds) = (state.program.graph(), state.program.graph().own_kinds());
+            let graph = state.program.graph();
             let held = graph.ids().filter(|&signal| state.evaluator.value(signal).is_some());
-            *doubted = held.filter(|&signal| own_kinds.contains(graph.kind(signal))).map(SignalId::index).collect();
+            *doubted = held.filter(|&signal| graph.runs_own_code(signal)).map(SignalId::index).collect();
         }
         if !doubted.is_empty() || !self.waiting.is_empty() {
             self.examiner.on_block(block, state, |signal| doubted.contains(signal.index()))?;

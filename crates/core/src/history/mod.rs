@@ -13,6 +13,8 @@ pub(crate) mod export;
 pub(crate) mod format;
 pub(crate) mod frames;
 mod log_reader;
+mod pass;
+pub(crate) mod passes;
 pub(crate) mod playback;
 pub(crate) mod replay;
 pub(crate) mod restore;

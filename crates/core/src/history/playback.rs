@@ -2,7 +2,8 @@
 
 pub use super::evaluator::{Bench, Evaluator};
 
-use super::evaluator::{States, cone};
+use super::evaluator::{States, cone, needed_by};
+use super::pass::Pass;
 use crate::context::job::Task;
 use crate::context::pages::Home;
 use crate::dataflow::deduplicator::Deduplicator;
@@ -39,6 +40,8 @@ pub struct Playback {
     awaited: Vec<CellState>,
     /// On a node, they leave memory as it passes the checkpoints that have them.
     new_pages: NewPages,
+    /// All that its jobs have found to be [spared](Bench::spared).
+    pub(super) spared: BTreeSet<Wave>,
 }
 
 /// Which signals must have values.
@@ -47,6 +50,8 @@ pub enum Scope {
     Selected(Selection),
     /// This one and all upstream of it, sources too. With a key, only the parts that this needs.
     Upstream(String, Option<u64>),
+    /// What a selection needs of one cell. The news of the others must be brought to it.
+    Pass(Pass),
 }
 
 /// The state after one wave.
@@ -88,29 +93,26 @@ impl PlaybackState {
 }
 
 impl Scope {
-    fn owned(&self, program: &Arc<Program>) -> Vec<SignalId> {
+    /// The cells whose states these signals start from. Each has its own copy of what it reads of the others.
+    fn cells(&self, program: &Program, owned: &[SignalId]) -> Vec<CellId> {
+        let readers = owned.iter().take_while(|_| !matches!(self, Self::Pass(_)));
+        let inputs = readers.flat_map(|&signal| program.graph().uses(signal)).map(|(input, _)| input);
+        BTreeSet::from_iter(owned.iter().copied().chain(inputs).map(|signal| program.cell_of(signal)))
+            .into_iter()
+            .collect()
+    }
+
+    pub(super) fn owned(&self, program: &Arc<Program>) -> Vec<SignalId> {
         let graph = program.graph();
         match self {
+            Self::Pass(pass) => pass.owned(program),
             Self::All => graph.units().collect(),
             Self::Upstream(name, key) => {
                 cone(graph, graph.find(name).map(|id| key.map_or(id, |key| graph.id_of_key(id, key))))
             }
-            Self::Selected(selection) => {
-                let keys = selection.keys.clone().filter(|_| selection.program.graph().has_keys());
-                let wanted = Selection { keys, ..selection.on(program) }.holders();
-                let reactors = cone(graph, wanted.iter().copied()).into_iter().filter(|&it| !graph.is_source(it));
-                reactors.chain(wanted).collect()
-            }
+            Self::Selected(selection) => needed_by(&selection.replayed_on(program)),
         }
     }
-}
-
-/// The cells that have these signals or their inputs.
-fn cells_around(program: &Program, signals: &[SignalId]) -> Vec<CellId> {
-    let inputs = signals.iter().flat_map(|&signal| program.graph().uses(signal)).map(|(input, _)| input);
-    BTreeSet::from_iter(signals.iter().copied().chain(inputs).map(|signal| program.cell_of(signal)))
-        .into_iter()
-        .collect()
 }
 
 impl Playback {
@@ -129,6 +131,7 @@ impl Playback {
             is_supplied: false,
             awaited,
             new_pages: NewPages::default(),
+            spared: BTreeSet::new(),
         }
     }
 
@@ -172,7 +175,7 @@ impl Playback {
         owned: &[SignalId],
     ) -> Result<Option<States>, String> {
         self.found.forget_before(checkpoint.floor);
-        let cells = cells_around(program, owned);
+        let cells = self.scope.cells(program, owned);
         let stored: Vec<_> = cells.iter().filter_map(|&cell| checkpoint.stored(cell)).collect();
         let needed = || stored.iter().flat_map(|cell| cell.states()).chain(&checkpoint.deduplicators);
         let lacks = |state: &CellState| {
@@ -238,7 +241,7 @@ impl Playback {
             let recorded = self.read(&checkpoint, &program, &self.scope.owned(&program))?;
             self.state.as_mut().expect("it has begun").recorded = recorded;
         } else if has_pages {
-            let cells = cells_around(&program, &self.scope.owned(&program));
+            let cells = self.scope.cells(&program, &self.scope.owned(&program));
             let states = cells.into_iter().filter_map(|cell| checkpoint.cells.get(cell as usize)).cloned().collect();
             let home = Home { states, wave: checkpoint.wave, owner: None };
             self.new_pages.page_out(checkpoint.wave, home.into()).run(&Progress::default(), &mut 0);

@@ -6,6 +6,7 @@ use super::explain::Explainer;
 use super::export::Pager;
 use super::frames::FrameReplay;
 use super::log_reader::{Haul, LogReader, blobs_of};
+use super::passes::Passes;
 use super::playback::Playback;
 use super::seek::Probed;
 use super::series::Tabulator;
@@ -38,10 +39,13 @@ pub struct Replay {
     /// While that is only of their heads, to learn whether they are too large.
     weighed: Option<Arc<Home>>,
     after: Wave,
+    /// It has failed because its states are.
+    pub is_too_large: bool,
 }
 
 pub enum Subject {
     Frames(FrameReplay),
+    Passes(Box<Passes>),
     Explain(Explainer),
     /// Looks at one block.
     Probe,
@@ -76,11 +80,24 @@ impl Replay {
     /// Reads the waves in `after + 1..=last`.
     pub fn new(subject: Subject, after: Wave, last: Wave) -> Self {
         let log_reader = LogReader::new(after, last);
-        Self { log_reader, subject: Ok(Box::new(subject)), withheld: None, state_fetch: None, weighed: None, after }
+        Self {
+            log_reader,
+            subject: Ok(Box::new(subject)),
+            withheld: None,
+            state_fetch: None,
+            weighed: None,
+            after,
+            is_too_large: false,
+        }
     }
 
     pub fn job(&self) -> Option<JobId> {
         self.subject.as_ref().err().copied()
+    }
+
+    /// Whether it has come to an end of its own.
+    pub fn is_done(&self) -> bool {
+        matches!(self.subject.as_deref(), Ok(Subject::Passes(passes)) if passes.is_done())
     }
 
     pub fn invariant(&self) -> Invariant {
@@ -91,7 +108,12 @@ impl Replay {
         self.log_reader.invariant()
     }
 
-    pub fn resume(&mut self, subject: Box<Subject>) {
+    pub fn resume(&mut self, mut subject: Box<Subject>) {
+        if let Subject::Passes(passes) = &mut *subject
+            && passes.begin_next_pass()
+        {
+            self.log_reader = LogReader::new(self.after, Wave::MAX);
+        }
         self.subject = Ok(match *subject {
             Subject::Waiting(subject, blocks) => {
                 self.log_reader.refill(blocks);
@@ -102,7 +124,10 @@ impl Replay {
     }
 
     pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) -> Result<(), Refusal> {
-        let Ok(subject) = &mut self.subject else { return Ok(()) };
+        let (false, Ok(subject)) = (self.is_done(), &mut self.subject) else { return Ok(()) };
+        // Any node can run one cell.
+        let bytes_max =
+            if matches!(**subject, Subject::Passes(_)) { usize::MAX } else { state_bytes_max(cx, cluster_state) };
         let withheld = cluster_state.view.quarantines.iter().filter(|quarantine| quarantine.is_withheld()).count();
         if *self.withheld.get_or_insert(withheld) != withheld {
             return Err(Refusal::Unavailable(
@@ -122,7 +147,7 @@ impl Replay {
             if let Some((states, found)) = playback.take_awaited() {
                 let home = Arc::new(Home { states, wave: self.after, owner: None });
                 let bytes = home.states.iter().map(|state| state.bytes).sum::<usize>();
-                self.state_fetch = Some(Box::new(match bytes > state_bytes_max(cx, cluster_state) {
+                self.state_fetch = Some(Box::new(match bytes > bytes_max {
                     true => StateFetch::new(cx, self.weighed.insert(home).states.clone(), Reach::Head, found),
                     false => StateFetch::hot(cx, home, found),
                 }));
@@ -134,7 +159,7 @@ impl Replay {
                 self.state_fetch = None;
                 match self.weighed.take() {
                     Some(home) => {
-                        check_size(cx, &home.states, &found)?;
+                        check_size(cx, &home.states, &found).inspect_err(|_| self.is_too_large = true)?;
                         self.state_fetch = Some(StateFetch::hot(cx, home, found).into());
                     }
                     None => playback.supply(found),
@@ -190,6 +215,7 @@ impl Subject {
             | Self::Explain(Explainer { playback, .. })
             | Self::Series(Tabulator { playback, .. })
             | Self::SetAside(Lister { playback, .. }) => Some(playback),
+            Self::Passes(passes) => Some(&mut passes.playback),
             Self::Probe | Self::Export(_) | Self::Waiting(..) => None,
         }
     }
@@ -215,9 +241,10 @@ impl Task for ReplayStep {
         if blocks.iter().any(|block| block.blobs.contents.len() < blobs_of(block).count()) {
             return Ok((Box::new(Subject::Waiting(self.subject, blocks)), Yield::Nothing));
         }
-        let mut bench = Bench { quarantines: &self.quarantines, progress, work_ns: 0, budget_ns: REPLAY_STEP_NS };
+        let mut bench = Bench { budget_ns: REPLAY_STEP_NS, ..Bench::unlimited(&self.quarantines, progress) };
         let found = match &mut *self.subject {
             Subject::Frames(replay) => Ok(Yield::Frames(replay.run(blocks, &mut bench)?)),
+            Subject::Passes(passes) => Ok(Yield::Frames(passes.run(blocks, &mut bench)?)),
             Subject::Explain(explainer) => {
                 explainer.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::Explanation))
             }
@@ -233,6 +260,9 @@ impl Task for ReplayStep {
             }
         };
         *work_ns += bench.work_ns;
+        if let Some(playback) = self.subject.playback() {
+            playback.spared.append(&mut bench.spared);
+        }
         Ok((self.subject, found.map_err(Refusal::Invalid)?))
     }
 }

@@ -27,6 +27,7 @@ impl<R: Read> Archive<R> {
         let in_force = |it: Quarantine| {
             Quarantine::new(it.reactor.clone(), it.from, it.logged, it.cause.clone(), it.is_withheld())
                 .of(it.extent().clone())
+                .barring(it.bars().cloned().collect())
         };
         dedup_table.quarantines.extend(late.map(in_force));
         drop(found);

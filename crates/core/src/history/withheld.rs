@@ -1,16 +1,18 @@
 //! Keeps from clients the waves that a quarantine has changed after they may have been seen.
 
 use super::evaluator::cone;
+use super::playback::Playback;
+use crate::protocol::Selection;
 use crate::protocol::quarantine::Quarantine;
 use crate::protocol::view::ClusterState;
 use crate::types::{Refusal, Wave};
-use wavefront_graph::SignalId;
+use std::collections::BTreeSet;
 
 /// The guard of one reader, whose waves rise.
 #[derive(Default)]
 pub struct Withheld {
     /// The `logged` waves of the quarantines that its signals were found not to depend on.
-    cleared: Vec<Wave>,
+    cleared: BTreeSet<Wave>,
 }
 
 fn all(cluster_state: &ClusterState) -> impl Iterator<Item = &Quarantine> {
@@ -23,32 +25,29 @@ pub fn end(cluster_state: &ClusterState) -> Wave {
 }
 
 impl Withheld {
-    /// A frame that is no snapshot also tells of the wave before it. `signals` gives them by their present numbers.
-    pub fn check<S: AsRef<[SignalId]>>(
+    /// Only the graph of a quarantine's own waves tells what depended on it, and a playback has been through that.
+    pub fn learn_from(&mut self, playback: &Playback) {
+        self.cleared.extend(&playback.spared);
+    }
+
+    /// The same for a reader of the runners. The selection is on the program of this wave.
+    pub fn learn_of(
         &mut self,
         cluster_state: &ClusterState,
-        signals: impl Fn() -> S,
+        Selection { program, signals, .. }: &Selection,
         wave: Wave,
-        is_snapshot: bool,
-    ) -> Result<(), Refusal> {
-        let graph = cluster_state.program.graph();
-        for quarantine in
-            all(cluster_state).filter(|it| (it.from..it.logged + Wave::from(!is_snapshot)).contains(&wave))
-        {
-            if self.cleared.contains(&quarantine.logged) {
-                continue;
-            }
-            // Under an earlier graph, any signal may have depended on it.
-            let struck = quarantine.struck(&cluster_state.program, quarantine.from);
-            let is_struck = |signal: &SignalId| struck.binary_search(signal).is_ok();
-            if struck.is_empty()
-                || quarantine.from <= cluster_state.view.since
-                || cone(graph, signals().as_ref().iter().copied()).iter().any(is_struck)
+    ) {
+        for quarantine in all(cluster_state).filter(|it| it.withholds(wave, false)) {
+            if !self.cleared.contains(&quarantine.logged)
+                && quarantine.spares(program, &cone(program.graph(), signals.iter().copied()))
             {
-                return Err(Refusal::HistoryGone { oldest: quarantine.logged });
+                self.cleared.insert(quarantine.logged);
             }
-            self.cleared.push(quarantine.logged);
         }
-        Ok(())
+    }
+
+    pub fn check(&self, cluster_state: &ClusterState, wave: Wave, is_snapshot: bool) -> Result<(), Refusal> {
+        let found = all(cluster_state).find(|it| it.withholds(wave, is_snapshot) && !self.cleared.contains(&it.logged));
+        found.map_or(Ok(()), |quarantine| Err(Refusal::HistoryGone { oldest: quarantine.logged }))
     }
 }

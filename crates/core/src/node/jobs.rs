@@ -39,7 +39,7 @@ impl Node {
     /// Tells the leader once this node is ready for the program on offer.
     pub(super) fn prepare_for_change(&mut self) {
         if let Some(next) = self.follower.program(self.cells.succession.epoch)
-            && self.cells.prepare_for(&mut self.cx, next)
+            && self.cells.prepare_for(&mut self.cx, self.follower.cluster_state.as_ref(), next)
         {
             self.follower.tell_leader(&mut self.cx, FollowerMessage::Fit(next.epoch(), Ok(())));
         }

@@ -163,7 +163,13 @@ impl Node {
             },
 
             Message::Scan(id, request) => {
-                self.cells.on_scan(cx, self.follower.cluster_state.as_ref(), (from, id), request)
+                let mut request = Some(request);
+                self.serve(|_, inquiries, around| {
+                    request = request.take().and_then(|it| inquiries.on_scan(around, (from, id), it))
+                });
+                if let Some(request) = request {
+                    self.cells.on_scan(&mut self.cx, self.follower.cluster_state.as_ref(), (from, id), request);
+                }
             }
             Message::Scanned(id, cell, reply) => self.inquiries.scans.on_reply(cx, from, id, cell, reply),
 

@@ -107,11 +107,10 @@ pub(super) fn lay_out(graph: &Graph, cut: &Cut) -> (Vec<Part>, Vec<Route>, Index
     (drafts.into_iter().zip(crate::program::plan::estimate_ns(graph, cut)).map(Part::of).collect(), routes, index)
 }
 
-/// Those that run a user's kind. If the graph has any, this opens most of it.
+/// Those that run a user's kind, if only as a price. If the graph has any, this opens most of it.
 pub(super) fn own_cells(graph: &Graph, cells: &[Part]) -> Vec<CellId> {
-    let kinds = graph.own_kinds();
-    let is_own = |id: SignalId| !graph.is_source(id) && kinds.contains(graph.kind(id));
-    let has_own = |part: &Part| !kinds.is_empty() && part.owned().into_iter().map(|id| graph.visible(id)).any(is_own);
+    let has_any = graph.runs_any_own_code();
+    let has_own = |part: &Part| has_any && part.owned().into_iter().any(|id| graph.runs_own_code(graph.visible(id)));
     (0..).zip(cells).filter(|(_, part)| has_own(part)).map(|(cell, _)| cell).collect()
 }
 

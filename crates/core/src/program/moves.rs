@@ -224,11 +224,11 @@ impl Bridge {
         Ok(answers)
     }
 
-    /// The old graph's reactors of authors' kinds whose outputs do not go on, rising.
+    /// The old graph's reactors that run authors' code and whose outputs do not go on, rising.
     fn ended(&self) -> impl Iterator<Item = SignalId> {
-        let (graph, own_kinds) = (&self.old.graph, self.old.graph.own_kinds());
+        let graph = &self.old.graph;
         let ends = |was: &SignalId| self.heirs[was.index()].is_none_or(|heir| self.converts(heir).is_some());
-        let is_users = move |&was: &SignalId| own_kinds.contains(graph.kind(graph.visible(was)));
+        let is_users = move |&was: &SignalId| graph.runs_own_code(graph.visible(was));
         graph.units().filter(|&was| !graph.is_source(graph.visible(was))).filter(ends).filter(is_users)
     }
 

@@ -224,7 +224,8 @@ impl DedupTable {
     }
 
     /// A quarantine is part of a reactor's state, and goes where that goes.
-    pub fn lift_quarantines(&mut self, bridge: &Bridge) {
+    pub fn lift_quarantines(&mut self, bridge: &Bridge, wave: Wave) {
+        self.quarantines.iter_mut().for_each(|known| known.end_bars(bridge.new.graph(), wave));
         self.quarantines.iter_mut().filter(|known| !bridge.keeps_state(&known.reactor)).for_each(Quarantine::lift);
     }
 

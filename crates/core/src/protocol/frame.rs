@@ -3,7 +3,7 @@
 use crate::program::Program;
 use crate::types::Wave;
 use std::sync::Arc;
-use wavefront_graph::{SignalId, Value};
+use wavefront_graph::{KeyDelta, SignalId, Value};
 
 /// A value's place in a frame, and a place among its keys.
 type Place = (usize, usize);
@@ -54,6 +54,28 @@ impl Frame {
             (nth, from) = rest.map_or((nth + 1, 0), |rest| (nth, rest));
         }
         (values, (nth < self.values.len()).then_some((nth, from)))
+    }
+
+    /// Leaves one value for each signal with `per`, of which each cell has reported its own keys.
+    pub(crate) fn join_parts(values: &mut Vec<(SignalId, Value)>) {
+        let (mut joined, mut rest) = (Vec::with_capacity(values.len()), std::mem::take(values).into_iter().peekable());
+        while let Some((signal, value)) = rest.next() {
+            let Value::Keys(first) = value else {
+                joined.push((signal, value));
+                continue;
+            };
+            let mut deltas = vec![first];
+            while let Some((_, Value::Keys(delta))) = rest.next_if(|&(next, _)| next == signal) {
+                deltas.push(delta);
+            }
+            let whole = if deltas.iter().any(KeyDelta::is_whole) {
+                KeyDelta::merged(&deltas)
+            } else {
+                KeyDelta::joined(&deltas)
+            };
+            joined.push((signal, Value::Keys(whole)));
+        }
+        *values = joined;
     }
 
     pub fn is_empty(&self) -> bool {

@@ -13,7 +13,7 @@ pub struct Jury {
     pub seats: Vec<Option<Juror>>,
     /// The wave by which a juror last left, or 0 if that was before the leader's log begins.
     pub number: Wave,
-    /// No earlier juror has voted on this wave or a later one. It is never below the number of any earlier jury.
+    /// No earlier juror has voted on this wave or a later one.
     pub since: Wave,
 }
 
@@ -22,10 +22,20 @@ impl Jury {
         self.seats.iter().take(voters(wave < self.since)).flatten().copied()
     }
 
+    /// The next jury may fill these with runners that vote on the wave.
+    pub fn vacancies(&self, wave: Wave) -> usize {
+        self.seats.iter().filter(|seat| seat.is_none() && wave >= self.since).count()
+    }
+
     /// While the most senior runner releases alone, any other releases only what that one has. `None` for the senior.
     pub fn beside_lone_runner(&self, own: Juror) -> Option<Self> {
         let senior = self.seats.first().copied().flatten();
         (senior != Some(own)).then(|| Self { seats: vec![senior, Some(own)], ..*self })
+    }
+
+    /// Whether a ballot that names the jury of this number may be of this one, or of an earlier one.
+    pub fn has_heard_of(&self, number: Wave) -> bool {
+        number <= self.number.max(self.since)
     }
 
     pub fn jurors(&self) -> impl Iterator<Item = Juror> {

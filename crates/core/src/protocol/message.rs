@@ -586,7 +586,7 @@ pub struct RunnerReport {
     pub readings_set_aside: Option<u64>,
 }
 
-/// A runner's word that it will never release this wave.
+/// A runner's word that it will never release this wave, unless it is only [in doubt](Self::is_doubt).
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Stuck {
     pub reactor: SignalId,
@@ -599,13 +599,22 @@ pub struct Stuck {
 }
 
 impl Stuck {
+    /// One ballot differs from the runner's, and the one that would decide is late. It proves nothing.
+    pub fn doubt(reactor: SignalId, wave: Wave) -> Self {
+        Self { reactor, wave, failure: Failure::Disagreed, is_first: false, has_timed_out: true }
+    }
+
+    pub fn is_doubt(&self) -> bool {
+        self.failure == Failure::Disagreed && self.has_timed_out
+    }
+
     pub fn is_worth_retrying(&self) -> bool {
         matches!(self.failure, Failure::Unfinished { was_patient: false, .. })
     }
 
     /// Whether it should try again now, where no quarantine is possible.
     pub fn may_retry(&self) -> bool {
-        self.is_worth_retrying() || self.has_timed_out
+        self.is_worth_retrying() || (self.has_timed_out && !self.is_doubt())
     }
 }
 

@@ -4,8 +4,9 @@ use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::types::Wave;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops::Range;
-use wavefront_graph::{Engine, Graph, SignalId};
+use wavefront_graph::{Engine, Graph, PriceBar, SignalId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quarantine {
@@ -17,15 +18,47 @@ pub struct Quarantine {
     marks: Marks,
 }
 
+/// What a quarantine does to some plain reactors or parts in one wave.
+pub struct Blow {
+    /// Rising.
+    pub struck: Vec<SignalId>,
+    pub key: Option<u64>,
+    pub cause: String,
+}
+
 impl Quarantine {
     pub fn new(reactor: String, from: Wave, logged: Wave, cause: String, is_withheld: bool) -> Self {
-        Self { reactor, from, logged, cause, marks: Marks { is_lifted: false, is_withheld, extent: Extent::Whole } }
+        let marks = Marks { is_lifted: false, is_withheld, extent: Extent::Whole, bars: vec![] };
+        Self { reactor, from, logged, cause, marks }
     }
 
     #[must_use]
     pub fn of(mut self, extent: Extent) -> Self {
         self.marks.extent = extent;
         self
+    }
+
+    /// Only from version 5 on.
+    #[must_use]
+    pub fn barring(mut self, bars: Vec<PriceBar>) -> Self {
+        self.marks.bars = bars.into_iter().map(|bar| (bar, Wave::MAX)).collect();
+        self
+    }
+
+    /// The users' prices that no reader is to run any more.
+    pub fn bars(&self) -> impl Iterator<Item = &PriceBar> {
+        self.marks.bars.iter().filter(|&&(_, last)| last == Wave::MAX).map(|(bar, _)| bar)
+    }
+
+    /// Ends the bars of prices that the graph after this wave has no trace of, so that they bar no later namesake.
+    pub fn end_bars(&mut self, graph: &Graph, wave: Wave) {
+        for (bar, last) in &mut self.marks.bars {
+            let price = bar.price.as_deref().and_then(|name| graph.find(name));
+            let is_there = price.is_some_and(|it| graph.has_own_kind(it) && graph.kind(it) == bar.kind);
+            if !is_there && graph.runners_of(bar).next().is_none() {
+                *last = wave.min(*last);
+            }
+        }
     }
 
     pub fn extent(&self) -> &Extent {
@@ -51,49 +84,89 @@ impl Quarantine {
         self.marks.is_withheld
     }
 
+    /// A frame that is no snapshot also tells of the wave before it.
+    pub fn withholds(&self, wave: Wave, is_snapshot: bool) -> bool {
+        self.is_withheld() && (self.from..self.logged + Wave::from(!is_snapshot)).contains(&wave)
+    }
+
+    /// Whether it changes none of these plain signals and parts. The program is that of its own waves.
+    pub fn spares(&self, program: &Program, ids: &[SignalId]) -> bool {
+        let struck = self.struck(program);
+        !struck.is_empty() && ids.iter().all(|id| struck.binary_search(id).is_err())
+    }
+
     /// A change of the graph has since removed or replaced the reactor.
     pub fn is_lifted(&self) -> bool {
         self.marks.is_lifted
     }
 
-    /// The kind that the reactor gives up running for earlier prices, if that is all. It then keeps its state.
-    pub fn faulty_price(&self) -> Option<&str> {
-        wavefront_graph::guard::faulty_price(&self.cause)
+    /// The price that it blames in place of the reactor, which then keeps its state.
+    pub fn faulty_price(&self) -> Option<PriceBar> {
+        PriceBar::blamed_by(&self.cause)
     }
 
-    pub fn strikes_in(&self, wave: Wave) -> bool {
-        wave == self.from || (wave == self.logged && self.faulty_price().is_some())
+    pub fn strikes_in(&self, graph: &Graph, wave: Wave) -> bool {
+        let is_later_edit = wave > self.logged && graph.edit_wave() == Some(wave);
+        wave == self.from
+            || (wave == self.logged && self.faulty_price().is_some())
+            || ((wave == self.logged || is_later_edit) && !self.marks.bars.is_empty())
     }
 
-    /// The plain reactors and the parts that it takes effect on in this wave, rising.
-    ///
-    /// All readers of a faulty price give it up, or each would cost a time-out. Other cells may have released the waves
-    /// before `logged`, so their readers do so only then.
-    pub fn struck(&self, program: &Program, wave: Wave) -> Vec<SignalId> {
-        let Some(reactor) = self.strikes_in(wave).then(|| program.graph().find(&self.reactor)).flatten() else {
-            return vec![];
-        };
+    /// All that run a barred price give it up. Cells that do not wait for the reactor's may have released the waves
+    /// before `logged`, so theirs do so only then. Each later edit may bring more.
+    pub fn blows(&self, program: &Program, wave: Wave) -> Vec<Blow> {
+        let (graph, mut blows) = (program.graph(), vec![]);
+        if !self.strikes_in(graph, wave) {
+            return blows;
+        }
+        let mut waiting = BTreeSet::new();
+        if let Some(reactor) = graph.find(&self.reactor).filter(|_| wave <= self.logged) {
+            waiting = with_downstream(program, &self.extent().ids(graph, reactor));
+            let struck = self.struck_for_its_cause(program, reactor, wave);
+            blows.push(Blow { struck, key: self.key(), cause: self.cause.clone() });
+        }
+        for (bar, _) in self.marks.bars.iter().filter(|&&(_, last)| wave <= last) {
+            let is_due = |&id: &SignalId| wave >= self.logged || waiting.contains(&program.cell_of(id));
+            let struck = graph.runners_of(bar).flat_map(|it| graph.units_of(it)).filter(is_due).collect();
+            blows.push(Blow { struck, key: None, cause: bar.to_string() });
+        }
+        blows.iter_mut().for_each(|blow| blow.struck.sort_unstable());
+        blows
+    }
+
+    fn struck_for_its_cause(&self, program: &Program, reactor: SignalId, wave: Wave) -> Vec<SignalId> {
         let (graph, own) = (program.graph(), self.extent().ids(program.graph(), reactor));
-        let mut struck = match self.faulty_price() {
-            Some(kind) => {
+        match self.faulty_price() {
+            // Version 4 names only a kind, and has no bars.
+            Some(PriceBar { price: None, kind, .. }) => {
                 let is_due = |&id: &SignalId| {
                     wave == self.logged || own.iter().any(|&it| program.cell_of(it) == program.cell_of(id))
                 };
-                graph
-                    .fellow_readers(reactor, kind)
-                    .into_iter()
-                    .flat_map(|it| graph.units_of(it))
-                    .filter(is_due)
-                    .collect()
+                let fellows = graph.fellow_readers(reactor, &kind);
+                fellows.into_iter().flat_map(|it| graph.units_of(it)).filter(is_due).collect()
             }
+            price if price.is_some() || wave != self.from => vec![],
             // No sum is right without one of its partial sides.
-            None if matches!(self.extent(), Extent::Parts { is_partial: true, .. }) => {
+            _ if matches!(self.extent(), Extent::Parts { is_partial: true, .. }) => {
                 own.into_iter().chain(graph.holders_of(reactor)).collect()
             }
-            None => own,
-        };
-        struck.sort_unstable();
-        struck
+            _ => own,
+        }
+    }
+
+    /// The plain reactors and the parts whose waves from `from` on it changes, rising.
+    pub fn struck(&self, program: &Program) -> Vec<SignalId> {
+        let struck = self.blows(program, self.from).into_iter().flat_map(|blow| blow.struck);
+        BTreeSet::from_iter(struck).into_iter().collect()
+    }
+
+    /// The cells that may have run waves that would differ with it.
+    pub fn rewound(&self, program: &Program) -> BTreeSet<CellId> {
+        let struck = self.struck(program);
+        match self.is_withheld() {
+            true => with_downstream(program, &struck),
+            false => struck.into_iter().map(|id| program.cell_of(id)).collect(),
+        }
     }
 
     /// Whether the reactor is an error by it, in the graph that is in force.
@@ -104,6 +177,17 @@ impl Quarantine {
     pub fn lift(&mut self) {
         self.marks.is_lifted = true;
     }
+}
+
+/// The cells of these plain reactors or parts, and all that wait for those.
+fn with_downstream(program: &Program, ids: &[SignalId]) -> BTreeSet<CellId> {
+    let (mut cells, mut unvisited) = (BTreeSet::new(), Vec::from_iter(ids.iter().map(|&id| program.cell_of(id))));
+    while let Some(cell) = unvisited.pop() {
+        if cells.insert(cell) {
+            unvisited.extend(&program.cells[cell as usize].downstream);
+        }
+    }
+    cells
 }
 
 /// Whether the cell runs nothing of the reactor that has this id or part.
@@ -171,6 +255,8 @@ struct Marks {
     is_lifted: bool,
     is_withheld: bool,
     extent: Extent,
+    /// Each with the last wave in which it is handed out.
+    bars: Vec<(PriceBar, Wave)>,
 }
 
 /// Format 1 has a bool here, and the next two have flags.
@@ -181,11 +267,13 @@ enum StoredMarks {
     Withheld,
     Both,
     Keyed(bool, bool, Extent),
+    Barring(bool, bool, Extent, Vec<(PriceBar, Wave)>),
 }
 
 impl From<Marks> for StoredMarks {
-    fn from(Marks { is_lifted, is_withheld, extent }: Marks) -> Self {
+    fn from(Marks { is_lifted, is_withheld, extent, bars }: Marks) -> Self {
         match (is_lifted, is_withheld) {
+            _ if !bars.is_empty() => Self::Barring(is_lifted, is_withheld, extent, bars),
             _ if extent != Extent::Whole => Self::Keyed(is_lifted, is_withheld, extent),
             (false, false) => Self::None,
             (true, false) => Self::Lifted,
@@ -203,8 +291,11 @@ impl From<StoredMarks> for Marks {
             StoredMarks::Withheld => (false, true, Extent::Whole),
             StoredMarks::Both => (true, true, Extent::Whole),
             StoredMarks::Keyed(is_lifted, is_withheld, extent) => (is_lifted, is_withheld, extent),
+            StoredMarks::Barring(is_lifted, is_withheld, extent, bars) => {
+                return Self { is_lifted, is_withheld, extent, bars };
+            }
         };
-        Self { is_lifted, is_withheld, extent }
+        Self { is_lifted, is_withheld, extent, bars: vec![] }
     }
 }
 
@@ -232,7 +323,7 @@ mod tests {
         let in_cell = |name| of(name, Extent::in_cell(&program, id(name), cell));
         let cells = |it: &Quarantine| {
             let it: Quarantine = postcard::from_bytes(&encode(it)).unwrap();
-            std::collections::BTreeSet::from_iter(it.struck(&program, 5).into_iter().map(|id| program.cell_of(id)))
+            std::collections::BTreeSet::from_iter(it.struck(&program).into_iter().map(|id| program.cell_of(id)))
         };
         let (key, parts) = (of("owed", Extent::Key(7)), in_cell("owed"));
         assert_eq!([cells(&key), cells(&parts)], [[cell].into(), [cell].into()]);

@@ -62,6 +62,11 @@ impl Selection {
         }
     }
 
+    /// The same for a replay, which brings every key where there are no key spaces.
+    pub(crate) fn replayed_on(&self, program: &Arc<Program>) -> Self {
+        Self { keys: self.keys.clone().filter(|_| self.program.graph().has_keys()), ..self.on(program) }
+    }
+
     pub(crate) fn wants_all_keys(&self) -> bool {
         let graph = self.program.graph();
         self.keys.is_none() && self.signals.iter().any(|&signal| graph.is_keyed(signal))

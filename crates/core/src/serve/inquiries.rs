@@ -1,7 +1,7 @@
 //! Clients' questions about the past. Each finds its checkpoint through the leader, and is then replayed on this node.
 
 use super::Surroundings;
-use super::scans::Scans;
+use super::scans::{self, Scans};
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::history::aside::Lister;
@@ -13,12 +13,13 @@ use crate::history::series::Tabulator;
 use crate::history::withheld::{self, Withheld};
 use crate::ingest::gateway::Asker;
 use crate::program::Program;
+use crate::program::plan::CellId;
 use crate::protocol::bookmark::{Bookmark, Bracket};
 use crate::protocol::cursor::Cursor;
-use crate::protocol::findings::{Explanation, Finding, Inquiry};
+use crate::protocol::findings::{Explanation, Finding, Inquiry, Scanned};
 use crate::protocol::fragment::Fragment;
-use crate::protocol::message::{Answer, Question};
-use crate::protocol::scan::Sought;
+use crate::protocol::message::{Answer, Message, Question};
+use crate::protocol::scan::{Order, Place, ScanId, ScanPage, ScanReply, ScanRequest, Sought};
 use crate::protocol::state::Hash;
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Reply, RequestId, Selection};
@@ -46,6 +47,8 @@ struct Case {
     token: u64,
     /// A seek has none.
     request: Option<RequestId>,
+    /// Nor has a series that a scan on this node wants, as the page of this cell.
+    scan: Option<(NodeId, ScanId, CellId)>,
     opened_us: Micros,
     goal: Goal,
     replay: Option<Replay>,
@@ -133,12 +136,29 @@ fn found(finding: Finding) -> Step {
     Ok(Some(Outcome::Found(finding)))
 }
 
+/// A scan that hears nothing asks again, and may do without this node.
+fn scan_reply(reply: Reply) -> Option<ScanReply> {
+    match reply {
+        Reply::Found(Finding::Scanned(Scanned { wave, time_ms, mut pages, .. })) => {
+            Some(ScanReply::Page(ScanPage { wave, time_ms, place: Place::default(), next: None, bytes: pages.pop()? }))
+        }
+        Reply::Refused(Refusal::Invalid(cause)) => Some(ScanReply::Failed(cause)),
+        Reply::Refused(Refusal::HistoryGone { oldest }) => Some(ScanReply::Passed(oldest)),
+        _ => None,
+    }
+}
+
 impl Inquiries {
     pub fn open(&mut self, around: &mut Surroundings, request: RequestId, inquiry: Inquiry) {
         match &inquiry {
             Inquiry::Series(program, query) if let Holders::Owners(holders) = query.holders(program.graph()) => {
                 let cells = BTreeSet::from_iter(holders.into_iter().map(|holder| program.cell_of(holder)));
                 let cells = cells.into_iter().map(|cell| (cell, Sought::Series(query.clone()))).collect();
+                return self.scans.open(around, request, program.clone(), cells);
+            }
+            // Each of its cell's runners replays it, so that two can agree.
+            Inquiry::Series(program, query) if scans::is_doubted(program, query) => {
+                let cells = vec![(program.cell_of(query.signal), Sought::Series(query.clone()))];
                 return self.scans.open(around, request, program.clone(), cells);
             }
             Inquiry::Values(selection) => {
@@ -156,16 +176,54 @@ impl Inquiries {
             }
             _ => {}
         }
-        if self.open.values().filter(|case| case.request.is_some()).count() >= OPEN_MAX {
+        if self.is_full() {
             return around.cx.reply(request, Reply::Refused(Refusal::Overloaded));
         }
         let token = self.add(around.cx, Some(request), Goal::Page);
         self.advance(around, token, |case, around| case.begin(around, inquiry));
     }
 
+    fn is_full(&self) -> bool {
+        self.open.values().filter(|case| case.request.is_some() || case.scan.is_some()).count() >= OPEN_MAX
+    }
+
+    /// Takes an order for a series that no single cell can tell, and gives any other request back.
+    pub fn on_scan(
+        &mut self,
+        around: &mut Surroundings,
+        (from, id): (NodeId, ScanId),
+        request: ScanRequest,
+    ) -> Option<ScanRequest> {
+        let is_its = |case: &Case| case.scan.is_some_and(|(node, own, _)| (node, own) == (from, id));
+        let program = &around.cluster_state.program;
+        match &request {
+            ScanRequest::Open(order)
+                if let Order { sought: Sought::Series(query), course, cell, wave, .. } = &**order
+                    && *course == around.cluster_state.view.course()
+                    && matches!(query.holders(program.graph()), Holders::Upstream) =>
+            {
+                if !self.is_full() && !self.open.values().any(is_its) {
+                    let goal = Goal::Series { program: program.clone(), query: query.clone(), wave: Some(*wave) };
+                    let token = self.add(around.cx, None, Goal::Page);
+                    self.advance(around, token, |case, around| {
+                        case.scan = Some((from, id, *cell));
+                        case.pursue(around, goal)
+                    });
+                }
+                return None;
+            }
+            ScanRequest::End => self.open.retain(|_, case| !is_its(case)),
+            _ => {}
+        }
+        Some(request)
+    }
+
     fn add(&mut self, cx: &mut Context, request: Option<RequestId>, goal: Goal) -> u64 {
         let (token, opened_us) = (cx.rng.random(), cx.mono_us());
-        self.open.insert(token, Case { token, request, opened_us, goal, replay: None, seal_us: None, backup: None });
+        self.open.insert(
+            token,
+            Case { token, request, scan: None, opened_us, goal, replay: None, seal_us: None, backup: None },
+        );
         token
     }
 
@@ -195,8 +253,12 @@ impl Inquiries {
             Ok(Outcome::Found(finding)) => Reply::Found(finding),
             Err(refusal) => Reply::Refused(refusal),
         };
-        if let Some(request) = self.open.remove(&token).and_then(|case| case.request) {
-            around.cx.reply(request, reply);
+        match (self.open.remove(&token), reply) {
+            (Some(Case { request: Some(request), .. }), reply) => around.cx.reply(request, reply),
+            (Some(Case { scan: Some((node, id, cell)), .. }), reply) => {
+                scan_reply(reply).into_iter().for_each(|it| around.cx.send(node, Message::Scanned(id, cell, it)))
+            }
+            _ => {}
         }
     }
 
@@ -364,10 +426,11 @@ impl Case {
     }
 
     /// Each explanation tells which wave the next must be of, so however old a change is, nothing is searched.
-    fn on_explained(&mut self, around: &mut Surroundings, explanation: Explanation) -> Step {
+    fn on_explained(&mut self, around: &mut Surroundings, subject: &mut Subject, explanation: Explanation) -> Step {
         let Goal::Explain { signal, key, wave, round } = &mut self.goal else { return Ok(None) };
-        let signals = around.cluster_state.program.graph().find(signal);
-        Withheld::default().check(around.cluster_state, || signals.as_slice(), *wave, false)?;
+        let mut withheld = Withheld::default();
+        subject.playback().into_iter().for_each(|playback| withheld.learn_from(playback));
+        withheld.check(around.cluster_state, *wave, false)?;
         let crossed = explanation.alarm.as_ref().and_then(|alarm| Some(alarm.crossed.as_ref()?.wave));
         let (signal, key) = (signal.clone(), *key);
         let (wave, round) = match (std::mem::replace(round, Round::Only), explanation.last_change, crossed) {
@@ -486,7 +549,7 @@ impl Case {
 
     fn on_replayed(&mut self, around: &mut Surroundings, replayed: Replayed) -> Step {
         match (replayed?, &mut self.goal) {
-            ((_, Yield::Explanation(explanation)), _) => self.on_explained(around, explanation),
+            ((mut subject, Yield::Explanation(explanation)), _) => self.on_explained(around, &mut subject, explanation),
             ((_, Yield::SetAside(report)), _) => found(Finding::SetAside(report)),
             ((_, Yield::Series(scanned)), _) => found(Finding::Scanned(scanned)),
             ((_, Yield::Page(page)), _) => found(Finding::Page(page)),

@@ -3,6 +3,7 @@
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::history::frames::FrameReplay;
+use crate::history::passes::Passes;
 use crate::history::replay::{Replay, Subject};
 use crate::protocol::bookmark::Bookmark;
 use crate::protocol::feeds::Goal;
@@ -36,6 +37,7 @@ pub struct Lanes {
     /// The wave at whose checkpoint the last lane was to begin.
     sought: Wave,
     is_seeking: bool,
+    is_by_cell: bool,
 }
 
 struct Lane {
@@ -54,20 +56,28 @@ impl Lanes {
         selection: Selection,
         goal: Goal,
         bookmark: Bookmark,
+        is_by_cell: bool,
     ) -> Self {
         let (sought, stretch) = match goal {
             Goal::FramesAfter(wave) => (wave, cluster_state.marks.checkpoint.saturating_sub(wave) / STRETCHES),
             Goal::SnapshotAt(_) => (0, Wave::MAX),
         };
         let (lanes, stretch) = (VecDeque::new(), stretch.max(STRETCH_WAVES_MIN));
-        let mut lanes = Self { selection, lanes, stretch, made: (0, 0), jobs: 0, misses: 0, sought, is_seeking: false };
+        let mut lanes =
+            Self { selection, lanes, stretch, made: (0, 0), jobs: 0, misses: 0, sought, is_seeking: false, is_by_cell };
         lanes.add(cx, cluster_state, goal, bookmark, sought);
         lanes
     }
 
     fn add(&mut self, cx: &Context, cluster_state: &ClusterState, goal: Goal, bookmark: Bookmark, after: Wave) {
-        let (frames, last) = FrameReplay::new(cluster_state, self.selection.clone(), goal, bookmark, &cx.kinds);
-        let replay = Replay::new(Subject::Frames(frames), bookmark.wave, last);
+        let replay = if self.is_by_cell {
+            let passes =
+                Passes::new(self.selection.clone(), (after, cluster_state.marks.checkpoint), bookmark, &cx.kinds);
+            Replay::new(Subject::Passes(passes.into()), bookmark.wave, Wave::MAX)
+        } else {
+            let (frames, last) = FrameReplay::new(cluster_state, self.selection.clone(), goal, bookmark, &cx.kinds);
+            Replay::new(Subject::Frames(frames), bookmark.wave, last)
+        };
         self.lanes.push_back(Lane { replay, after, reached: after, waiting: VecDeque::new(), waiting_bytes: 0 });
     }
 
@@ -107,6 +117,11 @@ impl Lanes {
 
     pub fn replays_mut(&mut self) -> impl Iterator<Item = &mut Replay> {
         self.lanes.iter_mut().map(|lane| &mut lane.replay)
+    }
+
+    /// Whether its replay has ended, and all its frames have left.
+    pub fn is_spent(&self) -> bool {
+        self.lanes.iter().all(|lane| lane.replay.is_done() && lane.waiting.is_empty())
     }
 
     /// The last wave of a lane.
@@ -180,7 +195,8 @@ mod tests {
         let graph = Graph::new(&GraphSpec::default(), &Kinds::standard()).unwrap();
         let selection = Selection::lenient(Genesis::new(graph, 1).unwrap().program().clone(), [].into());
         let (lanes, stretch, made) = (VecDeque::new(), STRETCH_WAVES_MIN, (512, bytes));
-        Lanes { selection, lanes, stretch, made, jobs, misses: 0, sought: 0, is_seeking: false }.next_stretch()
+        Lanes { selection, lanes, stretch, made, jobs, misses: 0, sought: 0, is_seeking: false, is_by_cell: false }
+            .next_stretch()
     }
 
     #[test]

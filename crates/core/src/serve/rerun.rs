@@ -3,7 +3,7 @@
 use super::lanes::Lanes;
 use super::{Step, Surroundings, tell};
 use crate::context::job::JobId;
-use crate::history::replay::{Replay, Replayed, Yield};
+use crate::history::replay::{Replay, Replayed, Subject, Yield};
 use crate::history::withheld::Withheld;
 use crate::protocol::Selection;
 use crate::protocol::feeds::{End, FeedId, FeedReply, Goal, HANDFUL_BYTES};
@@ -17,6 +17,8 @@ pub struct Rerun {
     /// What is still owed.
     goal: Goal,
     lanes_max: usize,
+    /// Its state has turned out too large to be replayed all at once.
+    is_by_cell: bool,
     /// `None` until the leader has told where to begin.
     lanes: Option<Lanes>,
     /// Whether the hub is ready for more.
@@ -38,7 +40,18 @@ impl Rerun {
         // Each lane would hold all those keys again.
         let has_keys = selection.signals.iter().any(|&signal| selection.program.graph().rests_on_keys(signal));
         let lanes_max = if has_keys { 1 } else { lanes_max };
-        Self { token, id, selection, goal, lanes_max, lanes: None, may_send: true, withheld, moved_us }
+        Self {
+            token,
+            id,
+            selection,
+            goal,
+            lanes_max,
+            is_by_cell: false,
+            lanes: None,
+            may_send: true,
+            withheld,
+            moved_us,
+        }
     }
 
     pub fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> Step {
@@ -57,7 +70,8 @@ impl Rerun {
             // An answer for its earlier lanes may come late.
             (Answer::Located(bookmark), None, goal) if bookmark.wave <= goal.wave() => {
                 cx.debug("replay", format!("from wave {}", bookmark.wave));
-                self.lanes = Some(Lanes::new(cx, cluster_state, self.selection.clone(), goal, bookmark));
+                self.lanes =
+                    Some(Lanes::new(cx, cluster_state, self.selection.clone(), goal, bookmark, self.is_by_cell));
             }
             _ => {}
         }
@@ -81,7 +95,11 @@ impl Rerun {
     }
 
     pub fn on_replayed(&mut self, around: &mut Surroundings, job: JobId, replayed: Replayed) -> Step {
-        let (subject, found) = replayed.map_err(|refusal| around.refuse(refusal))?;
+        let (mut subject, found) = replayed.map_err(|refusal| around.refuse(refusal))?;
+        if matches!(&*subject, Subject::Passes(passes) if passes.is_done()) {
+            around.cx.debug("replayed_by_cell", format!("after wave {}", self.goal.wave()));
+        }
+        subject.playback().into_iter().for_each(|playback| self.withheld.learn_from(playback));
         if let Some(lanes) = &mut self.lanes {
             lanes.on_replayed(job, subject, if let Yield::Frames(frames) = found { frames } else { vec![] });
         }
@@ -101,8 +119,17 @@ impl Rerun {
         let Some(lanes) = &mut self.lanes else { return Ok(()) };
         // The frames that lead up to a missing wave go first, so that their sinks ask for that one next.
         if let Err(refusal) = lanes.flush(around.cx, around.cluster_state) {
+            let is_too_large = lanes.replays().any(|replay| replay.is_too_large);
             self.send_up_to(around, usize::MAX)?;
+            // A sink is owed its waves, while a read can ask for less.
+            if is_too_large && matches!(self.goal, Goal::FramesAfter(_)) {
+                (self.is_by_cell, self.lanes_max) = (true, 1);
+                return self.locate_again(around);
+            }
             return self.on_failed(around, refusal);
+        }
+        if lanes.is_spent() {
+            return self.locate_again(around);
         }
         if let Some(wave) = lanes.seek(around.cluster_state, self.lanes_max) {
             around.ask(self.token, Question::Locate(wave));
@@ -115,6 +142,10 @@ impl Rerun {
         if !matches!(refusal, Refusal::HistoryGone { oldest } if oldest <= self.goal.wave()) {
             return Err(around.refuse(refusal));
         }
+        self.locate_again(around)
+    }
+
+    fn locate_again(&mut self, around: &mut Surroundings) -> Step {
         around.cx.debug("replay_located_again", String::new());
         around.ask(self.token, Question::Locate(self.goal.wave()));
         self.lanes = None;
@@ -128,10 +159,8 @@ impl Rerun {
     fn send_up_to(&mut self, around: &mut Surroundings, bytes: usize) -> Step {
         let (cluster_state, mut refusal) = (around.cluster_state, None);
         let mut frames = self.lanes.as_mut().map_or(vec![], |lanes| lanes.take(bytes));
-        // It may have begun under an earlier graph.
-        let signals = || self.selection.on(&cluster_state.program).signals;
         let allowed = frames.iter().take_while(|frame| {
-            refusal = self.withheld.check(cluster_state, signals, frame.wave, frame.snapshot).err();
+            refusal = self.withheld.check(cluster_state, frame.wave, frame.snapshot).err();
             refusal.is_none()
         });
         let allowed = allowed.count();

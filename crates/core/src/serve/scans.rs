@@ -16,6 +16,7 @@ use bytes::Bytes;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use wavefront_graph::SeriesQuery;
 
 const OPEN_MAX: usize = 4096;
 /// Of scans that read several cells. Each keeps their state of its wave in memory.
@@ -52,11 +53,33 @@ struct Source {
     /// Of the page after that.
     next: Option<Place>,
     asked: Option<Retry>,
+    /// Whether a page counts only once two runners have made it, and each one's copy of the next.
+    is_compared: bool,
+    copies: BTreeMap<NodeId, (Bytes, Option<Place>)>,
 }
 
 impl Source {
     fn new(cell: CellId, sought: Sought) -> Self {
-        Self { cell, sought, nodes: vec![], page: None, next: Some(Place::default()), asked: None }
+        Self {
+            cell,
+            sought,
+            nodes: vec![],
+            page: None,
+            next: Some(Place::default()),
+            asked: None,
+            is_compared: false,
+            copies: BTreeMap::new(),
+        }
+    }
+
+    /// Takes a runner's copy of the next page, and tells whether that may leave.
+    fn bears_out(&mut self, from: NodeId, copy: (Bytes, Option<Place>)) -> bool {
+        let is_agreed = !self.is_compared || self.copies.iter().any(|(&node, other)| node != from && *other == copy);
+        match is_agreed {
+            true => self.copies.clear(),
+            false => _ = self.copies.insert(from, copy),
+        }
+        is_agreed
     }
 
     fn has_begun(&self) -> bool {
@@ -67,6 +90,11 @@ impl Source {
     fn rank(&self) -> Option<u32> {
         self.page.as_ref().map(|&(rank, _)| rank).or(self.next.map(|next| next.rank))
     }
+}
+
+/// Whether working it out runs a user's price.
+pub fn is_doubted(program: &Program, query: &SeriesQuery) -> bool {
+    !program.own_cells.is_empty() && query.step_ms.is_some() && program.graph().runs_own_price(query.signal)
 }
 
 fn unavailable(cause: &str) -> Refusal {
@@ -179,7 +207,8 @@ impl Scan {
         let source = &mut self.sources[nth];
         match reply {
             ScanReply::Page(ScanPage { wave, time_ms, place, next, bytes }) => {
-                if source.page.is_none() && source.next == Some(place) {
+                if source.page.is_none() && source.next == Some(place) && source.bears_out(from, (bytes.clone(), next))
+                {
                     (source.page, source.next, source.asked) = (Some((place.rank, bytes)), next, None);
                     source.nodes.sort_by_key(|&node| node != from);
                     (self.wave, self.time_ms, self.has_shares) =
@@ -250,16 +279,26 @@ impl Scan {
             }
             let (request, count) = if source.has_begun() {
                 source.nodes.retain(|&node| view.is_up(node));
-                (ScanRequest::Page { cell, wave, place }, if repeats < 2 { 1 } else { usize::MAX })
+                (
+                    ScanRequest::Page { cell, wave, place },
+                    if repeats < 2 && !source.is_compared { 1 } else { usize::MAX },
+                )
             } else {
                 source.nodes = view.producers(&Producer::Cell(cell)).to_vec();
+                let is_doubted = matches!(&source.sought, Sought::Series(query) if is_doubted(&self.program, query));
+                source.is_compared = is_doubted && view.is_paired;
+                let is_exact = is_exact || is_doubted;
                 let order = Order { course: view.course(), cell, sought: source.sought.clone(), wave, is_exact };
                 (ScanRequest::Open(order.into()), usize::MAX)
             };
-            if source.nodes.is_empty() && source.has_begun() {
+            if source.nodes.len() <= usize::from(source.is_compared) && source.has_begun() {
                 return Err(Some(unavailable("the nodes that held the wave of this read are gone")));
             }
-            source.nodes.iter().take(count).for_each(|&node| cx.send(node, Message::Scan(self.id, request.clone())));
+            let awaited = Vec::from_iter(source.nodes.iter().filter(|node| !source.copies.contains_key(node)));
+            if awaited.is_empty() && source.copies.len() > 1 {
+                return Err(Some(unavailable("no two copies of this series agree: a price is not deterministic")));
+            }
+            awaited.into_iter().take(count).for_each(|&node| cx.send(node, Message::Scan(self.id, request.clone())));
         }
         Ok(())
     }

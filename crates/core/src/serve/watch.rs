@@ -159,8 +159,8 @@ impl Watch {
             && let Some((wave, slices)) = self.next_wave(cluster_state, saved)
         {
             let (since, is_snapshot) = (self.since, self.position.is_none());
-            let signals = || self.selection.on(&cluster_state.program).signals;
-            self.withheld.check(cluster_state, signals, wave, is_snapshot).map_err(|it| around.refuse(it))?;
+            self.withheld.learn_of(cluster_state, &self.selection, wave);
+            self.withheld.check(cluster_state, wave, is_snapshot).map_err(|it| around.refuse(it))?;
             (self.position, self.moved_us) = (Some(wave), around.cx.mono_us());
             self.at_hub_bytes += weight_bytes(&slices);
             tell(around.cx, self.id, FeedReply::Slices { wave, since, is_snapshot, slices });

@@ -26,6 +26,7 @@ pub(crate) use bugs::planted;
 pub use config::*;
 pub use ids::*;
 pub(crate) use invariant::{Invariant, holds};
+pub(crate) use progress::Outlook;
 pub use progress::Progress;
 pub use receipt::*;
 pub use share::is_within_share;

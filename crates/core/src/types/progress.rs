@@ -1,18 +1,41 @@
 //! How a job tells a watchdog which wave it is in. The thread's own `Watch` tells the reactor.
 
+#![expect(clippy::disallowed_types, reason = "a watchdog reads the outlook from its own thread")]
+
 use super::Wave;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use wavefront_graph::{Graph, SignalId};
+
+/// The graph in force and the next, while a change is on offer.
+#[derive(Default)]
+pub struct Outlook(Mutex<Option<[Arc<Graph>; 2]>>);
+
+impl Outlook {
+    pub fn graphs(&self) -> MutexGuard<'_, Option<[Arc<Graph>; 2]>> {
+        self.0.lock().expect("nothing panics while it is held")
+    }
+}
 
 /// Where a job is, for a watchdog on another thread.
 #[derive(Default)]
 pub struct Progress {
     pub(crate) wave: AtomicU64,
     pub(crate) key_bytes: AtomicU64,
+    pub(crate) outlook: Option<Arc<Outlook>>,
 }
 
 impl Progress {
     pub fn wave(&self) -> Wave {
         self.wave.load(Relaxed)
+    }
+
+    /// Whether an edit that waits for the job is to drop this reactor's state.
+    pub fn is_unwanted(&self, reactor: SignalId) -> bool {
+        self.outlook.as_ref().and_then(|outlook| outlook.graphs().clone()).is_some_and(|[old, new]| {
+            let reactor = old.visible(reactor);
+            new.find(old.name(reactor)).is_none_or(|namesake| !new.inherits(namesake, &old, reactor))
+        })
     }
 
     /// The size of the changes of keys that it has worked out, by which the simulator can make keyed reactors slow.

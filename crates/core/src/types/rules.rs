@@ -162,6 +162,13 @@ pub fn keeps_jurors<T: PartialEq>(old: &[T], new: &[T]) -> bool {
     new.starts_with(&old[..old.len().min(JURORS)])
 }
 
+/// Whether every juror stays but for those that have retired. They have no ballot on the waves that they never got, so
+/// their successors may vote on those.
+pub fn keeps_other_jurors<T: PartialEq>(old: &[T], new: &[T], has_retired: impl Fn(&T) -> bool) -> bool {
+    let mut seats = new.iter();
+    old.iter().take(JURORS).filter(|it| !has_retired(it)).all(|it| seats.next() == Some(it))
+}
+
 /// Whether no runner can have released a wave. The `unknown` ones have not said that they never will. The `seconders`
 /// have, but computed its outputs.
 pub fn is_unseen(unknown: usize, seconders: usize, is_paired: bool) -> bool {

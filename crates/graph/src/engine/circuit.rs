@@ -13,9 +13,10 @@ use super::taps::Feeding;
 use super::{Alarm, AlarmRun, Marks, Outputs, Passed, Slot};
 use crate::author::reactor::Moment;
 use crate::graph::tables::Lists;
-use crate::guard::{Watch, faulty_price, on_signal};
+use crate::guard::{Watch, on_signal};
 use crate::keys::KeyedCircuit;
 use crate::live::{Board, Tallied, Wires};
+use crate::metering::prices::PriceBar;
 use crate::runner::{Call, Outcome, Runner};
 use crate::{Change, Graph, Sender, SetAside, SignalId, Value};
 use std::collections::BTreeSet;
@@ -367,6 +368,6 @@ impl Circuit {
         let owned = &mut self.reactors[place];
         self.unsaved.insert(owned.slot);
         owned.runner.quarantine(cause);
-        self.marked.insert_all(faulty_price(cause).is_none().then_some(owned.wake_edge).as_slice());
+        self.marked.insert_all(PriceBar::blamed_by(cause).is_none().then_some(owned.wake_edge).as_slice());
     }
 }

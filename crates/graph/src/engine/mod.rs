@@ -176,7 +176,7 @@ impl Engine {
     /// From the next wave on, the reactor's value is this error and its code is never called again.
     /// Does nothing if it is not owned here, or is in quarantine already.
     /// A part of a keyed reactor keeps its state, and each of its keys shows the error.
-    /// See also [`faulty_price`](crate::guard::faulty_price).
+    /// See also [`PriceBar::blamed_by`](crate::PriceBar::blamed_by).
     pub fn quarantine(&mut self, reactor: SignalId, cause: &str) {
         either!(&mut self.0, quarantine(reactor, cause))
     }

@@ -5,7 +5,7 @@ use super::facts::Facts;
 use super::taps::Supply;
 use crate::metering::amounts::Amounts;
 use crate::metering::piece::Piece;
-use crate::metering::prices::{Price, priced};
+use crate::metering::prices::{Price, barring, priced};
 use crate::rows::{FORGOTTEN, RowPage, SeriesQuery, Sheet, UNPRICED};
 use crate::store::Lost;
 use crate::{Data, Result, SignalId, WaveTime};
@@ -48,11 +48,10 @@ impl Circuit {
             Some(part) => next_key = self.keyed.write_rows(part, facts, first_key, &mut sheet),
             None if graph.is_source(holder) => facts.write_updates(&mut sheet),
             None if query.step_ms.is_some() => {
-                let shown = self.runner(holder).and_then(|runner| runner.keys());
-                facts.write_growth(
-                    shown.into_iter().flat_map(|keys| keys.table().iter()).map(|(key, _)| key),
-                    &mut sheet,
-                );
+                let runner = self.runner(holder);
+                let shown = runner.and_then(|runner| runner.keys()).into_iter().flat_map(|keys| keys.table().iter());
+                let barred = runner.and_then(|runner| runner.barred.clone());
+                barring(&barred, || facts.write_growth(shown.map(|(key, _)| key), &mut sheet));
             }
             None => {
                 let runner = self.runner(holder).expect("its owner is asked");

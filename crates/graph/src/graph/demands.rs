@@ -4,6 +4,7 @@
 
 use super::Setup;
 use super::concerns::Concern;
+use super::own_prices::OwnPrices;
 use super::paths::Paths;
 use crate::author::ports::Port;
 use crate::traits::Purpose;
@@ -42,6 +43,7 @@ pub(super) struct Demands {
     has_redefinitions: bool,
     pub concerns: OnceLock<BTreeMap<SignalId, Concern>>,
     pub paths: OnceLock<Paths>,
+    pub own_prices: OnceLock<OwnPrices>,
 }
 
 /// A signal that some reactor reads or has read over time.
@@ -202,6 +204,7 @@ impl Graph {
                 has_redefinitions: self.has_redefinitions(),
                 concerns: OnceLock::new(),
                 paths: OnceLock::new(),
+                own_prices: OnceLock::new(),
             };
             let mut watched = BTreeSet::new();
             self.left_tracks().for_each(|(id, tracking)| demands.add_track([id].into_iter(), tracking));

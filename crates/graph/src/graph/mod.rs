@@ -19,6 +19,7 @@ pub mod limits;
 pub mod lineage;
 mod naming;
 mod order;
+mod own_prices;
 mod packed;
 pub(crate) mod partition;
 mod paths;

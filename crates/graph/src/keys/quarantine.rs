@@ -1,19 +1,17 @@
 //! What a part of a keyed reactor no longer runs. Its state stays, and so do all other parts.
 
 use super::{KeyMap, News};
-use crate::guard::faulty_price;
-use crate::metering::prices::Barred;
+use crate::metering::prices::{Barred, PriceBar, add_bar};
 use crate::{Error, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Quarantine {
     /// What each of the part's keys shows, if none of them runs.
     all: Option<Value>,
     keys: BTreeMap<u64, Value>,
-    /// The users' kinds that it does not run for earlier prices.
+    /// The users' prices that it does not run.
     pub price_kinds: Option<Barred>,
     /// The part has not run since the last was added.
     is_new: bool,
@@ -24,11 +22,8 @@ impl Quarantine {
     pub fn add(&mut self, reactor: &str, key: Option<u64>, cause: &str) {
         let shown = || Error::new(cause).into_value(reactor);
         self.is_new = true;
-        match (faulty_price(cause), key) {
-            (Some(kind), _) => {
-                let kinds = Arc::make_mut(self.price_kinds.get_or_insert_default());
-                kinds.extend((!kinds.iter().any(|known| known == kind)).then(|| kind.to_owned()));
-            }
+        match (PriceBar::blamed_by(cause), key) {
+            (Some(bar), _) => add_bar(&mut self.price_kinds, bar),
             (None, Some(key)) => _ = self.keys.entry(key).or_insert_with(shown),
             (None, None) => _ = self.all.get_or_insert_with(shown),
         }

@@ -136,7 +136,7 @@ impl Formula {
         for (_, term) in &self.0 {
             board.signals.push(match term {
                 Term::Source(_, leaf) => Live::new(value_of(leaf).ok_or(Unworked::Forgotten)?, Role::Readings),
-                Term::Reactor(setup, slots) => match run_afresh(setup, slots, &board, self, at_ms) {
+                Term::Reactor(setup, slots) => match run_afresh(setup, slots, &board, self, None, at_ms) {
                     Err(prices::Unworked::LooksBack(_)) if self.1 > RuleSet::Two => return Err(Unworked::LooksBack),
                     Err(prices::Unworked::Barred) => return Err(Unworked::Barred),
                     Ok((value, _)) | Err(prices::Unworked::LooksBack(value)) => Live::new(value, Role::Values),

@@ -41,7 +41,7 @@ pub(crate) enum Form {
     /// The keys of a keyed output follow, and then the state's own form.
     Keyed,
     /// The kinds of prices that the reactor no longer runs. Another form follows.
-    Barred(Vec<String>),
+    Barred(Vec<crate::PriceBar>),
     /// What the reactor has [counted](crate::past::counted) follows, and then another form.
     Counted,
     /// Likewise its [habits](crate::author::former_inputs).

@@ -74,6 +74,32 @@ fn a_bill_that_gives_up_a_price_kind_goes_by_what_was_shown_or_is_unknown() {
 }
 
 #[test]
+fn a_bar_of_one_key_and_price_leaves_all_other_bills_right() {
+    let keyed = |name, kind, inputs: &[&str]| json!({"name": name, "kind": kind, "per": "meter", "inputs": inputs});
+    let spec = json!({
+        "keys": {"meter": {"expected": 10, "retain_days": 9}},
+        "sources": [{"name": "spot", "per": "meter"}, {"name": "use", "per": "meter"}],
+        "reactors": [keyed("price", "same", &["spot"]), keyed("bill", "bill", &["price", "use"]),
+            keyed("sound", "same", &["spot"]), keyed("other", "bill", &["sound", "use"])],
+    });
+    let graph = std::sync::Arc::new(Graph::new(&serde_json::from_value(spec).unwrap(), &kinds()).unwrap());
+    let [spot, used, bill, other] = ["spot", "use", "bill", "other"].map(|name| graph.find(name).unwrap());
+    let all = Vec::from_iter(graph.units());
+    let mut engine = Engine::new(graph.clone(), &all, &mut |_| None).unwrap();
+    let bar = PriceBar::new("price", "same", BarredKeys::One(0)).to_string();
+    graph.units_of(bill).chain(graph.units_of(other)).for_each(|part| engine.quarantine(part, &bar));
+    for (wave, source, value) in [(1, spot, 3), (2, used, 10)] {
+        let saved = std::collections::BTreeMap::from_iter(engine.save());
+        engine = Engine::new(graph.clone(), &all, &mut |id| saved.get(&id).cloned()).unwrap();
+        engine.begin(wave, 5000 + wave);
+        (0..2).for_each(|key| engine.write_int(engine.slot(source).unwrap(), key, value, Some(1000 * wave)));
+        engine.run(&mut |_, _| {});
+    }
+    assert!(engine.key_value(bill, 0).unwrap().is_error());
+    assert_eq!([(bill, 1), (other, 0)].map(|(id, key)| engine.key_value(id, key)), [Some(&Value::Int(30)); 2]);
+}
+
+#[test]
 fn the_fellows_of_a_reader_are_those_that_run_the_same_price() {
     let bill = |name, price| reactor(name, "bill", &[price, "meter"], json!(null));
     let signals = [

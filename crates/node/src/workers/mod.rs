@@ -29,13 +29,17 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, Thread};
 use std::time::Instant;
 use watchdog::{Limits, WATCH_EVERY_US, Watchdog};
-use wavefront_core::{Input, Job, JobId, Manners, Micros, Progress};
+use wavefront_core::{Input, Job, JobId, Manners, Micros, Progress, Wave};
+use wavefront_graph::SignalId;
 use wavefront_graph::guard::{Activity, Sighting, Stop, Watch};
 
 /// Its threads then get a tenth of a core that another thread wants too.
 const BACKGROUND_NICENESS: i32 = 10;
 /// How often long jobs are looked for while the node is awake anyway, and else while jobs wait.
 const PASS_EVERY_US: (Micros, Micros) = (1_000, 5_000);
+
+/// How many time-outs an edit waits for all the runs of one wave, of a reactor that it removes or replaces.
+const UNWANTED_PATIENCE: u64 = 10;
 
 /// A [`Job`], or a stand-in for one in tests.
 pub trait Work: Send + 'static {
@@ -58,6 +62,15 @@ pub trait Work: Send + 'static {
 /// A view of running work from outside.
 pub trait Probe: Send + 'static {
     fn stuck(&self, call: Sighting, cause: String) -> Input;
+
+    fn wave(&self) -> Wave {
+        0
+    }
+
+    /// See [`Progress::is_unwanted`].
+    fn is_unwanted(&self, _: SignalId) -> bool {
+        false
+    }
 }
 
 impl Work for (Job, Pages) {
@@ -85,7 +98,15 @@ impl Work for (Job, Pages) {
 
 impl Probe for (JobId, Arc<Progress>) {
     fn stuck(&self, call: Sighting, cause: String) -> Input {
-        Input::Stuck { job: self.0, reactor: call.signal, key: call.key, wave: self.1.wave(), cause }
+        Input::Stuck { job: self.0, reactor: call.signal, key: call.key, wave: self.wave(), cause }
+    }
+
+    fn wave(&self) -> Wave {
+        self.1.wave()
+    }
+
+    fn is_unwanted(&self, reactor: SignalId) -> bool {
+        self.1.is_unwanted(reactor)
     }
 }
 
@@ -129,6 +150,21 @@ struct Running<P> {
     thread: Pid,
     /// When it was first seen, and its thread's time on a processor then.
     seen: Option<(Micros, Micros)>,
+    /// The signal and the wave in which it was last seen, and for how long it has been.
+    stay: Option<((SignalId, Wave), Micros)>,
+}
+
+impl<P: Probe> Running<P> {
+    /// The time-out is for each key, so many keys can hold up a wave for hours, and with it the edit that would end that.
+    fn halt_if_unwanted(&mut self, elapsed_us: Micros, timeout_us: Micros) {
+        let Some(signal) = self.watch.look().and_then(|call| call.signal) else { return };
+        let place = (signal, self.probe.wave());
+        let stayed_us = self.stay.filter(|&(last, _)| last == place).map_or(0, |(_, us)| us + elapsed_us);
+        self.stay = Some((place, stayed_us));
+        if stayed_us >= timeout_us.saturating_mul(UNWANTED_PATIENCE) && self.probe.is_unwanted(signal) {
+            self.watch.halt(Some(signal));
+        }
+    }
 }
 
 impl<W: Work> Workers<W> {
@@ -274,6 +310,7 @@ impl<P: Probe> Worker<P> {
     /// Returns a report if this worker is lost.
     fn look(&mut self, elapsed_us: Micros, timeout_us: Micros) -> Option<Input> {
         let mut job = self.watched.job.lock();
+        job.iter_mut().for_each(|job| job.halt_if_unwanted(elapsed_us, timeout_us));
         let Some(Running { probe, watch, patience: (for_runs, beside_runs), manners, .. }) = job.as_ref() else {
             self.watchdog.seen_for_us = 0;
             return None;
@@ -309,7 +346,9 @@ fn work<W: Work>(watched: &Watched<W::Probe>, queue: &Mutex<Queue<W>>, mailbox: 
     loop {
         let work = next.unwrap_or_else(|| wait_for_work(queue));
         let (probe, patience, manners) = (work.probe(), work.patience(), work.manners());
-        *watched.job.lock() = Some(Running { probe, watch: watch.clone(), patience, manners, thread, seen: None });
+        watch.halt(None);
+        *watched.job.lock() =
+            Some(Running { probe, watch: watch.clone(), patience, manners, thread, seen: None, stay: None });
         let done = watched.guard.protect(&|| watch.look().is_some(), || work.run());
         if watched.job.lock().take().is_none() {
             return;

@@ -623,6 +623,8 @@ impl World<'_> {
         self.health.duty.on_event(name);
         if name == "waves_withheld" {
             self.ledger.withheld_ends.extend(detail.rsplit(' ').next().and_then(|last| last.parse::<u64>().ok()));
+            // Once this is saved, the status no longer lists an earlier quarantine of the same reactor.
+            self.status(node).into_iter().for_each(|status| self.ledger.on_quarantines(&status.quarantined));
         }
         if name == "disk_failed" && detail.ends_with("it has no room") {
             self.health.history.overrun.insert(node);

@@ -29,6 +29,12 @@ fn a_copy_that_is_outvoted_costs_no_wave() {
 }
 
 #[test]
+fn nor_does_it_while_its_cell_moves() {
+    let reached = simulation("one-errs-in-a-move").check(0..12).reached;
+    assert!(reached.contains_key("twins_disagree") && !reached.contains_key("waves_withheld"));
+}
+
+#[test]
 fn a_newcomer_overrules_no_value_that_was_released() {
     assert!(simulation("newcomer-sides-with-the-outvoted").check(0..16).reached.contains_key("waves_withheld"));
 }

@@ -66,3 +66,20 @@ fn a_users_graph_with_keys_stays_right_through_failures_and_expiry() {
     assert!(has_billed.load(Ordering::Relaxed));
     assert!(["series_read", "wave_explained"].iter().all(|visit| sweep.reached.contains_key(*visit)));
 }
+
+#[test]
+fn sinks_resume_cell_by_cell_where_the_state_is_too_large_for_one_replay() {
+    let scenario = r#"
+        nodes = 3
+        seconds = 10
+        graph.changes = [{ at = 3 }, { at = 7 }]
+        traffic = { updates_per_s = 15, batch = 3, keys = 6, dated = 1 }
+        clients = { named = 2, rewinding = 3, visits_per_s = 0 }
+        settings = { replay_state_bytes = 1, history_memory_bytes = 65536 }
+        fault = [{ at = 5, do = "kill", nodes = "all", for = 0.5 }]"#;
+    let sweep = Simulation::new(Kinds::standard().kind::<Highest>("highest"))
+        .graph(GraphSpec::from_toml(GRAPH).unwrap())
+        .scenario(Scenario::from_toml(scenario).unwrap())
+        .check(0..3);
+    assert!(sweep.reached.contains_key("replayed_by_cell"));
+}

@@ -46,7 +46,7 @@ impl Leader {
     pub(in crate::control) fn send_to_roots(&mut self, cx: &mut Context, wave: Wave, mut spreads: Spreads) {
         if !spreads.is_empty()
             && self.sequencer.shares.last() == wave
-            && self.dedup_table.quarantines.iter().all(|it| !it.strikes_in(wave))
+            && self.dedup_table.quarantines.iter().all(|it| !it.strikes_in(self.program.graph(), wave))
         {
             let course = self.course();
             let is_current = |root| self.peers.get(root).is_some_and(|peer| peer.generation == Some(course.generation));

@@ -59,6 +59,8 @@ impl Leader {
             let disk_bytes = |node| self.retention.disk(node).map_or(0, |disk| disk.room);
             self.placement.review(cx, roster, &self.peers, &self.pace, &replay, disk_bytes);
             self.sequencer.shares.set_last_waves(self.placement.retirements.last_waves().clone());
+            let retired = self.placement.retirements.ended(&self.placement.assignments);
+            retired.for_each(|retired| self.seeding.on_retired(&self.peers, retired));
             self.seeding.is_stale = true;
             self.announced.assigned_us = Some(cx.mono_us());
         }

@@ -75,7 +75,7 @@ impl Hold {
     }
 
     pub fn on_collected(&mut self, mut pack: Pack) {
-        pack.dedup_table.lift_quarantines(&self.bridge);
+        pack.dedup_table.lift_quarantines(&self.bridge, self.wave);
         self.step = Step::Collected(pack);
     }
 

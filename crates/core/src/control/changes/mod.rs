@@ -516,7 +516,7 @@ impl Leader {
         self.checkpoints.switch(checkpoint, bytes, blob_refs);
         (self.changes.unsplit, self.changes.refused) = Default::default();
         self.changes.writers_turn = (shards > 0).then(|| WritersTurn::new(cx, &self.peers, self.replicator.latency_us));
-        self.dedup_table.lift_quarantines(&bridge);
+        self.dedup_table.lift_quarantines(&bridge, self.sequencer.last);
         (self.sequencer.tail, self.sequencer.shares) = (Default::default(), Outlet::new(self.sequencer.last, true));
         self.placement = Placement::new(cx, &program, shards, assignments, take(&mut self.placement.keepers));
         self.inspector = Inspector::new(&program, &[]);

@@ -8,7 +8,7 @@ use crate::protocol::block::{Block, LogCommand, Runners};
 use crate::protocol::jury::{Juror, Jury};
 use crate::types::Wave;
 use crate::types::roster::Incarnation;
-use crate::types::rules::{JURORS, keeps_jurors};
+use crate::types::rules::{JURORS, keeps_jurors, keeps_other_jurors};
 
 pub struct Enrolment {
     /// For each cell, since the checkpoint.
@@ -23,6 +23,8 @@ struct Entry {
     /// As in [`Jury`].
     number: Wave,
     since: Wave,
+    /// Those that it drops after they have retired, each with the last wave that it got. Only their leader knows.
+    retired: Vec<(Incarnation, Wave)>,
 }
 
 /// The processes that may have run a wave.
@@ -39,22 +41,30 @@ impl Enrolment {
         for block in blocks {
             for log_command in &block.log_commands {
                 if let LogCommand::Enrol(runners) = log_command {
-                    enrolment.push(block.wave, runners.clone());
+                    enrolment.push(block.wave, runners.clone(), |_| None);
                 }
             }
         }
         enrolment
     }
 
-    pub fn push(&mut self, wave: Wave, runners: Runners) {
-        if let Some(entries) = self.cells.get_mut(runners.cell as usize) {
-            let (number, since) = match entries.last() {
-                None => (0, wave),
-                Some(last) if keeps_jurors(&last.runners.processes, &runners.processes) => (last.number, last.since),
-                Some(_) => (wave, wave),
-            };
-            entries.push(Entry { from: wave, runners, number, since });
-        }
+    /// `last_of` gives the last wave of a process that has retired.
+    pub fn push(&mut self, wave: Wave, runners: Runners, last_of: impl Fn(Incarnation) -> Option<Wave>) {
+        let Some(entries) = self.cells.get_mut(runners.cell as usize) else { return };
+        let before = entries.last().map_or(&[][..], |last| &last.runners.processes);
+        let dropped = before.iter().filter(|it| !runners.processes.contains(it));
+        let retired = Vec::from_iter(dropped.filter_map(|&it| Some((it, last_of(it)?))));
+        let (number, since) = match entries.last() {
+            None => (0, wave),
+            Some(last) if keeps_jurors(before, &runners.processes) => (last.number, last.since),
+            Some(last)
+                if keeps_other_jurors(before, &runners.processes, |it| retired.iter().any(|(own, _)| own == it)) =>
+            {
+                (wave, retired.iter().map(|(_, last)| last + 1).fold(last.since, Wave::max))
+            }
+            Some(_) => (wave, wave),
+        };
+        entries.push(Entry { from: wave, runners, number, since, retired });
     }
 
     pub fn latest(&self, cell: CellId) -> Option<&Runners> {
@@ -96,8 +106,11 @@ impl Enrolment {
 
     pub fn candidates(&self, cell: CellId, wave: Wave) -> Option<Candidates> {
         let entries = self.since(cell, wave)?;
-        let named = entries.iter().flat_map(|entry| entry.runners.processes.iter().map(|&it| (it, entry.from)));
-        let mut processes: Vec<_> = named.collect();
+        let mut processes = Vec::<(Incarnation, Wave)>::new();
+        for entry in entries {
+            processes.retain(|&(process, _)| !entry.retired.iter().any(|&(own, last)| own == process && last < wave));
+            processes.extend(entry.runners.processes.iter().map(|&it| (it, entry.from)));
+        }
         processes.sort_unstable();
         processes.dedup_by_key(|(process, _)| *process);
         Some(Candidates { processes, are_paired: entries.iter().all(|entry| entry.runners.are_paired) })
@@ -117,7 +130,7 @@ mod tests {
     fn enrolment() -> Enrolment {
         let mut enrolment = Enrolment::new(1, &[]);
         for (wave, processes) in [(10, [1, 2]), (20, [1, 3]), (30, [1, 2])] {
-            enrolment.push(wave, Runners { cell: 0, processes: processes.into(), are_paired: true });
+            enrolment.push(wave, Runners { cell: 0, processes: processes.into(), are_paired: true }, |_| None);
         }
         enrolment
     }
@@ -133,7 +146,7 @@ mod tests {
         let mut enrolment = Enrolment::new(1, &[]);
         let lists: [&[_]; 5] = [&[1, 2], &[1, 2, 3, 4], &[1, 2, 3], &[2, 3, 1], &[2, 3, 1]];
         for (wave, processes) in (10..).zip(lists) {
-            enrolment.push(wave, Runners { cell: 0, processes: processes.into(), are_paired: true });
+            enrolment.push(wave, Runners { cell: 0, processes: processes.into(), are_paired: true }, |_| None);
         }
         let jury = |enrolment: &Enrolment, wave| {
             let Jury { seats, number, since } = enrolment.jury(0, wave, |_| None);
@@ -143,6 +156,22 @@ mod tests {
         assert_eq!(juries, [(0, 0, 0), (2, 0, 10), (3, 0, 10), (3, 0, 10), (3, 13, 13)]);
         enrolment.forget_before(14);
         assert_eq!(jury(&enrolment, 14), (3, 13, 13));
+    }
+
+    #[test]
+    fn a_runner_that_has_retired_has_no_part_in_the_waves_that_it_never_got() {
+        let after = |processes: &[_]| {
+            let mut enrolment = Enrolment::new(1, &[]);
+            for (wave, processes) in [(10, &[1, 2, 3, 4][..]), (20, processes)] {
+                let runners = Runners { cell: 0, processes: processes.into(), are_paired: true };
+                enrolment.push(wave, runners, |process| (process == 2).then_some(14));
+            }
+            let is_candidate = |wave| enrolment.candidates(0, wave).unwrap().processes.contains(&(2, 10));
+            let Jury { number, since, .. } = enrolment.jury(0, 20, |_| None);
+            (number, since, [14, 15].map(is_candidate))
+        };
+        assert_eq!(after(&[1, 3, 4]), (20, 15, [true, false]));
+        assert_eq!(after(&[1, 4]), (20, 20, [true, false]));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Which nodes run each cell, how they start, and when a reactor is stopped.
 
+mod blame;
 mod enrolment;
 pub mod homes;
 mod level;

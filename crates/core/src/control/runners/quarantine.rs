@@ -7,6 +7,7 @@
 //! A runner that fails alone stops nothing while two jurors go on. If they outvote it on a user's reactor, that one is an
 //! error from the next wave.
 
+use super::blame::{DISAGREED, Scene};
 use super::seeding::Seeding;
 use crate::context::Context;
 use crate::control::members::peers::Peer;
@@ -16,18 +17,14 @@ use crate::program::Program;
 use crate::program::cell_state::differing;
 use crate::program::plan::CellId;
 use crate::protocol::block::Block;
+use crate::protocol::jury::Jury;
 use crate::protocol::message::{Failure, Report, RunnerReport, Stuck};
-use crate::protocol::quarantine::{Extent, Quarantine, is_quarantined};
+use crate::protocol::quarantine::{Quarantine, is_quarantined};
 use crate::types::rules::{self, AGREEING};
 use crate::types::timeout::LAG;
 use crate::types::{Micros, NodeId, Wave};
 use bytes::Bytes;
-use wavefront_graph::SignalId;
-use wavefront_graph::guard::faulty_price;
-
-/// Each key that hangs holds up its cell for a time-out. Past this many of one reactor, all keys of that cell stop.
-const KEYS_MAX: usize = 32;
-const DISAGREED: &str = "its twins disagreed: a reactor must depend on nothing but its inputs and its saved state";
+use wavefront_graph::{PriceBar, SignalId};
 
 /// What is known of one cell's state at a checkpoint.
 #[derive(Clone, Default)]
@@ -111,12 +108,19 @@ impl Inspector {
     }
 }
 
-/// What has made the cell's runner give up.
-fn extent_of(program: &Program, stuck: &Stuck, cell: CellId) -> Extent {
-    match &stuck.failure {
-        Failure::Unfinished { key: Some(key), cause, .. } if faulty_price(cause).is_none() => Extent::Key(*key),
-        _ => Extent::in_cell(program, program.graph().visible(stuck.reactor), cell),
-    }
+fn scene<'a>(overview: &Overview<'a>, reactor: SignalId, cell: CellId) -> Scene<'a> {
+    Scene::new(overview.program, &overview.dedup_table.quarantines, reactor, cell)
+}
+
+/// Whether the runner differs on a wave that two of its voters have released, whatever has become of them since.
+fn is_outvoted(overview: &Overview, seeding: &Seeding, cell: CellId, stuck: &Stuck) -> bool {
+    let is_agreed = |jury: Jury| {
+        let runners = jury.voters(stuck.wave).filter_map(|(node, _)| overview.peers.runner(node, cell));
+        runners.filter(|it| it.is_paired && it.released >= stuck.wave).count() >= AGREEING
+    };
+    stuck.failure == Failure::Disagreed
+        && (seeding.jury(overview, cell).is_some_and(is_agreed)
+            || released_by_others(overview, seeding, cell) >= Some(stuck.wave))
 }
 
 /// The last wave that two jurors have released, if they can go on without the runners that have given up.
@@ -136,7 +140,6 @@ fn released_by_others(overview: &Overview, seeding: &Seeding, cell: CellId) -> O
 enum Ruling {
     Wait,
     Retry(Vec<NodeId>),
-    Outvoted(SignalId),
     Quarantine { stuck: Stuck, is_withheld: bool },
 }
 
@@ -153,11 +156,9 @@ impl Inspector {
         if overview.dedup_table.pending_rewind(overview.replicator.saved).is_some() {
             return None;
         }
-        let mut outvoted = vec![];
         for cell in 0..overview.program.cells.len() as CellId {
             match self.rule(cx, overview, seeding, cell) {
                 Ruling::Wait => {}
-                Ruling::Outvoted(reactor) => outvoted.push(((reactor, cell), DISAGREED)),
                 Ruling::Retry(nodes) => {
                     nodes.into_iter().for_each(|node| seeding.give_longer(cx, overview, node, cell))
                 }
@@ -165,43 +166,38 @@ impl Inspector {
                     if is_withheld {
                         cx.warn("waves_withheld", format!("{} to {wave}", stuck.wave));
                     }
-                    let (graph, reactor) = (overview.program.graph(), overview.program.graph().visible(stuck.reactor));
-                    let is_own =
-                        |it: &&Quarantine| it.stands() && it.key().is_some() && it.reactor == graph.name(reactor);
-                    let extent = match overview.dedup_table.quarantines.iter().filter(is_own).count() {
-                        ..KEYS_MAX => extent_of(overview.program, &stuck, cell),
-                        _ => Extent::in_cell(overview.program, reactor, cell),
-                    };
-                    let cause = match stuck.failure {
-                        Failure::Unfinished { cause, .. } => cause,
-                        Failure::Disagreed => DISAGREED.into(),
-                    };
-                    return Some(
-                        Quarantine::new(graph.name(reactor).into(), stuck.wave, wave, cause, is_withheld).of(extent),
-                    );
+                    let blame = scene(overview, stuck.reactor, cell).blame(&stuck.failure);
+                    return Some(blame.dated(stuck.wave, wave, is_withheld));
                 }
             }
         }
         // These have given good outputs so far, which replay from the last checkpoint.
-        let runners = (0..)
-            .zip(overview.assignments)
-            .flat_map(|(cell, assignments)| assignments.iter().map(move |&node| (node, cell)));
-        let unsaved = runners.flat_map(|(node, cell)| {
-            let unsaved = overview.peers.runner(node, cell).into_iter().flat_map(|runner| &runner.unsaved);
-            unsaved.map(move |(reactor, cause)| ((*reactor, cell), &**cause))
+        let runners =
+            || (0..).zip(overview.assignments).flat_map(|(cell, nodes)| nodes.iter().map(move |&node| (node, cell)));
+        let still_running = |id, cell| {
+            (!is_quarantined(&overview.dedup_table.quarantines, overview.program, id, cell))
+                .then(|| scene(overview, id, cell))
+        };
+        let unsaved = runners().find_map(|(node, cell)| {
+            let mut unsaved = overview.peers.runner(node, cell)?.unsaved.iter();
+            unsaved.find_map(|(reactor, cause)| Some(still_running(*reactor, cell)?.whole_reactor(cause)))
         });
-        let suspect = &mut self.suspect;
-        // All downstream of such a reactor differ too, so there must be time to hear of the first.
-        let differing = std::iter::from_fn(|| suspect.take_if(|(_, since_us)| cx.since(*since_us) > LAG.base_us));
-        let (program, quarantines) = (overview.program, &overview.dedup_table.quarantines);
-        // A standard kind is outvoted only through the fault of a machine.
-        let graph = program.graph();
-        outvoted.retain(|&((id, _), _)| graph.own_kinds().contains(graph.kind(graph.visible(id))));
-        let ((id, cell), cause) = (unsaved.chain(outvoted).chain(differing.map(|(reactor, _)| (reactor, DISAGREED))))
-            .find(|&((id, cell), _)| !is_quarantined(quarantines, program, id, cell))?;
-        let reactor = program.graph().visible(id);
-        let quarantine = Quarantine::new(program.graph().name(reactor).into(), wave, wave, cause.into(), false);
-        Some(quarantine.of(Extent::in_cell(program, reactor, cell)))
+        // A price comes before the bills that it has made differ.
+        let outvoted = || {
+            let failures = runners()
+                .filter_map(|(node, cell)| Some((self.reported_failure(overview, seeding, node, cell)?, cell)));
+            let outvoted = failures.filter(|&(stuck, cell)| is_outvoted(overview, seeding, cell, stuck));
+            let blames = outvoted
+                .filter_map(|(it, cell)| Some((it.reactor, still_running(it.reactor, cell)?.outvoted(it.wave)?)));
+            blames.min_by_key(|&(reactor, _)| reactor).map(|(_, blame)| blame)
+        };
+        let blame = unsaved.or_else(outvoted);
+        let blame = blame.or_else(|| {
+            // All downstream of such a reactor differ too, so there must be time to hear of the first.
+            let ((reactor, cell), _) = self.suspect.take_if(|(_, since_us)| cx.since(*since_us) > LAG.base_us)?;
+            Some(still_running(reactor, cell)?.whole_reactor(DISAGREED))
+        });
+        Some(blame?.dated(wave, wave, false))
     }
 
     /// Whether a coming wave will quarantine a reactor of the cell.
@@ -210,8 +206,14 @@ impl Inspector {
     }
 
     fn rule(&self, cx: &Context, overview: &Overview, seeding: &Seeding, cell: CellId) -> Ruling {
-        let assignments = &overview.assignments[cell as usize];
-        let failures = assignments.iter().filter_map(|&node| self.reported_failure(overview, seeding, node, cell));
+        let failure = |node| self.reported_failure(overview, seeding, node, cell);
+        if overview.assignments[cell as usize].iter().all(|&node| failure(node).is_none()) {
+            return Ruling::Wait;
+        }
+        // One that is outvoted gets no further, and must not hide what befalls the others later.
+        let goes_on = |&node: &NodeId| failure(node).is_none_or(|stuck| !is_outvoted(overview, seeding, cell, stuck));
+        let assignments = Vec::from_iter(overview.assignments[cell as usize].iter().copied().filter(goes_on));
+        let failures = assignments.iter().filter_map(|&node| failure(node));
         let Some(stuck) = failures.min_by_key(|stuck| (stuck.wave, stuck.is_worth_retrying())) else {
             return Ruling::Wait;
         };
@@ -222,13 +224,13 @@ impl Inspector {
             Ruling::Retry(assignments.iter().copied().filter(|&node| reported(node).is_some_and(test)).collect())
         };
         match (released_by_others(overview, seeding, cell).map(|released| released >= wave), &stuck.failure) {
-            (Some(true), Failure::Disagreed) => return Ruling::Outvoted(stuck.reactor),
             // Some runner has finished the wave and no quarantine can reach it, so there is nothing to wait for.
             _ if wave <= overview.checkpoints.collected().max(self.inherited_checkpoint) => {
                 return retry(Stuck::may_retry);
             }
             (Some(true), Failure::Unfinished { .. }) => return retry(Stuck::may_retry),
-            (Some(false), Failure::Disagreed) => return Ruling::Wait,
+            (Some(_), Failure::Disagreed) => return Ruling::Wait,
+            (None, Failure::Disagreed) if self.is_vote_open(overview, seeding, cell, wave) => return Ruling::Wait,
             _ => {}
         }
         let has_not_reported =
@@ -250,8 +252,30 @@ impl Inspector {
         let is_disputed = assignments.iter().any(|node| has_not_reported(node) && !is_on_its_way(node));
         match stuck.is_worth_retrying() && (!is_unseen || is_disputed) {
             true => retry(Stuck::is_worth_retrying),
-            false => Ruling::Quarantine { stuck: stuck.clone(), is_withheld: !is_unseen },
+            false => {
+                // A copy that has differed once may differ in any reactor after that.
+                let all = overview.assignments[cell as usize].iter().filter_map(|&node| failure(node));
+                let first = all.filter(|it| it.wave < wave && it.failure == stuck.failure).min_by_key(|it| it.wave);
+                let reactor = first.unwrap_or(stuck).reactor;
+                Ruling::Quarantine { stuck: Stuck { reactor, ..stuck.clone() }, is_withheld: !is_unseen }
+            }
         }
+    }
+
+    /// Whether ballots that are yet to come may release the wave, or show that nothing will. A voter without a runner is
+    /// starting again, and will repeat its ballot.
+    fn is_vote_open(&self, overview: &Overview, seeding: &Seeding, cell: CellId, wave: Wave) -> bool {
+        let (mut agreed, mut doubting, mut silent) = (0, 0, 0);
+        let jury = seeding.jury(overview, cell).unwrap_or_default();
+        for (node, _) in jury.voters(wave) {
+            match self.reported_failure(overview, seeding, node, cell).filter(|stuck| stuck.wave <= wave) {
+                None if overview.peers.runner(node, cell).is_none_or(|it| it.released < wave) => return true,
+                None => agreed += 1,
+                Some(stuck) if stuck.wave < wave || stuck.failure != Failure::Disagreed => silent += 1,
+                Some(stuck) => doubting += usize::from(stuck.is_doubt()),
+            }
+        }
+        jury.vacancies(wave) > 0 || (doubting > 0 && (agreed > 0 || silent == 0))
     }
 
     /// The word of a runner that has given up, unless it may have started again since.
@@ -263,9 +287,11 @@ impl Inspector {
         cell: CellId,
     ) -> Option<&'a Stuck> {
         let runner = overview.peers.runner(node, cell)?;
-        let stuck = runner.stuck.as_ref().filter(|_| seeding.has_reported_since_served(overview, node, cell))?;
-        let (graph, extent) = (overview.program.graph(), extent_of(overview.program, stuck, cell));
-        let price = if let Failure::Unfinished { cause, .. } = &stuck.failure { faulty_price(cause) } else { None };
+        let stuck =
+            runner.stuck.as_ref().filter(|stuck| seeding.is_report_current(overview, node, cell, stuck.wave))?;
+        let (graph, extent) = (overview.program.graph(), scene(overview, stuck.reactor, cell).extent(&stuck.failure));
+        let price =
+            if let Failure::Unfinished { cause, .. } = &stuck.failure { PriceBar::blamed_by(cause) } else { None };
         let is_remedy = |known: &Quarantine| known.stands() || (!known.is_lifted() && known.faulty_price() == price);
         let is_answered = |known: &Quarantine| {
             known.covers(graph, graph.visible(stuck.reactor), &extent) && known.from <= stuck.wave && is_remedy(known)

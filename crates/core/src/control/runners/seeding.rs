@@ -11,10 +11,11 @@ use crate::program::plan::CellId;
 use crate::protocol::block::{Block, LogCommand, Runners};
 use crate::protocol::jury::Jury;
 use crate::protocol::message::{LeaderMessage, Message, RunnerReport, Seed, Stuck};
+use crate::protocol::quarantine::Quarantine;
 use crate::types::roster::Incarnation;
 use crate::types::rules::AGREEING;
 use crate::types::timeout::LAG;
-use crate::types::{Micros, NodeId, Wave};
+use crate::types::{Micros, NodeId, Version, Wave};
 use std::collections::BTreeMap;
 
 /// A standard kind may run out of time too, if its cell is expected to take more than this part of it.
@@ -38,6 +39,10 @@ pub struct Seeding {
     wanted: BTreeMap<(CellId, NodeId), Incarnation>,
     /// When each runner was last granted shares or more time, in this term.
     served: BTreeMap<(CellId, Incarnation), Micros>,
+    /// The runners that have yet to start again for a quarantine, each with the first wave that it changes.
+    rewound: BTreeMap<(CellId, NodeId), Wave>,
+    /// The last wave of each runner that has retired, until the log drops it.
+    retired: BTreeMap<(CellId, Incarnation), Wave>,
     /// The cells that were given longer, and up to which wave.
     patient: BTreeMap<CellId, Wave>,
     /// The slow processes that each cell was moved off since the last checkpoint.
@@ -56,7 +61,7 @@ impl Seeding {
     pub fn new(cx: &Context, program: &Program, blocks: &[Block]) -> Self {
         let costly_ns = cx.settings.reactor_timeout_ms.saturating_mul(1_000_000) / COSTLY_PART;
         let may_be_stopped = cx.settings.compare_standard_kinds
-            || !program.graph().own_kinds().is_empty()
+            || !program.own_cells.is_empty()
             || program.cells.iter().any(|part| part.estimate_ns > costly_ns);
         let enrolment = may_be_stopped.then(|| Enrolment::new(program.cells.len(), blocks));
         let compared = compared_cells(cx, program);
@@ -70,6 +75,8 @@ impl Seeding {
             is_stale: true,
             wanted: BTreeMap::new(),
             served: BTreeMap::new(),
+            rewound: BTreeMap::new(),
+            retired: BTreeMap::new(),
             patient: BTreeMap::new(),
             relieved: BTreeMap::new(),
             overrunning: vec![],
@@ -166,13 +173,14 @@ impl Seeding {
 
     /// The entries for the block of this wave. The block after a checkpoint has all, as a new leader reads no earlier one.
     pub fn enrol(&mut self, cx: &Context, overview: &Overview, wave: Wave) -> Vec<LogCommand> {
-        let (wants_pairs, Seeding { enrolment, enrolled, is_stale, .. }) = (self.wants_pairs(cx, overview), &mut *self);
+        let (wants_pairs, Seeding { enrolment, enrolled, is_stale, retired, .. }) =
+            (self.wants_pairs(cx, overview), &mut *self);
         let is_first = *enrolled <= overview.checkpoints.started();
         let Some(enrolment) = enrolment.as_mut().filter(|_| std::mem::take(is_stale) || is_first) else {
             return vec![];
         };
         *enrolled = if is_first { wave } else { *enrolled };
-        let mut log_commands = vec![];
+        let (mut log_commands, retired) = (vec![], std::mem::take(retired));
         for (cell, assignments) in (0..).zip(overview.assignments).take(overview.program.cells.len()) {
             let (latest, peers) = (enrolment.latest(cell), overview.peers);
             let mut processes = Vec::from_iter(assignments.iter().filter_map(|&it| Some(peers.get(it)?.incarnation)));
@@ -184,7 +192,10 @@ impl Seeding {
             let are_paired = wants_pairs && (have_paired || latest.is_none_or(|latest| latest.are_paired));
             let runners = Runners { cell, processes, are_paired };
             if is_first || latest != Some(&runners) {
-                enrolment.push(wave, runners.clone());
+                // A node of version 4 counts no ballot whose number lies after its jury's `since`.
+                let last_of =
+                    |process| retired.get(&(cell, process)).copied().filter(|_| cx.bus.version() >= Version::FIVE);
+                enrolment.push(wave, runners.clone(), last_of);
                 log_commands.push(LogCommand::Enrol(runners));
             }
         }
@@ -211,6 +222,8 @@ impl Seeding {
         let is_admitted = self.admits(overview, node, cell, process) && jury >= self.jury_number(overview, cell);
         if is_admitted && self.enrolment_of(overview, cell).is_some() {
             self.served.insert((cell, process), cx.mono_us());
+            self.rewound.remove(&(cell, node));
+            self.retired.remove(&(cell, process));
         }
         is_admitted
     }
@@ -219,8 +232,25 @@ impl Seeding {
         self.served.get(&(cell, overview.peers.get(node)?.incarnation)).copied()
     }
 
-    pub fn has_reported_since_served(&self, overview: &Overview, node: NodeId, cell: CellId) -> bool {
+    /// Whether what the runner last said of this wave still holds.
+    pub fn is_report_current(&self, overview: &Overview, node: NodeId, cell: CellId, wave: Wave) -> bool {
         overview.peers.get(node).map(|peer| peer.echo_us) > self.served_us(overview, node, cell)
+            && self.rewound.get(&(cell, node)).is_none_or(|&from| wave < from)
+    }
+
+    /// The quarantine is saved, and has waves run again.
+    pub fn on_rewind(&mut self, overview: &Overview, quarantine: &Quarantine) {
+        for cell in quarantine.rewound(overview.program) {
+            for &node in &overview.assignments[cell as usize] {
+                let from = self.rewound.entry((cell, node)).or_insert(quarantine.from);
+                *from = quarantine.from.min(*from);
+            }
+        }
+    }
+
+    /// A move has dropped this runner, which got no wave after `last`.
+    pub fn on_retired(&mut self, peers: &Peers, (node, cell, last): (NodeId, CellId, Wave)) {
+        self.retired.extend(peers.get(node).map(|peer| ((cell, peer.incarnation), last)));
     }
 
     /// The processes that may have run this wave of the cell. `None` if the log does not tell.

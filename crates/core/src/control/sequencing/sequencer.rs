@@ -44,7 +44,7 @@ impl Sequencer {
         mut ready: Option<(Wave, Record)>,
     ) {
         let quarantines = dedup_table.quarantines_in_force(saved);
-        ready.take_if(|(wave, _)| quarantines.iter().any(|quarantine| quarantine.strikes_in(*wave)));
+        ready.take_if(|(wave, _)| quarantines.iter().any(|quarantine| quarantine.strikes_in(program.graph(), *wave)));
         // No runner that has missed a quarantine gets as far as the wave that logs it.
         let fence = dedup_table.pending_rewind(saved).map_or(Wave::MAX, |quarantine| quarantine.logged - 1);
         let last = if cx.settings.speculate { fence } else { fence.min(saved) };

@@ -368,8 +368,10 @@ impl Leader {
             self.review_membership(cx);
             self.sequencer.tail.forget_through(checkpoint);
         }
-        if self.dedup_table.pending_rewind(before).is_some_and(|quarantine| quarantine.logged <= saved) {
+        if let Some(quarantine) = self.dedup_table.pending_rewind(before).filter(|it| it.logged <= saved) {
+            self.seeding.on_rewind(overview!(self), quarantine);
             self.sequencer.shares = Outlet::new(self.checkpoints.latest.wave, true);
+            self.sequencer.shares.set_last_waves(self.placement.retirements.last_waves().clone());
             self.publish(cx);
         } else if self.seeding.may_change_juries(before, saved) {
             self.publish(cx);

@@ -5,7 +5,7 @@ use crate::protocol::stream::Slice;
 use crate::protocol::{Frame, Selection};
 use crate::types::Wave;
 use std::sync::{Arc, LazyLock};
-use wavefront_graph::{KeyDelta, KeyedParts, SignalId, Value, WaveTime};
+use wavefront_graph::{KeyedParts, WaveTime};
 
 type Unpacked = LazyLock<Arc<Frame>, Box<dyn FnOnce() -> Arc<Frame> + Send>>;
 
@@ -31,7 +31,7 @@ pub fn unpack(selection: &Selection, wave: Wave, since: Wave, is_snapshot: bool,
     let mut values: Vec<_> = slices.iter().flat_map(|slice| codec::changes(&slice.bytes)).collect();
     values.sort_by_key(|&(signal, _)| signal);
     if selection.program.graph().has_keys() {
-        join_parts(&mut values);
+        Frame::join_parts(&mut values);
     }
     values.dedup_by(|later, kept| {
         let is_repeat = later.0 == kept.0;
@@ -43,25 +43,6 @@ pub fn unpack(selection: &Selection, wave: Wave, since: Wave, is_snapshot: bool,
         is_repeat
     });
     selection.frame(wave, time(slices), is_snapshot, values, since)
-}
-
-/// Leaves one value for each signal with `per`, of which each cell has reported its own keys.
-fn join_parts(values: &mut Vec<(SignalId, Value)>) {
-    let (mut joined, mut rest) = (Vec::with_capacity(values.len()), std::mem::take(values).into_iter().peekable());
-    while let Some((signal, value)) = rest.next() {
-        let Value::Keys(first) = value else {
-            joined.push((signal, value));
-            continue;
-        };
-        let mut deltas = vec![first];
-        while let Some((_, Value::Keys(delta))) = rest.next_if(|&(next, _)| next == signal) {
-            deltas.push(delta);
-        }
-        let whole =
-            if deltas.iter().any(KeyDelta::is_whole) { KeyDelta::merged(&deltas) } else { KeyDelta::joined(&deltas) };
-        joined.push((signal, Value::Keys(whole)));
-    }
-    *values = joined;
 }
 
 impl Snapshot {

@@ -200,21 +200,13 @@ impl Graph {
         )
     }
 
-    /// The reader and all others that would run the same price of this kind for a time in the past, rising.
+    /// For version 4: the reader and all others that would run the same price of this kind for a time in the past, rising.
     #[doc(hidden)]
     pub fn fellow_readers(&self, reader: SignalId, kind: &str) -> Vec<SignalId> {
         if let Some(fellows) = self.fellow_readers_by_past_rules(reader, kind) {
             return fellows;
         }
-        let of_the_kind = |price| {
-            let forms = self.dated_either_way().flat_map(move |dated| dated.price_forms(price));
-            let terms =
-                forms.flat_map(|(_, form)| if let PriceForm::Formula(terms) = form { terms } else { Vec::new() });
-            terms.filter_map(|term| match term {
-                Term::Reactor { name, kind: own, .. } if own == kind => Some(name),
-                _ => None,
-            })
-        };
+        let of_the_kind = |price| self.own_parts_of(price).filter(|(_, own)| own == kind).map(|(name, _)| name);
         let prices = (!self.is_source(reader)).then(|| self.price_uses(reader)).into_iter().flatten();
         let faulty = BTreeSet::from_iter(prices.flat_map(|(price, _)| of_the_kind(price)));
         let shared = self.priced().filter(|&(price, _)| of_the_kind(price).any(|name| faulty.contains(&name)));

@@ -1,13 +1,14 @@
 //! A price as a function of time and of sources, so that it can be worked out as of any time.
 
 use super::source::SourceTerm;
+use super::{BarredKeys, PriceBar};
 use crate::author::reactor::Moment;
 use crate::graph::Setup;
 use crate::guard::as_a_price;
 use crate::live::{Board, Live, Role, SlotNames, Wires};
 use crate::runner::{Call, Outcome, Runner};
 use crate::time::BY_CLOCKS;
-use crate::{Graph, RuleSet, SignalId, Term, Value};
+use crate::{Graph, KeySpace, RuleSet, SignalId, Term, Value};
 use std::cell::RefCell;
 use std::sync::Arc;
 
@@ -20,26 +21,33 @@ pub(super) struct Formula(Vec<(String, Operand)>, RuleSet);
 pub(super) enum Operand {
     Source(SourceTerm),
     Lookup(SignalId),
-    /// With the places of its inputs.
-    Reactor(Setup, Vec<u32>),
+    /// With the places of its inputs, and the space of their keys.
+    Reactor(Setup, Vec<u32>, Option<KeySpace>),
 }
 
 /// Why a user's kind gives no value for an earlier time.
 pub(crate) enum Unworked {
     /// It asked for updates or a previous value, which only the waves had.
     LooksBack(Value),
-    /// It has hung or crashed for this reader before.
+    /// It is quarantined, or has failed for an earlier time before.
     Barred,
 }
 
-/// The kinds that one reader no longer runs.
-pub(crate) type Barred = Arc<Vec<String>>;
+/// The prices that one reader no longer runs.
+pub(crate) type Barred = Arc<Vec<PriceBar>>;
+
+pub(crate) fn add_bar(barred: &mut Option<Barred>, bar: PriceBar) {
+    let bars = Arc::make_mut(barred.get_or_insert_default());
+    if !bars.contains(&bar) {
+        bars.push(bar);
+    }
+}
 
 thread_local! {
     static BARRED: RefCell<Option<Barred>> = const { RefCell::new(None) };
 }
 
-/// Runs a reader, whose formulas then leave these kinds alone.
+/// Runs a reader, whose formulas then leave these prices alone.
 #[inline(always)]
 pub(crate) fn barring<T>(kinds: &Option<Barred>, run: impl FnOnce() -> T) -> T {
     kinds.iter().for_each(|kinds| BARRED.set(Some(kinds.clone())));
@@ -56,18 +64,24 @@ pub(super) fn barred() -> Option<Barred> {
 impl Formula {
     /// `None` if a term is gone, or the program no longer has one of its kinds.
     pub fn new(graph: &Graph, terms: &[Term]) -> Option<Self> {
-        let operand = |term: &Term| match term.clone() {
-            Term::Source { id, initial, unwritten } => {
-                let source = SourceTerm { id, merge: graph.merge(id), initial, unwritten };
-                Some((graph.name(id).to_owned(), Operand::Source(source)))
-            }
-            Term::Reactor { name, kind, kind_hash, params, inputs } => {
-                Some((name, Operand::Reactor(graph.reopen(&kind, kind_hash, &params)?, inputs)))
-            }
-            Term::Lookup(id) => Some((graph.name(id).to_owned(), Operand::Lookup(id))),
-            Term::Gone(_) => None,
-        };
-        terms.iter().map(operand).collect::<Option<_>>().map(|operands| Self(operands, graph.rule_set()))
+        let (mut operands, mut spaces) = (Vec::new(), Vec::<Option<&KeySpace>>::new());
+        for term in terms {
+            let (name, space, operand) = match term.clone() {
+                Term::Source { id, initial, unwritten } => {
+                    let source = SourceTerm { id, merge: graph.merge(id), initial, unwritten };
+                    (graph.name(id).to_owned(), graph.space(id), Operand::Source(source))
+                }
+                Term::Reactor { name, kind, kind_hash, params, inputs } => {
+                    let space = inputs.iter().find_map(|&input| spaces[input as usize]);
+                    (name, space, Operand::Reactor(graph.reopen(&kind, kind_hash, &params)?, inputs, space.cloned()))
+                }
+                Term::Lookup(id) => (graph.name(id).to_owned(), graph.space(id), Operand::Lookup(id)),
+                Term::Gone(_) => return None,
+            };
+            operands.push((name, operand));
+            spaces.push(space);
+        }
+        Some(Self(operands, graph.rule_set()))
     }
 
     pub fn sources(&self) -> impl Iterator<Item = &SourceTerm> {
@@ -88,20 +102,21 @@ impl Formula {
     }
 
     pub fn has_authors(&self) -> bool {
-        self.0.iter().any(|(_, operand)| matches!(operand, Operand::Reactor(it, _) if it.kind.codec.is_authors()))
+        self.0.iter().any(|(_, operand)| matches!(operand, Operand::Reactor(it, ..) if it.kind.codec.is_authors()))
     }
 
     /// Its value at that time for these values of its sources and lookups, and when time alone may change that.
-    pub fn at(&self, sources: Vec<Value>, clock_ms: u64) -> Result<(Value, u64), Unworked> {
+    pub fn at(&self, sources: Vec<Value>, key: Option<u64>, clock_ms: u64) -> Result<(Value, u64), Unworked> {
         let (mut board, mut sources) = (Board { rule_set: self.1, ..Board::default() }, sources.into_iter());
         let mut wakes = Vec::<u64>::new();
         for (_, operand) in &self.0 {
-            let Operand::Reactor(setup, inputs) = operand else {
+            let Operand::Reactor(setup, inputs, space) = operand else {
                 board.signals.extend(sources.next().map(|value| Live::new(value, Role::Readings)));
                 wakes.push(u64::MAX);
                 continue;
             };
-            let (value, own_ms) = run_afresh(setup, inputs, &board, self, clock_ms)?;
+            let key = key.zip(space.as_ref()).map(|(key, space)| (key, space.part_of(key)));
+            let (value, own_ms) = run_afresh(setup, inputs, &board, self, key, clock_ms)?;
             // A standard kind that passes on an error does so for as long as that lasts.
             let may_pass_on = value.is_error() && !setup.kind.codec.is_authors();
             let cause = inputs.iter().find(|&&input| may_pass_on && board.signals[input as usize].value == value);
@@ -119,10 +134,12 @@ pub(crate) fn run_afresh(
     slots: &[u32],
     board: &Board,
     names: &dyn SlotNames,
+    key: Option<(u64, u32)>,
     clock_ms: u64,
 ) -> Result<(Value, u64), Unworked> {
     let (kind, is_authors, unset) = (&setup.kind, setup.kind.codec.is_authors(), Value::Int(0));
-    if is_authors && barred().is_some_and(|kinds| kinds.contains(&kind.name)) {
+    let name = names.name(board.signals.len() as u32);
+    if is_authors && barred().is_some_and(|bars| bars.iter().any(|it| it.is_of(name, &kind.name) && it.keys.has(key))) {
         return Err(Unworked::Barred);
     }
     let wires = Wires { board, names, slots, changed: &[], first_edge: 0, has_errors: true };
@@ -133,11 +150,15 @@ pub(crate) fn run_afresh(
         (runner.run(&mut call), runner.wake_ms())
     };
     board.has_looked_back.set(false);
-    let (outcome, wake) = if is_authors { as_a_price(&kind.name, run) } else { run() };
+    let culprit = || match board.rule_set >= RuleSet::Five {
+        true => PriceBar::new(name, &kind.name, key.map_or(BarredKeys::All, |(key, _)| BarredKeys::One(key))),
+        false => PriceBar::of_kind(&kind.name),
+    };
+    let (outcome, wake) = if is_authors { as_a_price(culprit(), run) } else { run() };
     let value = match outcome {
         Outcome::Same => unset.clone(),
         Outcome::Int(int) => Value::Int(int),
-        Outcome::Other => call.into_value(names.name(board.signals.len() as u32)),
+        Outcome::Other => call.into_value(name),
     };
     if is_authors && board.has_looked_back.get() {
         return Err(Unworked::LooksBack(value));

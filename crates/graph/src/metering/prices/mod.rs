@@ -4,6 +4,7 @@
 //! its values. So all readers in an engine share one history, and none saves a part of it.
 
 mod account;
+mod bar;
 mod columns;
 mod formula;
 mod keyed;
@@ -15,8 +16,9 @@ mod schedule;
 mod source;
 
 pub(crate) use account::{Account, Pricing, Pull, is_nothing, parts, priced};
+pub use bar::{BarredKeys, PriceBar};
 pub(crate) use columns::IRREGULAR;
-pub(crate) use formula::{Barred, Unworked, barring, run_afresh};
+pub(crate) use formula::{Barred, Unworked, add_bar, barring, run_afresh};
 pub(crate) use keyed::{KeyedFacts, KeyedSource, Mapped, NewestReadings};
 pub(crate) use price::{Price, UnitCost, Version};
 pub(crate) use record::Record;

@@ -191,7 +191,7 @@ impl<'a> Price<'a> {
             values.push(own.value);
         }
         let Some(values) = values.into_iter().collect::<Option<Vec<_>>>() else { return quote };
-        match value_at(formula, values, quote.since, when) {
+        match value_at(formula, values, self.key.map(|(_, key)| key), quote.since, when) {
             Ok((value, wake_ms)) => Quote { value: Some(value), wake_ms: wake_ms.min(quote.wake_ms), ..quote },
             // What it showed is its value only if no reading can have come late.
             Err(Unworked::Barred) if has_dates => quote,
@@ -445,14 +445,20 @@ impl<'a> Price<'a> {
 }
 
 /// With the time until which it holds, if no source changes. The sources have had these values `since` then.
-fn value_at(formula: &Formula, sources: Vec<Value>, since: Stamp, when: When) -> Result<(Value, u64), Unworked> {
+fn value_at(
+    formula: &Formula,
+    sources: Vec<Value>,
+    key: Option<u64>,
+    since: Stamp,
+    when: When,
+) -> Result<(Value, u64), Unworked> {
     if let (Some(_), [value]) = (formula.sole(), &sources[..]) {
         return Ok((value.clone(), u64::MAX));
     }
     let time_ms = when.stamp.time_ms;
     if when.is_point || when.clock_ms.is_some() || !formula.has_authors() {
         let clock_ms = when.clock_ms.unwrap_or(time_ms);
-        let (value, wake_ms) = formula.at(sources, clock_ms)?;
+        let (value, wake_ms) = formula.at(sources, key, clock_ms)?;
         return Ok((value, if wake_ms == u64::MAX { wake_ms } else { time_ms.saturating_add(wake_ms - clock_ms) }));
     }
     // A user's kind may read the time without saying when that matters. Over a span it runs at each whole minute too,
@@ -460,7 +466,7 @@ fn value_at(formula: &Formula, sources: Vec<Value>, since: Stamp, when: When) ->
     let minute_ms = time_ms - time_ms % MINUTE_MS;
     let mut from_ms = since.time_ms.max(minute_ms);
     loop {
-        let (value, wake_ms) = formula.at(sources.clone(), from_ms)?;
+        let (value, wake_ms) = formula.at(sources.clone(), key, from_ms)?;
         if wake_ms > time_ms {
             return Ok((value, wake_ms.min(minute_ms + MINUTE_MS)));
         }

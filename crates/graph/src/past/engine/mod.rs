@@ -20,7 +20,7 @@ mod write;
 use crate::author::reactor::Moment;
 use crate::engine::{Alarm, AlarmRun, Marks, Outputs, Passed, SignalState, Slot, on_reactor};
 use crate::graph::tables::Lists;
-use crate::guard::{Watch, faulty_price, on_signal};
+use crate::guard::{Watch, on_signal};
 use crate::live::{Board, Tallied, Wires};
 use crate::past::graph::Passing;
 use crate::past::graph::uses::Wants;
@@ -408,13 +408,15 @@ impl Engine {
     }
 
     /// From the next wave on, the reactor's value is this error and its code is never called again.
-    /// Does nothing if it is not owned here, or is in quarantine already. See also [`faulty_price`].
+    /// Does nothing if it is not owned here, or is in quarantine already. See also [`crate::PriceBar::blamed_by`].
     pub fn quarantine(&mut self, reactor: SignalId, cause: &str) {
         let Some(Slot(slot)) = self.slot(reactor) else { return };
         if let Some(place) = self.place(slot) {
             self.unsaved.insert(slot);
             self.reactors[place].runner.quarantine(cause);
-            self.marked.insert_all(faulty_price(cause).is_none().then_some(self.reactors[place].wake_edge).as_slice());
+            self.marked.insert_all(
+                crate::PriceBar::blamed_by(cause).is_none().then_some(self.reactors[place].wake_edge).as_slice(),
+            );
         }
     }
 }

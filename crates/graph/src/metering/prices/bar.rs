@@ -1,0 +1,113 @@
+//! What keeps readers from running a user's price. It travels in a quarantine's cause, and is saved, as text.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::ops::Range;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "String", into = "String")]
+pub struct PriceBar {
+    /// The reactor's name. Version 4 bars all of the kind.
+    pub price: Option<String>,
+    pub kind: String,
+    pub keys: BarredKeys,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BarredKeys {
+    All,
+    One(u64),
+    Parts(Range<u32>),
+}
+
+impl PriceBar {
+    pub fn new(price: &str, kind: &str, keys: BarredKeys) -> Self {
+        Self { price: Some(price.into()), kind: kind.into(), keys }
+    }
+
+    pub(super) fn of_kind(kind: &str) -> Self {
+        Self { price: None, kind: kind.into(), keys: BarredKeys::All }
+    }
+
+    /// What a quarantine's cause blames in place of its reactor, which then only gives up running that.
+    pub fn blamed_by(cause: &str) -> Option<Self> {
+        if let Some(rest) = cause.strip_prefix("the price kind \"") {
+            return Some(Self::of_kind(rest.rsplit_once('"')?.0));
+        }
+        // No name has a comma.
+        let (price, rest) = cause.strip_prefix("the price \"")?.split_once("\", ")?;
+        let (keys, rest) = rest.split_once("of kind \"")?;
+        let keys = match Vec::from_iter(keys.trim_end_matches(", ").split_whitespace())[..] {
+            [] => BarredKeys::All,
+            ["for", "key", key] => BarredKeys::One(key.parse().ok()?),
+            ["in", "parts", start, "until", end] => BarredKeys::Parts(start.parse().ok()?..end.parse().ok()?),
+            _ => return None,
+        };
+        Some(Self::new(price, rest.rsplit_once('"')?.0, keys))
+    }
+
+    pub fn is_of(&self, price: &str, kind: &str) -> bool {
+        self.kind == kind && self.price.as_deref().is_none_or(|own| own == price)
+    }
+
+    /// Whether it is of the other's price, for whichever keys.
+    pub fn shares_price(&self, other: &Self) -> bool {
+        (&self.price, &self.kind) == (&other.price, &other.kind)
+    }
+}
+
+impl BarredKeys {
+    /// A keyed price runs for a key, which comes with the number of its part.
+    pub(super) fn has(&self, key: Option<(u64, u32)>) -> bool {
+        match self {
+            Self::All => true,
+            Self::One(own) => key.is_some_and(|(key, _)| key == *own),
+            Self::Parts(parts) => key.is_some_and(|(_, part)| parts.contains(&part)),
+        }
+    }
+}
+
+impl fmt::Display for PriceBar {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(price) = &self.price else { return write!(out, "the price kind \"{}\"", self.kind) };
+        write!(out, "the price \"{price}\", ")?;
+        match &self.keys {
+            BarredKeys::All => {}
+            BarredKeys::One(key) => write!(out, "for key {key}, ")?,
+            BarredKeys::Parts(parts) => write!(out, "in parts {} until {}, ", parts.start, parts.end)?,
+        }
+        write!(out, "of kind \"{}\"", self.kind)
+    }
+}
+
+impl From<String> for PriceBar {
+    fn from(saved: String) -> Self {
+        Self::blamed_by(&saved).unwrap_or_else(|| Self::of_kind(&saved))
+    }
+}
+
+impl From<PriceBar> for String {
+    fn from(bar: PriceBar) -> Self {
+        if bar.price.is_some() { bar.to_string() } else { bar.kind }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bar_reads_back_from_a_cause_and_from_a_state_and_no_piece_of_one_panics() {
+        let texts = ["a", "a\"", "\"", "of kind \"b\"", "for key 7", "ø ø"];
+        let keys = [BarredKeys::All, BarredKeys::One(u64::MAX), BarredKeys::Parts(3..7)];
+        for (price, kind, keys) in itertools::iproduct!(texts, texts, keys) {
+            for bar in [PriceBar::new(price, kind, keys), PriceBar::of_kind(kind)] {
+                let cause = format!("{bar} overflowed its stack");
+                assert_eq!(PriceBar::blamed_by(&cause).as_ref(), Some(&bar));
+                assert_eq!(PriceBar::from(String::from(bar.clone())), bar);
+                cause.char_indices().for_each(|(end, _)| _ = PriceBar::blamed_by(&cause[..end]));
+            }
+        }
+        assert_eq!(String::from(PriceBar::of_kind("rounded")), "rounded");
+    }
+}
