@@ -79,16 +79,21 @@ fn holds_for_later_copies(answer: &Answer) -> bool {
     matches!(answer, Answer::Saved(_) | Answer::Fresh { .. } | Answer::Located(_) | Answer::Dated(_) | Answer::Near(_))
 }
 
-/// "Outdated" says that nothing was done, but the request may have been outdated by this node's own earlier copy.
-fn with_copies_in_mind(answer: Answer, question: &Question, times_sent: usize) -> Answer {
-    if !matches!(answer, Answer::Refused(Refusal::Outdated { .. })) {
-        return answer;
-    }
-    match question {
-        Question::Command(Command::ConfirmGraph { .. }, _) => answer,
-        _ if times_sent > 1 => Answer::Refused(Refusal::Unavailable(IN_DOUBT.into())),
-        Question::Apply(_) => Answer::Refused(Refusal::Invalid(STALE_PLAN.into())),
-        _ => answer,
+/// These refusals say that nothing was done. But this node's own earlier copy may have outdated the request, or have been
+/// saved under a name that has since ended, or still be on its way from a shard into the log.
+fn mind_copies(cx: &mut Context, answer: &mut Answer, pending: &Pending) {
+    let Answer::Refused(refusal) = answer else { return };
+    let denies_effect = match (&refusal, &pending.question) {
+        (Refusal::Outdated { .. }, Question::Command(Command::ConfirmGraph { .. }, _)) => false,
+        (Refusal::Outdated { .. }, _) | (Refusal::Overloaded | Refusal::Invalid(_), Question::Writes { .. }) => true,
+        (Refusal::SequenceGap { .. }, _) => matches!(pending.asker, Asker::Batches(_)),
+        _ => false,
+    };
+    if denies_effect && pending.times_sent() > 1 {
+        cx.debug("refusal_in_doubt", String::new());
+        *refusal = Refusal::Unavailable(IN_DOUBT.into());
+    } else if denies_effect && matches!(pending.question, Question::Apply(_)) {
+        *refusal = Refusal::Invalid(STALE_PLAN.into());
     }
 }
 
@@ -144,7 +149,7 @@ impl Gateway {
         self.give_up(cx, stranded, "the graph has changed");
     }
 
-    pub fn on_answers(&mut self, cx: &mut Context, ticket: u64, answers: Vec<Answer>) {
+    pub fn on_answers(&mut self, cx: &mut Context, ticket: u64, mut answers: Vec<Answer>) {
         let mut remove = |copies| {
             self.leader.queue.remove(ticket, copies).or_else(|| self.shards.remove(cx, ticket, copies, &answers))
         };
@@ -152,6 +157,7 @@ impl Gateway {
         let earlier =
             || if answers.iter().all(holds_for_later_copies) { Copies::Earlier } else { Copies::EarlierOfWatches };
         if let Some(pending) = remove(Copies::Latest).or_else(|| remove(earlier())) {
+            answers.iter_mut().for_each(|answer| mind_copies(cx, answer, &pending));
             self.settle(cx, pending, answers);
         }
     }
@@ -170,8 +176,7 @@ impl Gateway {
             self.bytes -= entries.len();
             self.window.count(cx.mono_us(), entries.len(), cx.allow(WINDOW));
         }
-        let (times_sent, entries) = (pending.times_sent(), batch::entries(pending.question.entries()));
-        let mut answers = answers.into_iter().map(|answer| with_copies_in_mind(answer, &pending.question, times_sent));
+        let (entries, mut answers) = (batch::entries(pending.question.entries()), answers.into_iter());
         match pending.asker {
             Asker::Watch(watch) => self.for_watches.extend(answers.next().map(|answer| (watch, answer))),
             Asker::Clients(clients) => clients.into_iter().for_each(|client| reply(cx, client, &mut answers)),
@@ -183,7 +188,7 @@ impl Gateway {
                         _ => self.refusals.on_refused(cx, entry.writer),
                     }
                 }
-                self.shards.settle(cx, answers.into_iter(), times_sent)
+                self.shards.settle(cx, answers.into_iter())
             }
         }
     }
@@ -226,6 +231,25 @@ impl Gateway {
 mod tests {
     use super::*;
     use crate::context::Output;
+
+    #[test]
+    fn a_batch_that_an_earlier_leader_may_have_saved_is_not_told_that_it_saved_nothing() {
+        for refusal in [Refusal::Invalid("its name has ended".into()), Refusal::Overloaded] {
+            for (leaders, told) in [(1, refusal.clone()), (2, Refusal::Unavailable(IN_DOUBT.into()))] {
+                let (cx, mut gateway, mut last_ticket) = (&mut Context::for_tests(), Gateway::default(), 0);
+                gateway.write(cx, (7, None), 0, crate::ingest::entry_of(0));
+                gateway.leader.close(cx);
+                for leader in 0..leaders {
+                    let term = Term::default().next(leader);
+                    gateway.leader.queue.flush(cx, (term, None), |_, ticket, _| last_ticket = ticket);
+                }
+                gateway.on_answers(cx, last_ticket, vec![Answer::Refused(refusal.clone())]);
+                assert!(
+                    matches!(cx.outputs.pop(), Some(Output::Reply { reply: Reply::Refused(it), .. }) if it == told)
+                );
+            }
+        }
+    }
 
     #[test]
     fn a_write_that_waits_for_the_newest_rules_is_told_so() {

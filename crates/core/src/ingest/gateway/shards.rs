@@ -110,23 +110,8 @@ impl Shards {
         })
     }
 
-    pub fn settle(
-        &mut self,
-        cx: &mut Context,
-        answers: impl Iterator<Item = ((RequestId, usize), Answer)>,
-        times_sent: usize,
-    ) {
-        for ((id, place), mut answer) in answers {
-            // These say that the request saved nothing, but an earlier copy may still be on its way into the log.
-            if times_sent > 1
-                && matches!(
-                    answer,
-                    Answer::Refused(Refusal::Overloaded | Refusal::SequenceGap { .. } | Refusal::Invalid(_))
-                )
-            {
-                cx.debug("refusal_in_doubt", String::new());
-                answer = Answer::Refused(Refusal::Unavailable("the writer's shard was changing hands".into()));
-            }
+    pub fn settle(&mut self, cx: &mut Context, answers: impl Iterator<Item = ((RequestId, usize), Answer)>) {
+        for ((id, place), answer) in answers {
             let Some(request) = self.requests.get_mut(&id) else { continue };
             (request.answers[place], request.missing) = (answer, request.missing - 1);
             if request.missing == 0
