@@ -40,6 +40,7 @@ pub enum Item {
 enum Letter {
     Open(RequestId, Reading, Option<Arc<str>>, Recipient),
     Cancel(RequestId),
+    Empty(RequestId, Option<Wave>, Wave),
     FromNode(ToHub),
     /// A sink is no longer backed up.
     Drained,
@@ -67,6 +68,11 @@ impl Drop for Ticket {
 }
 
 impl Ticket {
+    /// As [`HubInput::Empty`]. It can wait until the next wave wakes the hub.
+    pub fn note_empty(&self, after: Option<Wave>, through: Wave) {
+        self.readers.unread.lock().0.extend(self.id.map(|id| Letter::Empty(id, after, through)));
+    }
+
     pub fn note_drained(&self) {
         self.readers.post([Letter::Drained]);
     }
@@ -151,6 +157,7 @@ impl HubDriver<'_> {
                 self.recipients.close(id);
                 HubInput::Cancel(id)
             }
+            Letter::Empty(id, after, through) => HubInput::Empty { id, after, through },
             Letter::FromNode(notice) => HubInput::FromNode(notice),
             Letter::Drained => return,
         });
@@ -290,7 +297,7 @@ mod tests {
         let program = || Genesis::new(Graph::new(&spec, &Kinds::standard()).unwrap(), 1).unwrap().program().clone();
         let (handle, first) = (Handle::new(Reader::new().mailbox, Arc::default()), program());
         handle.set_program(first.clone());
-        let _open = handle.subscribe(Patterns::split("a").unwrap(), vec![], Start::Snapshot, 0).await.unwrap().0;
+        let _open = handle.subscribe(Patterns::split("a").unwrap(), vec![], Start::Snapshot, 0, None).await.unwrap().0;
         handle.readers.unread.lock().0.clear();
         handle.set_program(program());
         assert_eq!(Arc::strong_count(&first), 1);

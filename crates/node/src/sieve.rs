@@ -70,6 +70,11 @@ impl Sieve {
         Ok(Self::of(&only.iter().map(known).collect::<Result<Vec<_>, _>>()?))
     }
 
+    /// The same for all that let the same through, and never 0.
+    pub fn number(&self) -> u8 {
+        u8::from(self.wanted[0]) + 2 * u8::from(self.wanted[1])
+    }
+
     #[must_use]
     pub fn for_a_stream(self) -> Self {
         Self { copies: Some(Arc::default()), ..self }

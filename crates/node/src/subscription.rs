@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
-use wavefront_core::{Command, Reading, Refusal, Selection, Start, Wave};
+use wavefront_core::{Command, Frame, Reading, Refusal, Selection, Start, Wave};
 
 const SINK_NAME_BYTES_MAX: usize = 256;
 /// A thread's sinks cost it at most 40,000 writes a second. Past that they rest in turn, and their frames share a write.
@@ -55,13 +55,31 @@ impl Handle {
         keys: Vec<u64>,
         start: Start,
         quiet_ms: u64,
+        sieve: Option<Sieve>,
+    ) -> Result<(Sifted, Selection), Refusal> {
+        let number = sieve.as_ref().map_or(0, Sieve::number);
+        let (subscription, selection) = self.open_stream(patterns, keys, start, quiet_ms, number).await?;
+        Ok((Sifted { subscription, sieve: sieve.map(Sieve::for_a_stream), sifting: None }, selection))
+    }
+
+    async fn open_stream(
+        &self,
+        patterns: Patterns,
+        keys: Vec<u64>,
+        start: Start,
+        quiet_ms: u64,
+        sieve: u8,
     ) -> Result<(Subscription, Selection), Refusal> {
         let (selection, is_doubted) = select_or_doubt(self, patterns.clone(), start != Start::Snapshot).await?;
         let (selection, (items, receiver)) = (selection.with_keys(keys.clone()), mpsc::unbounded_channel());
         let unread_bytes = Arc::<AtomicUsize>::default();
         let recipient = Recipient::Stream(Buffer { items, unread_bytes: unread_bytes.clone() });
+        let sink = match &start {
+            Start::Named { sink, .. } | Start::Lagged { sink, .. } => Some(sink.clone()),
+            Start::Snapshot | Start::After(_) => None,
+        };
         let ticket = self.readers.open(
-            Reading::Subscribe { signals: selection.clone(), start, quiet_ms },
+            Reading::Subscribe { signals: selection.clone(), start, quiet_ms, sieve },
             self.holder.clone(),
             recipient,
         );
@@ -72,6 +90,9 @@ impl Handle {
             keys,
             doubted: is_doubted.then(|| selection.clone()),
             quiet_ms,
+            sieve,
+            sink,
+            silence: Silence::default(),
             ticket,
             items: receiver,
             unread_bytes,
@@ -92,6 +113,9 @@ pub struct Subscription {
     /// Until its first frame has been judged.
     doubted: Option<Selection>,
     quiet_ms: u64,
+    sieve: u8,
+    sink: Option<String>,
+    silence: Silence,
     ticket: Ticket,
     items: mpsc::UnboundedReceiver<Item>,
     unread_bytes: Arc<AtomicUsize>,
@@ -101,6 +125,14 @@ pub struct Subscription {
     lagged: Option<Wave>,
     /// Whether it has given a frame since it last waited.
     has_written: bool,
+}
+
+/// Since when a reader has been given no values.
+#[derive(Clone, Copy, Default)]
+struct Silence {
+    /// `None` since the start, which the hub knows.
+    after: Option<Wave>,
+    first_wave: Option<Wave>,
 }
 
 impl Drop for Subscription {
@@ -119,19 +151,26 @@ pub struct Sifted {
 impl Sifted {
     /// As [`Subscription::next`].
     pub async fn next(&mut self) -> Result<Arc<SharedFrame>, Refusal> {
-        let Some(sieve) = self.sieve.clone() else { return self.subscription.next().await };
-        let frame = match &mut self.sifting {
-            Some(sifting) => sifting.await,
-            none => none.insert(Box::pin(sieve.sift_shared(self.subscription.next().await?))).await,
+        let frame = match (self.sieve.clone(), &mut self.sifting) {
+            (None, _) => self.subscription.next().await?,
+            (_, Some(sifting)) => sifting.await,
+            (Some(sieve), none) => none.insert(Box::pin(sieve.sift_shared(self.subscription.next().await?))).await,
         };
         self.sifting = None;
+        self.subscription.note_given(&frame);
         Ok(frame)
     }
 }
 
 impl Subscription {
-    pub(crate) fn through(self, sieve: Option<Sieve>) -> Sifted {
-        Sifted { subscription: self, sieve: sieve.map(Sieve::for_a_stream), sifting: None }
+    /// A named sink commits only frames with values, so the cluster must learn of the others.
+    fn note_given(&mut self, frame: &Frame) {
+        self.silence.first_wave.get_or_insert(frame.wave);
+        if frame.snapshot || !frame.is_empty() {
+            self.silence.after = Some(frame.wave);
+        } else if self.sink.is_some() && self.quiet_ms > 0 {
+            self.ticket.note_empty(self.silence.after, frame.wave);
+        }
     }
 
     /// The next frame, or the refusal that ends the stream. Dropping this future loses nothing.
@@ -156,8 +195,10 @@ impl Subscription {
             }
             if let Some(wave) = self.lagged {
                 let (patterns, keys) = (self.patterns.clone(), self.keys.clone());
-                *self = self.handle.subscribe(patterns, keys, Start::After(wave), self.quiet_ms).await?.0;
-                self.doubted = None;
+                let start = self.sink.clone().map_or(Start::After(wave), |sink| Start::Lagged { sink, after: wave });
+                let Silence { after, first_wave } = self.silence;
+                *self = self.handle.open_stream(patterns, keys, start, self.quiet_ms, self.sieve).await?.0;
+                (self.doubted, self.silence.after) = (None, after.or(first_wave.map(|wave| wave.saturating_sub(1))));
             }
             match self.items.recv().await.ok_or_else(halted)? {
                 Item::Frame(frame) => {

@@ -41,7 +41,13 @@ pub enum Reading {
     Read { signals: Selection, at: Option<Wave> },
     /// Gets frames until it is cancelled or refused. An empty one comes only as the first, or when there has been none
     /// for `quiet_ms` of wave time. With 0, every wave has a frame.
-    Subscribe { signals: Selection, start: Start, quiet_ms: u64 },
+    Subscribe {
+        signals: Selection,
+        start: Start,
+        quiet_ms: u64,
+        /// Tells apart the ways in which the driver takes values out of frames. 0 if it takes none.
+        sieve: u8,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,6 +58,11 @@ pub enum Start {
     Named {
         sink: String,
         at_least: Option<Wave>,
+    },
+    /// A named sink goes on that was dropped for reading too slowly.
+    Lagged {
+        sink: String,
+        after: Wave,
     },
 }
 

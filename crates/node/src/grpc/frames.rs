@@ -136,9 +136,9 @@ async fn open(
     SubscribeRequest { every_wave, known_graph, keys, takes_parts, only, .. }: SubscribeRequest,
 ) -> Result<impl Stream<Item = Result<SubscribeResponse, Refusal>>, Refusal> {
     let quiet_ms = if handle.sinks.load(Relaxed) < CROWD { QUIET_MS_MAX.0 } else { QUIET_MS_MAX.1 };
-    let (subscription, selection) =
-        handle.subscribe(patterns, keys, start, if every_wave { 0 } else { quiet_ms }).await?;
-    let subscription = subscription.through(Sieve::of_numbers(&only)?);
+    let (subscription, selection) = handle
+        .subscribe(patterns, keys, start, if every_wave { 0 } else { quiet_ms }, Sieve::of_numbers(&only)?)
+        .await?;
     let is_known = known_graph == Some(selection.program.graph_id());
     let signals = if is_known { None } else { Some(describe(&selection).await) };
     let frames = stream::try_unfold(

@@ -87,7 +87,7 @@ pub async fn subscribe(
     caller.check_read(patterns.iter())?;
     let quiet_ms = if empty { 0 } else { QUIET_MS_MAX };
     let mut subscription =
-        handle.on_behalf_of(&caller).subscribe(patterns, parse_keys(keys)?, start, quiet_ms).await?.0.through(sieve);
+        handle.on_behalf_of(&caller).subscribe(patterns, parse_keys(keys)?, start, quiet_ms, sieve).await?.0;
     let first = tokio::time::timeout(FIRST_FRAME_PATIENCE, subscription.next()).await.ok().transpose()?;
 
     let is_event_source = event_source::is_asking(&headers);

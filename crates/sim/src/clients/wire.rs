@@ -55,7 +55,7 @@ impl Call {
             Self::Write { writer, seq, updates } => Request::Write(pack(program?, editions, &writer, seq, &updates)),
             Self::Read { signals, at } => return for_hub(Reading::Read { signals: select(signals)?, at }),
             Self::Subscribe { signals, start, quiet_ms } => {
-                return for_hub(Reading::Subscribe { signals: select(signals)?, start, quiet_ms });
+                return for_hub(Reading::Subscribe { signals: select(signals)?, start, quiet_ms, sieve: 0 });
             }
             Self::Command(command) => Request::Command(command),
             Self::Inquire(inquiry) => Request::Inquire(inquiry),

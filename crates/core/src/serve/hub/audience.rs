@@ -33,10 +33,10 @@ impl Group {
         Some(self.interest) == whole && self.selection.keys.is_none()
     }
 
-    pub fn as_reader_of(&self, sink: String) -> NamedReader {
+    pub fn as_reader_of(&self, sink: String, sieve: u8) -> NamedReader {
         let Selection { patterns, keys, .. } = &self.selection;
         let interest = xxh3_64(&crate::types::encode(&(&patterns[..], keys.as_deref(), self.wants_every_wave())));
-        NamedReader { sink, interest }
+        NamedReader { sink, interest: interest ^ u64::from(sieve) }
     }
 
     pub fn wants_every_wave(&self) -> bool {

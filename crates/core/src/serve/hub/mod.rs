@@ -10,6 +10,7 @@ mod late;
 mod line;
 mod readers;
 mod renumbering;
+mod sinks;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -20,7 +21,6 @@ pub use snapshot::Snapshot;
 
 use crate::program::Program;
 use crate::program::plan::CellId;
-use crate::protocol::block::Quiet;
 use crate::protocol::feeds::{
     End, FeedId, FeedReply, FeedRequest, FromHub, Goal, HANDFUL_BYTES, Notice, ToHub, Wish, weight_bytes,
 };
@@ -31,6 +31,7 @@ use feed::Feed;
 use late::LateCells;
 use line::{Lines, Plan, Purpose, Span};
 use readers::Readers;
+use sinks::Sink;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -50,6 +51,12 @@ pub enum HubInput {
     },
     /// The reader is gone, or reads too slowly. The driver drops what still comes for it.
     Cancel(RequestId),
+    /// A named sink has been given no values in these waves. `None` is from its start.
+    Empty {
+        id: RequestId,
+        after: Option<Wave>,
+        through: Wave,
+    },
     FromNode(ToHub),
 }
 
@@ -102,6 +109,8 @@ struct Lookup {
     /// With one reader.
     group: Group,
     sink: String,
+    /// What was quiet without a sieve was so with any, so that position is asked for next.
+    sieve: u8,
     /// A commit that was under way when the sink subscribed may have released the history that it was refused.
     doubt: Option<Refusal>,
 }
@@ -132,6 +141,9 @@ impl Hub {
         match input {
             HubInput::Request { id, reading, holder } => self.on_request(id, reading, holder),
             HubInput::Cancel(id) => self.chores.has_cancelled |= self.readers.close(id).is_some(),
+            HubInput::Empty { id, after, through } => {
+                self.readers.sink(id).into_iter().for_each(|sink| sink.note_empty(after, through))
+            }
             HubInput::FromNode(ToHub(Notice::Program(program))) => self.on_program(program),
             HubInput::FromNode(ToHub(Notice::Feed(id, reply))) => match self.asked.remove(&id) {
                 Some(lookup) => self.on_position(lookup, reply),
@@ -155,7 +167,7 @@ impl Hub {
         while self.asked.len() < LOOKUPS_MAX
             && let Some(lookup) = self.unasked.pop_front()
         {
-            let id = self.request(FeedRequest::Position(lookup.group.as_reader_of(lookup.sink.clone())));
+            let id = self.request(FeedRequest::Position(lookup.group.as_reader_of(lookup.sink.clone(), lookup.sieve)));
             self.asked.insert(id, lookup);
         }
         while let Some((plan, audience)) = self.lines.next(now_us) {
@@ -182,10 +194,7 @@ impl Hub {
             // A sink that asks for every wave always has a frame to commit.
             let groups = feed.audience.groups().iter().filter(|group| !group.wants_every_wave());
             for (group, reader) in groups.flat_map(|group| group.readers.iter().map(move |reader| (group, reader))) {
-                if let Some(through) = reader.after.filter(|&after| after > reader.quiet_after)
-                    && let Some(sink) = self.readers.sink(reader.id)
-                {
-                    let quiet = Quiet { reader: group.as_reader_of(sink), after: reader.quiet_after, through };
+                if let Some(quiet) = self.readers.sink(reader.id).and_then(|sink| sink.quiet(group, reader)) {
                     self.outputs.push(HubOutput::ToNode(FromHub(id, FeedRequest::Quiet(quiet))));
                 }
             }
@@ -203,24 +212,26 @@ impl Hub {
     }
 
     fn on_request(&mut self, id: RequestId, reading: Reading, holder: Option<Arc<str>>) {
-        let (selection, quiet_ms, start, at) = match reading {
-            Reading::Read { signals, at } => (signals, None, Start::Snapshot, at),
-            Reading::Subscribe { signals, start, quiet_ms } => (signals, Some(quiet_ms), start, None),
+        let (selection, quiet_ms, start, at, sieve) = match reading {
+            Reading::Read { signals, at } => (signals, None, Start::Snapshot, at, 0),
+            Reading::Subscribe { signals, start, quiet_ms, sieve } => (signals, Some(quiet_ms), start, None, sieve),
         };
-        let (after, sink) = match start {
-            Start::Snapshot => (None, None),
-            Start::After(wave) => (Some(wave), None),
-            Start::Named { sink, at_least } => (at_least, Some(sink)),
+        let (after, sink, unplaced) = match start {
+            Start::Snapshot => (None, None, None),
+            Start::After(wave) => (Some(wave), None, None),
+            Start::Named { sink, at_least } => (at_least, Some(Sink::new(sink.clone(), sieve, 0)), Some(sink)),
+            Start::Lagged { sink, after } => (Some(after), Some(Sink::new(sink, sieve, after)), None),
         };
         self.program.get_or_insert_with(|| selection.program.clone());
-        let interest = match self.readers.open(id, &selection, quiet_ms.is_none(), sink.clone(), holder) {
+        let interest = match self.readers.open(id, &selection, quiet_ms.is_none(), sink, holder) {
             Ok(interest) => interest,
             Err(refusal) => return self.outputs.push(HubOutput::Refused { id, refusal }),
         };
-        let reader = Reader { id, after: after.map(|wave| wave.min(Wave::MAX / 2)), has_begun: false, quiet_after: 0 };
+        let after = after.map(|wave| wave.min(Wave::MAX / 2));
+        let reader = Reader { id, after, has_begun: false, quiet_after: after.unwrap_or(0) };
         let group = Group { interest, selection, quiet_ms, due_ms: 0, readers: vec![reader] };
-        match (sink, at) {
-            (Some(sink), _) => self.unasked.push_back(Lookup { group, sink, doubt: None }),
+        match (unplaced, at) {
+            (Some(sink), _) => self.unasked.push_back(Lookup { group, sink, sieve, doubt: None }),
             (_, Some(wave)) => {
                 self.lines.join(Plan { purpose: Purpose::ReadAt(wave), alone: Some(interest), late: None }, group)
             }
@@ -239,13 +250,21 @@ impl Hub {
         }
     }
 
-    fn on_position(&mut self, Lookup { mut group, doubt, .. }: Lookup, reply: FeedReply) {
+    fn on_position(&mut self, Lookup { mut group, sink, sieve, doubt }: Lookup, reply: FeedReply) {
         let Reader { id, after, quiet_after, .. } = &mut group.readers[0];
         let refusal = match (reply, doubt) {
             (FeedReply::Position(position), None) => {
-                *after = position.max(*after);
+                let before = std::mem::replace(after, position.max(*after));
                 *quiet_after = after.unwrap_or(0);
-                return self.place(group, false);
+                if let Some(sink) = self.readers.sink(*id) {
+                    // Between its two positions lie only quiet waves, and those that it has committed.
+                    let from = before.filter(|_| sieve != sink.sieve).unwrap_or(*quiet_after);
+                    sink.empty = (from, *quiet_after);
+                }
+                return match sieve {
+                    0 => self.place(group, false),
+                    _ => self.unasked.push_back(Lookup { group, sink, sieve: 0, doubt: None }),
+                };
             }
             (FeedReply::Position(position), _) if position > *after => {
                 Refusal::Unavailable("the sink has since committed a later wave".into())
@@ -433,9 +452,9 @@ impl Hub {
         for reader in std::mem::take(&mut group.readers) {
             let id = reader.id;
             match self.readers.sink(id).filter(|_| matches!(refusal, Refusal::HistoryGone { .. })) {
-                Some(sink) => {
+                Some(&mut Sink { ref name, sieve, .. }) => {
                     let (group, doubt) = (group.with(vec![reader]), Some(refusal.clone()));
-                    self.unasked.push_back(Lookup { group, sink, doubt });
+                    self.unasked.push_back(Lookup { group, sink: name.clone(), sieve, doubt });
                 }
                 None => {
                     self.readers.close(id);

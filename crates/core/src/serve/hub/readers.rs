@@ -1,6 +1,7 @@
 //! Who reads what. Readers with the same selection have one *interest*, which is resolved and counted once.
 
 use super::renumbering::Renumbering;
+use super::sinks::Sink;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::{RequestId, Selection};
@@ -21,8 +22,7 @@ type Holder = Option<Arc<str>>;
 
 #[derive(Default)]
 pub struct Readers {
-    /// Each with its name, if it is a named sink.
-    open: FxHashMap<RequestId, (InterestId, Option<String>, Holder)>,
+    open: FxHashMap<RequestId, (InterestId, Option<Sink>, Holder)>,
     interests: FxHashMap<InterestId, Interest>,
     ids: FxHashMap<Key, InterestId>,
     last_id: InterestId,
@@ -65,7 +65,7 @@ impl Readers {
         id: RequestId,
         selection: &Selection,
         is_read: bool,
-        sink: Option<String>,
+        sink: Option<Sink>,
         holder: Holder,
     ) -> Result<InterestId, Refusal> {
         let Selection { program, patterns, signals, keys } = selection;
@@ -135,8 +135,8 @@ impl Readers {
         self.open.contains_key(&reader)
     }
 
-    pub fn sink(&self, reader: RequestId) -> Option<String> {
-        self.open.get(&reader)?.1.clone()
+    pub fn sink(&mut self, reader: RequestId) -> Option<&mut Sink> {
+        self.open.get_mut(&reader)?.1.as_mut()
     }
 
     pub fn selection(&mut self, id: InterestId, program: &Arc<Program>) -> Selection {

@@ -2,6 +2,8 @@
 
 use super::*;
 use crate::program::{Genesis, codec};
+use crate::protocol::block::LogCommand;
+use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::stream::Slice;
 use proptest::prelude::*;
 use wavefront_graph::{Graph, Kinds, SignalId, Value};
@@ -28,6 +30,8 @@ struct Rig {
     hanging: Option<CellId>,
     heard: BTreeMap<RequestId, Vec<Frame>>,
     refused: Vec<Refusal>,
+    sieve: u8,
+    sinks: DedupTable,
 }
 
 impl Rig {
@@ -37,7 +41,18 @@ impl Rig {
             Genesis::new(Graph::new(&spec, &Kinds::standard()).unwrap(), 20).unwrap().program().clone()
         });
         let (watches, heard, program) = (BTreeMap::new(), BTreeMap::new(), PROGRAM.clone());
-        Self { hub: Hub::new(1), program, wave: 0, watches, opened: 0, hanging: None, heard, refused: vec![] }
+        Self {
+            hub: Hub::new(1),
+            program,
+            wave: 0,
+            watches,
+            opened: 0,
+            hanging: None,
+            heard,
+            refused: vec![],
+            sieve: 0,
+            sinks: DedupTable::default(),
+        }
     }
 
     fn select(&self, signals: &[u64]) -> Selection {
@@ -47,7 +62,7 @@ impl Rig {
     }
 
     fn subscribe(&mut self, id: RequestId, signals: &[u64], start: Start) {
-        let reading = Reading::Subscribe { signals: self.select(signals), start, quiet_ms: 500 };
+        let reading = Reading::Subscribe { signals: self.select(signals), start, quiet_ms: 500, sieve: self.sieve };
         self.hub.handle(HubInput::Request { id, reading, holder: None });
     }
 
@@ -66,6 +81,13 @@ impl Rig {
                     self.watches.insert(id, Watched { cells, wish });
                 }
                 HubOutput::ToNode(FromHub(_, FeedRequest::More)) => {}
+                HubOutput::ToNode(FromHub(_, FeedRequest::Quiet(quiet))) => {
+                    self.sinks.enact(&LogCommand::QuietSink(quiet))
+                }
+                HubOutput::ToNode(FromHub(id, FeedRequest::Position(reader))) => {
+                    let reply = FeedReply::Position(self.sinks.position(&reader));
+                    self.hub.handle(HubInput::FromNode(ToHub(Notice::Feed(id, reply))));
+                }
                 HubOutput::ToNode(FromHub(id, _)) => drop(self.watches.remove(&id)),
                 HubOutput::Frame { readers, frame } => self.hear(readers, &frame),
                 HubOutput::Snapshot { readers, snapshot } => self.hear(readers, &snapshot.frame()),
@@ -123,6 +145,37 @@ impl Rig {
             assert!((frame.wave + 1..next).all(|wave| owed(wave, false).is_empty()));
         }
     }
+}
+
+#[test]
+fn waves_that_a_sieve_empties_are_quiet_for_that_sieve_alone() {
+    let mut rig = Rig::new();
+    rig.sinks.enact(&LogCommand::CommitSink { sink: "pager".into(), wave: 1 });
+    rig.run(2);
+    // Gives the first wave that it gets, and where the sink is once all up to now have been emptied.
+    let mut follow = |id, sieve| {
+        rig.sieve = sieve;
+        rig.subscribe(id, &[0], Start::Named { sink: "pager".into(), at_least: None });
+        rig.run(40);
+        rig.hub.handle(HubInput::Empty { id, after: None, through: rig.wave });
+        rig.run(60);
+        rig.hub.handle(HubInput::Cancel(id));
+        (rig.heard[&id][0].wave, rig.sinks.sinks["pager"])
+    };
+    assert_eq!([follow(1, 2), follow(2, 2)], [(2, 42), (43, 142)]);
+    assert_eq!([follow(3, 0).0, follow(4, 1).0], [2, 2]);
+}
+
+#[test]
+fn a_sink_that_has_lagged_can_still_be_quiet() {
+    let mut rig = Rig::new();
+    rig.sinks.enact(&LogCommand::CommitSink { sink: "pager".into(), wave: 1 });
+    rig.run(5);
+    let slow = (0..).find(|&number| period(rig.select(&[number]).signals[0]) > 100).unwrap();
+    rig.subscribe(1, &[slow], Start::Lagged { sink: "pager".into(), after: 4 });
+    rig.hub.handle(HubInput::Empty { id: 1, after: Some(1), through: 5 });
+    rig.run(95);
+    assert!(rig.sinks.sinks["pager"] > 40);
 }
 
 fn value(signal: SignalId, wave: Wave) -> Value {
@@ -218,7 +271,7 @@ fn one_holder_leaves_subscriptions_and_signals_for_the_others() {
     for (count, select) in [(65_536, &(|_| narrow.clone()) as &dyn Fn(u64) -> Selection), (40, &wide)] {
         let mut rig = Rig::new();
         let mut is_let_in = |id, holder: &str| {
-            let reading = Reading::Subscribe { signals: select(id), start: Start::Snapshot, quiet_ms: 500 };
+            let reading = Reading::Subscribe { signals: select(id), start: Start::Snapshot, quiet_ms: 500, sieve: 0 };
             rig.hub.handle(HubInput::Request { id, reading, holder: Some(holder.into()) });
             rig.hub.outputs.drain(..).next().is_none()
         };
