@@ -8,8 +8,19 @@ use crate::types::Micros;
 pub const STEP_MS_MAX: u64 = 1000;
 /// A first heartbeat whose time is further than this behind the wall clock may have been held up.
 pub const HELD_UP_MS: u64 = 700;
-/// Steady clocks drift apart by less than a millisecond in this time.
-const DRIFT_US: Micros = 200_000;
+const SINK_EVERY_US: Micros = 200_000;
+
+/// The most that a steady clock can be off after it has counted this span. Linux slews by up to a tenth.
+pub fn slew_ms_max(span_ms: i64) -> i64 {
+    span_ms.max(0) / 9
+}
+
+impl ClockReading {
+    /// From a leader that does not know the time. No wall clock bears it out, so no release begins to keep it.
+    pub fn voided(self) -> Self {
+        Self { ms: 0, ..self }
+    }
+}
 
 #[derive(Default)]
 pub struct Timekeeper {
@@ -20,12 +31,14 @@ pub struct Timekeeper {
 }
 
 impl Timekeeper {
-    /// The estimate begins with a heartbeat that the wall clock bears out, and sinks only slowly.
+    /// The estimate begins with a heartbeat that the wall clock bears out, and sinks no faster than a clock slews.
     pub fn on_heartbeat(&mut self, cx: &Context, reading: ClockReading, ahead_ms: i64) {
         self.ahead_ms = ahead_ms;
-        self.kept.take_if(|kept| kept.set_back < reading.set_back);
-        if let Some(kept) = self.kept.as_mut().filter(|_| cx.since(self.sunk_us) > DRIFT_US) {
-            (kept.ms, self.sunk_us) = (kept.ms - 1, cx.mono_us());
+        self.kept.take_if(|kept| kept.set_back < reading.set_back || reading == reading.voided());
+        // The heartbeats that end a long silence may be as old as that.
+        let slew_ms = slew_ms_max((cx.since(self.sunk_us) / 1000).min(STEP_MS_MAX) as i64);
+        if let Some(kept) = self.kept.as_mut().filter(|_| cx.since(self.sunk_us) > SINK_EVERY_US) {
+            (kept.ms, self.sunk_us) = (kept.ms - slew_ms, cx.mono_us());
         }
         if self.kept.is_some() || (reading.ms as u64).abs_diff(cx.now.wall_ms) < HELD_UP_MS {
             self.kept = self.kept.max(Some(reading.kept(cx.now)));

@@ -45,9 +45,10 @@ const SEEDS_PER_HALVARD: u32 = 4_000;
 const FAULTS_MIN: usize = 3;
 
 /// Each of these seeds gets the pattern of that name, so that a sweep can keep to it.
-const SURE_SEEDS: [(&str, std::ops::Range<u64>); 2] =
-    [(STRIPES, 800_000_000..900_000_000), (KEYS, 900_000_000..1_000_000_000)];
+const SURE_SEEDS: [(&str, std::ops::Range<u64>); 3] =
+    [(SLEWS, 700_000_000..800_000_000), (STRIPES, 800_000_000..900_000_000), (KEYS, 900_000_000..1_000_000_000)];
 const KEYS: &str = "graph with keys";
+const SLEWS: &str = "slewing clocks";
 const STRIPES: &str = "stripes of many days";
 
 /// Adds faults to a drawn scenario, or changes it in any other way.
@@ -92,6 +93,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     (STRIPES, 10, stripes::of_many_days),
     ("reactors that err on one node", 8, reactors::that_err_on_one_node),
     ("two runners for compared cells", 10, reactors::on_two_runners),
+    (SLEWS, 0, clocks::that_slew),
 ];
 
 struct Draw(Random);

@@ -119,6 +119,8 @@ pub enum Action {
     DiskCrowd,
     /// As `Kill`, but a leader hands over first.
     Stop,
+    /// Both of the target's clocks run at another rate. When that ends, its wall clock is set right.
+    ClockSlew,
     /// The target's next start is with the next release.
     #[cfg(feature = "rehearsal")]
     InstallNext,

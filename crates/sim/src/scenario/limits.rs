@@ -116,7 +116,8 @@ impl Scenario {
             (Action::Slow, Some(by)) => within("by", by, 1.0, 1e6)?,
             (Action::Lossy, Some(by)) => within("by", by, 0.0, 1.0)?,
             (Action::ClockJump, Some(by)) => within("by", by, -CLOCK_JUMP_S_MAX, CLOCK_JUMP_S_MAX)?,
-            _ => return Err("`by` goes only with slow, lossy and clock-jump".into()),
+            (Action::ClockSlew, Some(by)) => within("by", by, -0.1, 0.1)?,
+            _ => return Err("`by` goes only with slow, lossy, clock-jump and clock-slew".into()),
         }
         if fault.from.is_some() && !fault.action.is_network() {
             return Err("`from` goes only with faults of the network".into());

@@ -13,6 +13,7 @@ use wavefront_core::{Input, rules};
 const SLOW_FACTOR: f64 = 50.0;
 const LOSSY_SHARE: f64 = 0.2;
 const CLOCK_JUMP_S: f64 = 86_400.0;
+const CLOCK_SLEW: f64 = 0.08;
 
 #[derive(Default)]
 pub(super) struct Faults {
@@ -241,7 +242,7 @@ impl World<'_> {
         self.network.cuts = cuts.map(|fault| fault.cut.clone()).collect();
         std::mem::take(&mut self.clogged).into_iter().for_each(|packet| self.transmit(packet));
         for node in 0..self.machines.len() {
-            let (mut condition, mut jump_s) = (Condition::default(), 0.0);
+            let (mut condition, mut jump_s, mut slew) = (Condition::default(), 0.0, 0.0);
             for fault in self.faults.active.iter().filter(|fault| fault.cut.nodes.binary_search(&node).is_ok()) {
                 match fault.cut.action {
                     Action::Pause => condition.paused = true,
@@ -252,11 +253,13 @@ impl World<'_> {
                     Action::DiskError => condition.disk_failing = true,
                     action if action.rots() => condition.disk_rotten = true,
                     Action::ClockJump => jump_s += fault.by.unwrap_or(CLOCK_JUMP_S),
+                    Action::ClockSlew => slew = fault.by.unwrap_or(CLOCK_SLEW),
                     action => condition.down |= action.stops_process(),
                 }
             }
             let machine = &mut self.machines[node];
             machine.clock.jump_ms = (jump_s * 1e3) as i64;
+            machine.clock.slew(self.stage.now, (slew * 1e6) as i64);
             machine.disk.crowd(condition.disk_crowded);
             let before = std::mem::replace(&mut machine.condition, condition);
             match machine.process {

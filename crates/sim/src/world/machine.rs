@@ -1,5 +1,6 @@
 //! Machines: their clocks, and starting and stopping the node on them.
 
+use super::clocks::Clock;
 use super::disk::Disk;
 use super::pages::PageCache;
 use super::process::Process;
@@ -7,13 +8,13 @@ use super::{Packet, World};
 use crate::report::Promise;
 use crate::scenario::{node_name, zone_name};
 use crate::speed::Load;
-use crate::time::{MILLISECOND, Micros, SECOND, unix_ms};
+use crate::time::{MILLISECOND, Micros, SECOND};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use std::cmp::Reverse;
 use std::rc::Rc;
 use std::sync::Arc;
-use wavefront_core::{Config, Genesis, Node, NodeId, Now, Profile, StartError, Status};
+use wavefront_core::{Config, Genesis, Node, NodeId, Profile, StartError, Status};
 
 /// How many addresses a founding node, and a later one, is told to join.
 const FIRST_JOIN_ADDRESSES: usize = 3;
@@ -62,28 +63,6 @@ impl Condition {
     }
 }
 
-pub(super) struct Clock {
-    mono_start: Micros,
-    drift_ppm: i64,
-    skew_ms: i64,
-    pub jump_ms: i64,
-}
-
-impl Clock {
-    pub fn read(&self, now: Micros) -> Now {
-        let drift = now as i64 * self.drift_ppm / SECOND as i64;
-        Now {
-            mono_us: (self.mono_start + now).saturating_add_signed(drift),
-            wall_ms: unix_ms(now).saturating_add_signed(self.skew_ms + self.jump_ms),
-        }
-    }
-
-    /// The true time that passes while this clock advances by `span`, rounded up.
-    pub fn true_span(&self, span: Micros) -> Micros {
-        (span.min(3_600 * SECOND) * SECOND).div_ceil(SECOND.saturating_add_signed(self.drift_ppm)) + 1
-    }
-}
-
 impl Machine {
     pub fn is_in_run(&self, run: u32) -> bool {
         self.run == run && self.process.is_some()
@@ -96,12 +75,11 @@ impl World<'_> {
         let node = self.machines.len();
         let address: Arc<str> = format!("{}.sim:7000", node_name(node)).into();
         let (drift, skew) = (i64::from(self.scenario.machines.drift_ppm), i64::from(self.scenario.machines.skew_ms));
-        let clock = Clock {
-            mono_start: self.random.random_range(0..1_000 * SECOND),
-            drift_ppm: self.random.random_range(-drift..=drift),
-            skew_ms: self.random.random_range(-skew..=skew),
-            jump_ms: 0,
-        };
+        let clock = Clock::new(
+            self.random.random_range(0..1_000 * SECOND),
+            self.random.random_range(-drift..=drift),
+            self.random.random_range(-skew..=skew),
+        );
         let room = self
             .scenario
             .machines

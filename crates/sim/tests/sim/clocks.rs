@@ -85,3 +85,49 @@ fn after_most_were_ahead_time_runs_on_through_failover_and_a_restart() {
     let gained_ms = history.last().unwrap().0 - history[0].0 - 21_600_000;
     assert!((89_000..94_000).contains(&gained_ms) && history.last().unwrap().2, "{gained_ms}");
 }
+
+#[test]
+fn a_clock_that_slews_moves_no_later_leaders_time_ahead() {
+    for (seed, others) in [(0, "leader"), (1, "n0,n1")] {
+        let scenario = format!(
+            r#"
+            nodes = 3
+            seconds = 35
+            fault = [{{ at = 1, do = "clock-slew", nodes = "n2" }}, {{ at = 30, do = "kill", nodes = "{others}", for = 2 }}]"#
+        );
+        run(&scenario, 500, seed);
+    }
+}
+
+#[test]
+fn a_leader_that_slews_beside_one_other_node_does_not_run_ahead() {
+    let scenario = r#"
+        nodes = 3
+        seconds = 30
+        fault = [{ at = 1, do = "kill", nodes = "follower", for = 28 }, { at = 2, do = "clock-slew", nodes = "leader" }]"#;
+    run(scenario, 500, 0);
+}
+
+#[test]
+fn a_time_that_one_slow_clock_held_back_is_not_handed_on_as_right() {
+    let scenario = r#"
+        nodes = 3
+        seconds = 30
+        fault = [
+            { at = 1, do = "kill", nodes = "all", for = 10 },
+            { at = 1, do = "kill", nodes = "n2", for = 22 },
+            { at = 2, do = "clock-jump", nodes = "n0", by = -10 },
+            { at = 16, do = "kill", nodes = "n1", for = 2 },
+        ]"#;
+    let (report, _) = run(scenario, 500, 0);
+    assert_eq!((report.counters.get("clocks_jumped"), report.counters.get("clocks_followed")), (0, 1));
+}
+
+#[test]
+fn after_a_restart_the_first_wave_waits_for_the_clock_that_decides() {
+    let scenario = r#"
+        nodes = 3
+        seconds = 9
+        fault = [{ at = 1, do = "kill", nodes = "all", for = 5 }, { at = 2, do = "clock-jump", nodes = "any", by = -21600 }]"#;
+    (0..8).for_each(|seed| _ = run(scenario, 500, seed));
+}

@@ -91,7 +91,7 @@ impl Intake for Opening<'_> {
 impl Leader {
     /// When the next wave is to be closed.
     pub(in crate::control) fn wave_due_us(&self, cx: &Context) -> Micros {
-        let Some(closed_us) = self.pace.closed_us() else { return 0 };
+        let Some(closed_us) = self.pace.closed_us() else { return self.clock.first_wave_us() };
         let wants_checkpoint = (self.membership.wants_checkpoint || self.change_wants_checkpoint(cx))
             && self.checkpoints.is_idle()
             && self.may_begin_checkpoint(cx);

@@ -126,8 +126,8 @@ pub struct Tally {
 /// The promisers' clocks, each less this node's steady one.
 #[derive(Clone, Default)]
 pub struct Clocks {
-    /// The best of their readings of the last leader's.
-    pub kept: Option<ClockReading>,
+    /// Their readings of the last leader's.
+    pub kept: BTreeMap<NodeId, ClockReading>,
     pub walls_ms: BTreeMap<NodeId, i64>,
 }
 
@@ -389,7 +389,7 @@ impl Campaign {
         let tally = &mut self.tally;
         tally.promised.insert(from, promise.testimony);
         tally.lost.remove(&from);
-        tally.clocks.kept = tally.clocks.kept.max(promise.clock.map(|clock| clock.kept(cx.now)));
+        tally.clocks.kept.extend(promise.clock.map(|clock| (from, clock.kept(cx.now))));
         tally.clocks.add_wall(cx, from, promise.wall_ms, tally.since_us);
         tally.saved = tally.saved.max(promise.saved);
         tally.fragments.extend(promise.fragments);
