@@ -33,6 +33,22 @@ impl<'a> Dashed<'a> {
         Some(Self { date, clock, tail, clock_s: seconds(clock)?, tail_s: seconds(tail)? })
     }
 
+    /// Of a time of day in a cell of its own, where a dash mostly begins the end of a range.
+    pub fn of_clock(cell: &'a str) -> Option<Self> {
+        let (clock, tail) = times::range_of_clocks(cell).and(cell.split_once('-'))?;
+        Some(Self { date: "", clock, tail, clock_s: seconds(clock.trim_end())?, tail_s: seconds(tail)? })
+    }
+
+    /// Refuses a range through midnight that may be a time with its offset.
+    pub fn check_as_range(&self, shown: Option<Dash>) -> Result<()> {
+        let Self { clock, tail, .. } = self;
+        ensure!(
+            shown == Some(Dash::Range) || self.shows(None) != Some(Dash::Offset),
+            "could end in a range or in an offset: write {clock} - {tail}, or {clock}:00-{tail}"
+        );
+        Ok(())
+    }
+
     /// Both ends of a range are spelled in one way, but for a leading zero.
     fn is_alike(&self) -> bool {
         self.clock.len().abs_diff(self.tail.len()) <= 1 && self.clock.contains(':') == self.tail.contains(':')

@@ -105,6 +105,10 @@ fn a_range_is_never_taken_for_an_offset() {
     is_refused(&file(&["2027-01-05 22:00-06:00"]), UTC, "range or in an offset");
     is_refused(&file(&["2027-01-05 08:00-05:00", "2027-01-05 09:00-15:00"]), UTC, "line 2");
     is_refused(&file(&["2027-01-05 08:00:00-04:56"]), UTC, "line 2");
+    let night = "source,date,time,value\nlive,2027-01-05,22:00-06:00,1";
+    is_refused(night, UTC, "range or in an offset");
+    assert_eq!(lengths(&night.replace("0-0", "0 - 0"), UTC), [480]);
+    assert_eq!(lengths(&format!("{night}\nlive,2027-01-06,06:00-22:00,1"), UTC), [480, 960]);
     is_refused(&file(&["20270105-0800"]), UTC, "is not a date");
     is_refused(&file(&["2027-01-05 08:00 - 09:00"]), "--time-zone UTC --interval-end 1h", "leave out --interval-end");
 }

@@ -87,6 +87,8 @@ impl<'a> Stamps<'a> {
         self.shown.order = self.shown.order.or_else(|| [Role::Date, Role::Time, Role::End].into_iter().find_map(shown));
         let dash = |time: Cow<str>| Dashed::of(&time)?.shows(self.options.time_zone.as_ref());
         self.shown.dash = self.shown.dash.max(time(header, row, &header.readings[0]).ok().and_then(dash));
+        let of_clock = header.clock().and_then(|role| Dashed::of_clock(header.cell(row, role))?.shows(None));
+        self.shown.dash = self.shown.dash.max(of_clock);
         let role = header.clock().filter(|role| matches!(role, Role::Hour | Role::Time));
         let clock = role.and_then(|role| times::time_of_day(header.cell(row, role)));
         self.of_rows = self.of_rows.with(clock);
@@ -130,6 +132,8 @@ impl<'a> Stamps<'a> {
 
     pub fn read(&mut self, row: &Row, column: &Readings) -> Result<Option<Stamp>> {
         let (header, role, times) = (self.header, self.header.clock(), &mut self.times);
+        let check = |text: &str| Dashed::of_clock(text).map_or(Ok(()), |it| it.check_as_range(self.shown.dash));
+        parsed(role.map_or("", |role| header.cell(row, role)), "time", check)?;
         let (time, told_zone) = (time(header, row, column)?, self.options.time_zone.as_ref());
         let range = |text: &str| Dashed::of(text).map_or(Ok(None), |it| it.range(self.shown.dash, times, told_zone));
         let (time, own_end) = match parsed(&time, "time", range)?.flatten() {
