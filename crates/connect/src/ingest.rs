@@ -78,8 +78,7 @@ impl<'a> Ingest<'a> {
         Ok(false)
     }
 
-    /// Tells whether the graph had changed. It comes before each draft, since a source that has gained a `per` or
-    /// another merge would take a batch of the old graph without a word.
+    /// Tells whether the graph had changed.
     pub async fn follow_graph(&mut self) -> Result<bool> {
         let known = self.catalog.graph;
         if !self.catalog.is_current(&self.connector.client).await {

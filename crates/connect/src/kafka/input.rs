@@ -176,6 +176,7 @@ impl<'a> Input<'a> {
     async fn save(&mut self, round: Round<'_>, ends: &Positions) -> Result<()> {
         let mut sorted = round.sort()?;
         loop {
+            // A source that has gained a `per` or another merge would take a batch of the old graph without a word.
             self.ingest.follow_graph().await?;
             let (draft, saved_to) = sorted.draft(&self.ingest.catalog, BATCH_BYTES)?;
             if self.ingest.save(self.progress.sign(draft, ends, saved_to)?).await? {

@@ -22,12 +22,14 @@ use rumqttc::{
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Past this the socket is not read, which also holds back large messages, and those of QoS 0.
 const UNSAVED_BYTES_MAX: usize = 64 << 20;
 const SESSION_NEVER_EXPIRES: u32 = u32::MAX;
+const FOLLOW_GRAPH_EVERY: Duration = Duration::from_secs(1);
 
 struct Delivery {
     /// None for another subscription's copy of one.
@@ -145,8 +147,13 @@ async fn save(
     mut unsaved: mpsc::UnboundedReceiver<Delivery>,
 ) -> Result<()> {
     let (routes, origin) = (&connector.config.routes, xxh3_64(connector.config.identity().as_bytes()).max(1));
-    let mut folds = Folds::default();
+    let (mut folds, mut followed_at) = (Folds::default(), None::<Instant>);
     while let mut next @ Some(_) = unsaved.recv().await {
+        // A source that has become a `sum` source takes a batch without a word. Repeats come on a new connection.
+        if followed_at.is_none_or(|at| at.elapsed() >= FOLLOW_GRAPH_EVERY) {
+            ingest.follow_graph().await?;
+            followed_at = Some(Instant::now());
+        }
         let (mut run, mut receipts, mut bytes) = (Run { routes, origin, messages: vec![] }, vec![], 0);
         while let Some(Delivery { message, receipt }) = next {
             if let Some(message) = message {
@@ -166,7 +173,6 @@ async fn save(
 
 /// False if the graph has changed before all was saved.
 async fn save_run(run: &Run<'_>, ingest: &mut Ingest<'_>, doubts: &mut Doubts) -> Result<bool> {
-    ingest.follow_graph().await?;
     for draft in run.drafts(doubts, &ingest.catalog, now_ms()) {
         if !ingest.save(draft).await? {
             return Ok(false);
