@@ -14,7 +14,13 @@ GRAPH = {
     "keys": {"meter": {"expected": 100, "retain_days": 40}},
     "sources": [{"name": "load", "per": "meter"}],
     "reactors": [
-        {"name": "alarm", "kind": "threshold", "per": "meter", "inputs": ["load"], "params": {"on_above": 90, "off_below": 80}}
+        {
+            "name": "alarm",
+            "kind": "threshold",
+            "per": "meter",
+            "inputs": ["load"],
+            "params": {"on_above": 90, "off_below": 80},
+        }
     ],
 }
 
