@@ -1,5 +1,7 @@
 //! Why a graph, a pattern, a write or a saved state was refused.
 
+mod origins;
+
 use std::fmt::Display;
 
 /// A refusal whose message names the signal at fault and, for a graph from a file, the line.

@@ -1,10 +1,9 @@
 //! Lists the readings that were set aside, whichever protocol asks.
 
 use crate::Handle;
-use crate::access::Grant;
+use crate::access::Caller;
 use crate::scanning::{self, Scan};
 use crate::selecting::{Patterns, select};
-use crate::serving::in_time;
 use futures_util::TryStreamExt;
 use std::collections::BTreeMap;
 use wavefront_core::history::{Finding, Inquiry, SetAsideBy, SetAsideReport};
@@ -12,13 +11,13 @@ use wavefront_core::{Refusal, Selection};
 use wavefront_graph::{Graph, SetAside};
 
 /// Of the matching signals that the caller may read or write. Only one that may read all learns that a pattern matches nothing.
-pub async fn list(handle: &Handle, caller: &Grant, patterns: Patterns) -> Result<SetAsideReport, Refusal> {
+pub async fn list(handle: &Handle, caller: &Caller, patterns: Patterns) -> Result<SetAsideReport, Refusal> {
     let selection = if caller.may_read("*") {
         select(handle, patterns, false).await?
     } else {
         patterns.among(handle.program()?, |_, _| true).await.0
     };
-    let mut report = ask(handle, selection.clone()).await?;
+    let mut report = ask(&handle.on_behalf_of(caller), selection.clone()).await?;
     let graph = selection.program.graph();
     let may_write = |name: &str| caller.may_write(name) && graph.source(name).is_ok();
     report.signals.retain(|signal| caller.may_read(&signal.name) || may_write(&signal.name));
@@ -33,7 +32,7 @@ async fn ask(handle: &Handle, mut selection: Selection) -> Result<SetAsideReport
             None => selection = selection.on(&handle.program()?),
         }
     }
-    match in_time(handle.inquire(Inquiry::SetAside(selection))).await? {
+    match handle.find(Inquiry::SetAside(selection)).await? {
         Finding::SetAside(report) => Ok(report),
         _ => unreachable!("the node answers each inquiry in kind"),
     }

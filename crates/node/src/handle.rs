@@ -1,5 +1,7 @@
 //! A running node as its servers see it, whatever protocol they speak.
 
+use crate::access::Caller;
+use crate::access::censor::Censor;
 use crate::mailbox::{Mailbox, Message};
 use crate::readers::Readers;
 use crate::selecting::Selector;
@@ -38,6 +40,8 @@ pub struct Handle {
     pub(crate) sinks: Arc<AtomicU32>,
     /// Whose share of the limits its readers use.
     pub(crate) holder: Option<Arc<str>>,
+    /// All values that it gives its readers pass this.
+    pub(crate) censor: Option<Censor>,
 }
 
 impl Handle {
@@ -53,11 +57,12 @@ impl Handle {
             has_left: watch::Sender::default(),
             sinks: Arc::default(),
             holder: None,
+            censor: None,
         }
     }
 
-    pub(crate) fn on_behalf_of(&self, caller: &crate::access::Grant) -> Self {
-        Self { holder: caller.sharer().map(Into::into), ..self.clone() }
+    pub(crate) fn on_behalf_of(&self, caller: &Caller) -> Self {
+        Self { holder: caller.sharer().map(Into::into), censor: Censor::of(caller), ..self.clone() }
     }
 
     pub(crate) fn set_program(&self, program: Arc<Program>) {
@@ -183,9 +188,15 @@ impl Handle {
         )
     }
 
-    /// Ends a scan that has more pages, and waits for no answer.
-    pub(crate) fn give_up(&self, scan: u64) {
-        self.mailbox.send_request(Request::Inquire(Inquiry::GiveUp(scan)), oneshot::channel().0);
+    /// Within its holder's share, for an inquiry that has one answer.
+    pub(crate) async fn find(&self, inquiry: Inquiry) -> Result<Finding, Refusal> {
+        let _places = crate::shares::admit(self.holder.as_deref(), inquiry.costs())?;
+        in_time(self.inquire(inquiry)).await
+    }
+
+    /// Waits for no answer.
+    pub(crate) fn tell(&self, inquiry: Inquiry) {
+        self.mailbox.send_request(Request::Inquire(inquiry), oneshot::channel().0);
     }
 
     pub fn command(&self, command: Command) -> Answer<()> {
@@ -232,7 +243,7 @@ struct Ticket {
 impl Ticket {
     /// Why no reply came.
     fn unanswered(&mut self) -> Refusal {
-        if self.id.take().is_some() { halted() } else { Refusal::Overloaded }
+        if self.id.take().is_some() { halted() } else { crate::metrics::overloaded() }
     }
 }
 

@@ -34,6 +34,7 @@ mod selecting;
 mod series;
 mod serving;
 mod shared_frame;
+mod shares;
 mod sieve;
 mod start;
 mod stop;

@@ -1,5 +1,6 @@
 //! Frames with too many keys to encode at once, whatever protocol they are for.
 
+use crate::access::censor::Censor;
 use crate::scanning::{self, Scan};
 use crate::selecting::{self, Patterns};
 use crate::serving::aside_if;
@@ -91,12 +92,20 @@ pub async fn read(
         if let Some(scan) =
             scanning::begin(handle, &selection.program, Inquiry::Values(selection.clone()), &mut tries).await?
         {
-            let parts = of_scan(scan, &selection);
+            let parts = handle.censor.iter().cloned().fold(of_scan(scan, &selection), censored);
             return Ok((selection, Read::InParts(parts)));
         }
     }
     let (selection, frame) = selecting::read(handle, patterns, keys, at, None).await?;
     Ok((selection, if is_large(&frame) { Read::InParts(split(frame)) } else { Read::Whole(frame) }))
+}
+
+fn censored(parts: Parts, censor: Censor) -> Parts {
+    let shown = move |Part { frame, has_more }| {
+        let censor = censor.clone();
+        aside_if(true, move || Ok(Part { frame: censor.frame(&frame).unwrap_or(frame), has_more }))
+    };
+    parts.and_then(shown).boxed()
 }
 
 fn of_scan(Scan { wave, time_ms, pages }: Scan, selection: &Selection) -> Parts {

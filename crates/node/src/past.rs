@@ -1,7 +1,6 @@
 //! How clients name a moment of the past: by a wave or by a time.
 
 use crate::Handle;
-use crate::serving::in_time;
 use jiff::{SignedDuration, Timestamp};
 use serde::Deserialize;
 use std::fmt;
@@ -82,7 +81,7 @@ pub(crate) async fn wave(handle: &Handle, moment: Option<WaveOrTime>) -> Result<
     match moment {
         None => Ok(None),
         Some(WaveOrTime::Wave(wave)) => Ok(Some(wave)),
-        Some(WaveOrTime::Time(Time(time_ms))) => match in_time(handle.inquire(Inquiry::WaveAt(time_ms))).await? {
+        Some(WaveOrTime::Time(Time(time_ms))) => match handle.find(Inquiry::WaveAt(time_ms)).await? {
             Finding::Wave(wave) => Ok(Some(wave)),
             _ => unreachable!("the node answers each inquiry in kind"),
         },

@@ -4,11 +4,12 @@ use crate::SharedFrame;
 use crate::mailbox::{Mailbox, Message};
 use crate::metrics::{METERS, count_refusal};
 use crate::process::{cores, named, spawn_vital};
+use crate::shares::{LIGHT_BYTES_MAX, MEMORY, READERS_BYTES_MAX};
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, oneshot};
 use wavefront_core::{Hub, HubInput, HubOutput, Input, Micros, Reading, Refusal, RequestId, ToHub, Wave};
@@ -17,7 +18,7 @@ use wavefront_core::{Hub, HubInput, HubOutput, Input, Micros, Reading, Refusal, 
 pub const BACKED_UP_BYTES: usize = 4 << 20;
 /// Unread frames of one sink. Once all together pass the second bound, each gets an equal share of that instead.
 const SINK_BUFFER_BYTES_MAX: usize = 32 << 20;
-const ALL_SINK_BUFFERS_BYTES_MAX: usize = 1 << 30;
+const ALL_SINK_BUFFERS_BYTES_MAX: usize = READERS_BYTES_MAX;
 
 pub enum Recipient {
     Once(oneshot::Sender<Result<Arc<SharedFrame>, Refusal>>),
@@ -26,8 +27,16 @@ pub enum Recipient {
 
 /// The sending end of a [`Subscription`](crate::Subscription).
 pub struct Buffer {
-    pub items: mpsc::UnboundedSender<Item>,
-    pub unread_bytes: Arc<AtomicUsize>,
+    items: mpsc::UnboundedSender<Item>,
+    unread: Arc<Unread>,
+    /// Those of the first frame and the last.
+    waves: Option<(Wave, Wave)>,
+}
+
+/// The other end.
+pub struct Unread {
+    pub items: Mutex<mpsc::UnboundedReceiver<Item>>,
+    pub bytes: AtomicUsize,
 }
 
 pub enum Item {
@@ -151,6 +160,7 @@ impl HubDriver<'_> {
         self.hub.handle(match letter {
             Letter::Open(id, reading, holder, recipient) => {
                 self.recipients.open(id, recipient, matches!(reading, Reading::Read { at: None, .. }).then_some(now));
+                self.recipients.holders.extend(holder.clone().map(|holder| (id, holder)));
                 HubInput::Request { id, reading, holder }
             }
             Letter::Cancel(id) => {
@@ -187,6 +197,9 @@ struct Recipients {
     /// Each read of the present with when it came.
     open: FxHashMap<RequestId, (Recipient, Option<Instant>)>,
     subscriptions: usize,
+    holders: FxHashMap<RequestId, Arc<str>>,
+    /// What sinks that were dropped have yet to read, each with the wave of its first frame.
+    left_behind: Vec<(Weak<Unread>, Wave)>,
 }
 
 impl Recipients {
@@ -198,6 +211,7 @@ impl Recipients {
 
     fn close(&mut self, id: RequestId) -> Option<(Recipient, Option<Instant>)> {
         let closed = self.open.remove(&id)?;
+        self.holders.remove(&id);
         self.subscriptions -= usize::from(matches!(closed.0, Recipient::Stream(_)));
         METERS.subscriptions.set(self.subscriptions as i64);
         Some(closed)
@@ -205,24 +219,65 @@ impl Recipients {
 
     fn is_backed_up(&self, id: RequestId) -> bool {
         match self.open.get(&id) {
-            Some((Recipient::Stream(buffer), _)) => buffer.unread_bytes.load(Relaxed) >= BACKED_UP_BYTES,
+            Some((Recipient::Stream(buffer), _)) => buffer.unread.bytes.load(Relaxed) >= BACKED_UP_BYTES,
             _ => true,
         }
     }
 
-    /// Gives the sinks that were dropped for having fallen behind.
+    /// Counts a frame once for each holder. Gives the readers whose holders have no room for it.
+    fn charge(&mut self, readers: &[RequestId], frame: SharedFrame) -> (SharedFrame, Vec<RequestId>) {
+        if frame.weight_bytes <= LIGHT_BYTES_MAX {
+            return (frame, vec![]);
+        }
+        let (mut places, Self { open, holders, left_behind, .. }) = (FxHashMap::default(), self);
+        let lacks_room = |id: &RequestId| {
+            let holder = holders.get(id).map(|holder| &**holder);
+            let take = || {
+                let mut place = MEMORY.empty_place(holder);
+                if !place.fit_bytes(frame.weight_bytes) {
+                    take_back(left_behind);
+                }
+                place.fit_bytes(frame.weight_bytes).then_some(place)
+            };
+            places.entry(holder).or_insert_with(take).is_none()
+        };
+        let unserved = readers.iter().copied().filter(|id| open.contains_key(id)).filter(lacks_room).collect();
+        (frame.held_in(places.into_values().flatten().collect()), unserved)
+    }
+
+    /// A sink that has had a frame subscribes again when it has read on.
+    fn turn_away(&mut self, id: RequestId) {
+        let Some(&(Recipient::Stream(Buffer { ref items, ref unread, waves: Some((first, last)) }), _)) =
+            self.open.get(&id)
+        else {
+            return self.refuse(id, Refusal::Overloaded);
+        };
+        let _ = items.send(Item::Lagged(last));
+        if self.left_behind.len() == self.left_behind.capacity() {
+            self.left_behind.retain(|(unread, _)| unread.strong_count() > 0);
+        }
+        self.left_behind.push((Arc::downgrade(unread), first));
+        self.close(id);
+    }
+
+    /// Gives the readers that were dropped for having fallen behind, or for lack of memory.
     fn send(&mut self, readers: &[RequestId], frame: SharedFrame) -> Vec<RequestId> {
+        if SharedFrame::all_bytes() > ALL_SINK_BUFFERS_BYTES_MAX {
+            take_back(&mut self.left_behind);
+        }
+        let (frame, mut dropped) = self.charge(readers, frame);
+        dropped.iter().for_each(|&id| self.turn_away(id));
         let frame = &frame.queued(readers.len() * size_of::<Item>());
         let buffer_bytes_max = match SharedFrame::all_bytes() > ALL_SINK_BUFFERS_BYTES_MAX {
             true => SINK_BUFFER_BYTES_MAX.min(ALL_SINK_BUFFERS_BYTES_MAX / self.subscriptions.max(1)),
             false => SINK_BUFFER_BYTES_MAX,
         };
-        let mut dropped = vec![];
         for &id in readers {
-            if let Some((Recipient::Stream(buffer), _)) = self.open.get(&id) {
+            if let Some((Recipient::Stream(buffer), _)) = self.open.get_mut(&id) {
                 METERS.frames.inc();
                 if !buffer.send(frame, buffer_bytes_max) {
-                    dropped.extend(self.close(id).map(|_| id));
+                    self.turn_away(id);
+                    dropped.push(id);
                 }
             } else if let Some((Recipient::Once(asker), since)) = self.close(id) {
                 since.into_iter().for_each(|since| METERS.reads.observe(since.elapsed().as_secs_f64()));
@@ -242,15 +297,32 @@ impl Recipients {
     }
 }
 
+/// Frees the frames that dropped sinks have not begun to read, except each one's first. They are computed again.
+fn take_back(left_behind: &mut Vec<(Weak<Unread>, Wave)>) {
+    for (unread, first) in left_behind.drain(..).filter_map(|(unread, first)| Some((unread.upgrade()?, first))) {
+        let (mut items, (rest, receiver)) = (unread.items.lock(), mpsc::unbounded_channel());
+        let kept = match std::mem::replace(&mut *items, receiver).try_recv() {
+            Ok(Item::Frame(frame)) if frame.wave() == first => vec![Item::Frame(frame), Item::Lagged(first)],
+            Ok(Item::Frame(frame)) => vec![Item::Lagged(frame.wave() - 1)],
+            other => Vec::from_iter(other),
+        };
+        kept.into_iter().for_each(|item| drop(rest.send(item)));
+    }
+}
+
 impl Buffer {
+    pub fn new() -> (Self, Arc<Unread>) {
+        let (items, receiver) = mpsc::unbounded_channel();
+        let unread = Arc::new(Unread { items: receiver.into(), bytes: 0.into() });
+        (Self { items, unread: unread.clone(), waves: None }, unread)
+    }
+
     /// Returns false if it is now full.
-    fn send(&self, frame: &Arc<SharedFrame>, bytes_max: usize) -> bool {
+    fn send(&mut self, frame: &Arc<SharedFrame>, bytes_max: usize) -> bool {
         // The new frame is not counted yet, so one huge snapshot does not make a sink slow.
-        let has_room = self.unread_bytes.fetch_add(frame.weight_bytes, Relaxed) < bytes_max;
+        let has_room = self.unread.bytes.fetch_add(frame.weight_bytes, Relaxed) < bytes_max;
         let _ = self.items.send(Item::Frame(frame.clone()));
-        if !has_room {
-            let _ = self.items.send(Item::Lagged(frame.wave()));
-        }
+        self.waves.get_or_insert((frame.wave(), 0)).1 = frame.wave();
         has_room
     }
 }
@@ -266,18 +338,23 @@ mod tests {
 
     /// Sends a hundred frames of these values to a sink that does not read. Gives the waves that it has, and where it was dropped.
     fn flood(values: Vec<Value>) -> (Vec<Wave>, Wave) {
+        flood_and(values, |_, _| {})
+    }
+
+    fn flood_and(values: Vec<Value>, then: impl Fn(&mut Recipients, &Unread)) -> (Vec<Wave>, Wave) {
         let graph = Graph::new(&GraphSpec::default(), &Kinds::standard()).unwrap();
         let program = Genesis::new(graph, 1).unwrap().program().clone();
         let values = (0..).map(SignalId).zip(values).collect();
         let frame = Frame { program, wave: 0, time_ms: 0, clock_ms: None, snapshot: false, values, removed: vec![] };
-        let (mut recipients, (items, mut sink)) = (Recipients::default(), mpsc::unbounded_channel());
-        recipients.open(1, Recipient::Stream(Buffer { items, unread_bytes: Arc::default() }), None);
+        let (mut recipients, (buffer, sink)) = (Recipients::default(), Buffer::new());
+        recipients.open(1, Recipient::Stream(buffer), None);
         let send = |wave| recipients.send(&[1], Arc::new(Frame { wave, ..frame.clone() }).into());
         assert_eq!((1..=100).flat_map(send).collect::<Vec<_>>(), [1]);
         assert_eq!(recipients.subscriptions, 0);
+        then(&mut recipients, &sink);
         let mut waves = vec![];
         loop {
-            match sink.try_recv() {
+            match sink.items.lock().try_recv() {
                 Ok(Item::Frame(frame)) => waves.push(frame.wave),
                 Ok(Item::Lagged(wave)) => return (waves, wave),
                 _ => panic!("the sink was not told"),
@@ -289,6 +366,35 @@ mod tests {
     fn a_sink_that_does_not_read_is_cancelled_and_told_where() {
         let (waves, last) = flood(vec![Value::Int(1); 20_000]);
         assert!(last < 100 && waves == (1..=last).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn a_sink_whose_frames_are_taken_back_goes_on_after_the_last_that_it_got() {
+        for (read, expected) in [(0, (vec![1], 1)), (1, (vec![], 1)), (3, (vec![], 3))] {
+            let left = flood_and(vec![Value::Int(1); 20_000], |recipients, sink| {
+                (0..read).for_each(|_| drop(sink.items.lock().try_recv()));
+                take_back(&mut recipients.left_behind);
+            });
+            assert_eq!(left, expected);
+        }
+    }
+
+    #[test]
+    fn a_holder_whose_sinks_leave_their_snapshots_unread_is_refused_alone() {
+        let graph = Graph::new(&GraphSpec::default(), &Kinds::standard()).unwrap();
+        let program = Genesis::new(graph, 1).unwrap().program().clone();
+        let values = vec![(SignalId(0), Value::Json("1".repeat(1 << 20).into())); 300];
+        let frame =
+            Arc::new(Frame { program, wave: 1, time_ms: 0, clock_ms: None, snapshot: true, values, removed: vec![] });
+        let (mut recipients, mut refused) = (Recipients::default(), vec![]);
+        for (id, holder) in (1..).zip(["a", "a", "a", "b"]) {
+            recipients.open(id, Recipient::Stream(Buffer::new().0), None);
+            recipients.holders.insert(id, holder.into());
+            let own =
+                Frame { values: frame.values[..if holder == "a" { 300 } else { 100 }].into(), ..Frame::clone(&frame) };
+            refused.extend(recipients.send(&[id], Arc::new(own).into()));
+        }
+        assert_eq!(refused, [3]);
     }
 
     #[tokio::test]

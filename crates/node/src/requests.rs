@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
-use wavefront_core::{Refusal, Reply, RequestId};
+use wavefront_core::{Reply, RequestId};
 
 const OPEN_REQUESTS_MAX: usize = 1 << 20;
 
@@ -18,7 +18,7 @@ impl Requests {
     /// Returns false if the request was refused.
     pub fn open(&mut self, id: RequestId, recipient: Recipient) -> bool {
         if self.open.len() >= OPEN_REQUESTS_MAX {
-            drop(recipient.send(Reply::Refused(Refusal::Overloaded)));
+            drop(recipient.send(Reply::Refused(crate::metrics::overloaded())));
             return false;
         }
         self.open.insert(id, recipient);

@@ -1,5 +1,6 @@
 //! Turns a client's patterns into signals, whichever protocol brought them and whichever graph they are of.
 
+use crate::access::censor::has_error;
 use crate::budget::Budget;
 use crate::handle::halted;
 use crate::process::cores;
@@ -103,7 +104,8 @@ impl Selector {
         let now = Instant::now();
         let wait = {
             let mut budget = self.wide_reads.lock();
-            let wait = Some(budget.wait(now)).filter(|&wait| wait <= TURN_MAX).ok_or(Refusal::Overloaded)?;
+            let wait =
+                Some(budget.wait(now)).filter(|&wait| wait <= TURN_MAX).ok_or_else(crate::metrics::overloaded)?;
             budget.spend(now, Duration::from_secs_f64(signals as f64 / *VALUES_PER_S));
             wait
         };
@@ -122,7 +124,25 @@ impl Handle {
         let mut ticket = self.readers.open(Reading::Read { signals, at }, self.holder.clone(), Recipient::Once(asker));
         let answer = answer.await;
         ticket.id = None;
-        Ok(answer.map_err(|_| halted())??.unpacked().await)
+        self.shown(answer.map_err(|_| halted())??).await
+    }
+
+    /// A frame from the hub, as its reader gets it.
+    pub(crate) async fn shown(&self, frame: Arc<SharedFrame>) -> Result<Arc<SharedFrame>, Refusal> {
+        let (frame, holder) = (frame.unpacked().await, self.holder.clone());
+        let Some(censor) = self.censor.clone().filter(|_| frame.has_error.get() != Some(&false)) else {
+            return Ok(frame);
+        };
+        aside_if(frame.is_long(), move || {
+            let look = || frame.values.iter().any(|(id, value)| has_error(frame.program.graph(), *id, value));
+            let Some(shown) = frame.has_error.get_or_init(look).then(|| censor.frame(&frame)).flatten() else {
+                return Ok(frame);
+            };
+            let shown = SharedFrame::from(Arc::new(shown));
+            let place = crate::shares::hold_bytes(holder.as_deref(), shown.weight_bytes)?;
+            Ok(shown.held_in(vec![place]).into())
+        })
+        .await
     }
 }
 

@@ -4,6 +4,7 @@ use crate::Handle;
 use crate::access::{Caller, Denial};
 use crate::scanning::{self, Scan};
 use crate::serving::aside_if;
+use crate::shares::{MEMORY, Place};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use std::ops::Range;
@@ -64,17 +65,30 @@ pub async fn read(handle: &Handle, asked: Asked) -> Result<Series, Refusal> {
         };
         let mut pages = pages.and_then(open).try_flatten().boxed();
         if query.is_scattered {
-            pages = gather(pages, Gathering::new(&query, graph)).await?;
+            pages = gather(pages, Gathering::new(&query, graph), MEMORY.empty_place(handle.holder.as_deref())).await?;
+        }
+        if let Some(censor) = handle.censor.clone() {
+            let (graph, signal) = (graph.clone(), query.signal);
+            let censored = move |mut page| {
+                censor.rows(&graph, signal, &mut page);
+                page
+            };
+            pages = pages.map_ok(censored).boxed();
         }
         return Ok(Series { wave, is_by_key: query.is_by_key(graph), pages });
     }
 }
 
-async fn gather(mut pages: Pages, mut gathering: Gathering) -> Result<Pages, Refusal> {
+async fn gather(mut pages: Pages, mut gathering: Gathering, mut place: Place) -> Result<Pages, Refusal> {
     while let Some(page) = pages.try_next().await? {
         gathering = aside_if(true, move || gathering.add(page).map(|()| gathering)).await.map_err(invalid)?;
+        place.hold_bytes(gathering.bytes())?;
     }
-    Ok(stream::iter(std::iter::from_fn(move || gathering.next_page().map(Ok))).boxed())
+    let next = move || {
+        let _held = &place;
+        gathering.next_page().map(Ok)
+    };
+    Ok(stream::iter(std::iter::from_fn(next)).boxed())
 }
 
 fn invalid(error: impl ToString) -> Refusal {

@@ -1,6 +1,7 @@
 //! A frame with its encodings, each made once for all readers that get it.
 
 use crate::serving::{FEW_SIGNALS_MAX, aside_if};
+use crate::shares::Place;
 use bytes::Bytes;
 use std::ops::Deref;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -18,6 +19,9 @@ pub struct SharedFrame {
     pub(crate) weight_bytes: usize,
     /// Of its places in its readers' queues.
     queued_bytes: usize,
+    /// In the shares of its readers' holders.
+    places: Option<Arc<[Place]>>,
+    pub(crate) has_error: OnceLock<bool>,
     pub(crate) json: OnceLock<Bytes>,
     pub(crate) server_sent_event: OnceLock<Bytes>,
     pub(crate) protobuf: OnceLock<Bytes>,
@@ -39,7 +43,29 @@ impl SharedFrame {
     fn new(frame_bytes: usize, frame: OnceLock<Arc<Frame>>, snapshot: Option<Box<Snapshot>>) -> Self {
         let (weight_bytes, [json, server_sent_event, protobuf]) = (size_of::<Self>() + frame_bytes, Default::default());
         ALL_BYTES.fetch_add(weight_bytes, Relaxed);
-        Self { frame, snapshot, weight_bytes, queued_bytes: 0, json, server_sent_event, protobuf }
+        Self {
+            frame,
+            snapshot,
+            weight_bytes,
+            queued_bytes: 0,
+            places: None,
+            has_error: OnceLock::new(),
+            json,
+            server_sent_event,
+            protobuf,
+        }
+    }
+
+    pub(crate) fn held_in(mut self, places: Vec<Place>) -> Self {
+        self.places = (!places.is_empty()).then(|| places.into());
+        self
+    }
+
+    /// Some of its values, which count as it does.
+    pub(crate) fn cut_to(&self, frame: Frame) -> Arc<Self> {
+        let mut cut = Self::from(Arc::new(frame));
+        cut.places = self.places.clone().filter(|_| cut.weight_bytes > crate::shares::LIGHT_BYTES_MAX);
+        cut.into()
     }
 
     pub(crate) fn queued(mut self, bytes: usize) -> Arc<Self> {

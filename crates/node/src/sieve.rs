@@ -31,6 +31,8 @@ struct Holding {
     /// Whether it has only the exceptions. If it has gone on after some wave, it may have any but those.
     is_known: bool,
     exceptions: FxHashSet<u64>,
+    /// As of the last value. An edit may give a signal keys, or take them away.
+    is_keyed: Option<bool>,
 }
 
 impl Drop for Holding {
@@ -41,7 +43,7 @@ impl Drop for Holding {
 
 impl Holding {
     fn nothing() -> Self {
-        Self { is_known: true, exceptions: FxHashSet::default() }
+        Self { is_known: true, exceptions: FxHashSet::default(), is_keyed: None }
     }
 
     /// Notes whether the reader has the key from now on, and tells whether it may have had it.
@@ -81,7 +83,7 @@ impl Sieve {
     }
 
     pub async fn sift_shared(self, frame: Arc<SharedFrame>) -> Arc<SharedFrame> {
-        aside_if(frame.is_long(), move || Arc::new(Arc::new(self.sift(&frame)).into())).await
+        aside_if(frame.is_long(), move || frame.cut_to(self.sift(&frame))).await
     }
 
     pub fn sift(&self, frame: &Frame) -> Frame {
@@ -97,7 +99,13 @@ impl Sieve {
                 || matches!(value, Value::Keys(keys) if keys.is_whole())
                 || output.as_ref().is_some_and(|output| output.get("keys").is_some());
             let mut holding = copies.as_mut().map(|copies| copies.entry(graph.name(*signal).into()).or_default());
-            holding.iter_mut().filter(|_| is_whole).for_each(|holding| **holding = Holding::nothing());
+            if let Some(holding) = &mut holding {
+                let is_keyed = Some(graph.is_keyed(*signal));
+                if is_whole || holding.is_keyed != is_keyed {
+                    **holding = if is_whole { Holding::nothing() } else { Holding::default() };
+                }
+                holding.is_keyed = is_keyed;
+            }
             let mut sift = |key, [is_true, is_error]: [bool; 2]| {
                 let is_wanted = (is_true && self.wanted[0]) || (is_error && self.wanted[1]);
                 let had_key = holding.as_mut().is_some_and(|holding| holding.set(key, is_wanted));

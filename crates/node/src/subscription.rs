@@ -4,15 +4,14 @@ use crate::SharedFrame;
 use crate::access::Grant;
 use crate::budget::Budget;
 use crate::handle::{Handle, halted};
-use crate::readers::{BACKED_UP_BYTES, Buffer, Item, Recipient, Ticket};
+use crate::readers::{BACKED_UP_BYTES, Buffer, Item, Recipient, Ticket, Unread};
 use crate::selecting::{Patterns, judge_sink, select_or_doubt};
 use crate::sieve::Sieve;
 use futures_util::future::BoxFuture;
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use tokio::sync::mpsc;
 use tokio::time::Instant;
 use wavefront_core::{Command, Frame, Reading, Refusal, Selection, Start, Wave};
 
@@ -71,9 +70,8 @@ impl Handle {
         sieve: u8,
     ) -> Result<(Subscription, Selection), Refusal> {
         let (selection, is_doubted) = select_or_doubt(self, patterns.clone(), start != Start::Snapshot).await?;
-        let (selection, (items, receiver)) = (selection.with_keys(keys.clone()), mpsc::unbounded_channel());
-        let unread_bytes = Arc::<AtomicUsize>::default();
-        let recipient = Recipient::Stream(Buffer { items, unread_bytes: unread_bytes.clone() });
+        let (selection, (buffer, unread)) = (selection.with_keys(keys.clone()), Buffer::new());
+        let recipient = Recipient::Stream(buffer);
         let sink = match &start {
             Start::Named { sink, .. } | Start::Lagged { sink, .. } => Some(sink.clone()),
             Start::Snapshot | Start::After(_) => None,
@@ -94,8 +92,7 @@ impl Handle {
             sink,
             silence: Silence::default(),
             ticket,
-            items: receiver,
-            unread_bytes,
+            unread,
             next: None,
             lagged: None,
             has_written: false,
@@ -117,8 +114,7 @@ pub struct Subscription {
     sink: Option<String>,
     silence: Silence,
     ticket: Ticket,
-    items: mpsc::UnboundedReceiver<Item>,
-    unread_bytes: Arc<AtomicUsize>,
+    unread: Arc<Unread>,
     /// It has left the queue, and may take a while to unpack.
     next: Option<Arc<SharedFrame>>,
     /// The wave after which it must subscribe again.
@@ -175,7 +171,7 @@ impl Subscription {
 
     /// The next frame, or the refusal that ends the stream. Dropping this future loses nothing.
     pub async fn next(&mut self) -> Result<Arc<SharedFrame>, Refusal> {
-        if self.items.is_empty() && std::mem::take(&mut self.has_written) {
+        if self.unread.items.lock().is_empty() && std::mem::take(&mut self.has_written) {
             let (now, mut writes) = (Instant::now(), WRITES.get());
             let rest = writes.wait(now);
             writes.spend(now, WRITE_COST);
@@ -186,7 +182,7 @@ impl Subscription {
         }
         loop {
             if let Some(frame) = self.next.clone() {
-                let frame = frame.unpacked().await;
+                let frame = self.handle.shown(frame).await?;
                 if let Some(selection) = &self.doubted {
                     judge_sink(&self.handle, selection, &frame).await?;
                 }
@@ -200,9 +196,12 @@ impl Subscription {
                 *self = self.handle.open_stream(patterns, keys, start, self.quiet_ms, self.sieve).await?.0;
                 (self.doubted, self.silence.after) = (None, after.or(first_wave.map(|wave| wave.saturating_sub(1))));
             }
-            match self.items.recv().await.ok_or_else(halted)? {
+            match std::future::poll_fn(|context| self.unread.items.lock().poll_recv(context))
+                .await
+                .ok_or_else(halted)?
+            {
                 Item::Frame(frame) => {
-                    let unread = self.unread_bytes.fetch_sub(frame.weight_bytes, Relaxed);
+                    let unread = self.unread.bytes.fetch_sub(frame.weight_bytes, Relaxed);
                     if unread >= BACKED_UP_BYTES && unread - frame.weight_bytes < BACKED_UP_BYTES {
                         self.ticket.note_drained();
                     }

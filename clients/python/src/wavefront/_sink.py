@@ -73,7 +73,7 @@ class Sink:
                 raise
             if frame and (self._position is None or frame.wave > self._position):
                 self._position = frame.wave
-                if self._every_wave or frame.values or frame.removed:
+                if self._every_wave or frame.snapshot or frame.values or frame.removed:
                     return frame
             if waiting <= 0 and time.monotonic() >= deadline:
                 return None

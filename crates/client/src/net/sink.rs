@@ -225,7 +225,7 @@ impl Sink {
         self.stream.as_mut()?.last_frame_at = Some(now);
         let frame = Frame::new(&self.packed, self.names.clone().unwrap_or_default());
         self.packed.clear();
-        (self.request.every_wave || !frame.is_empty()).then_some(frame)
+        (self.request.every_wave || frame.snapshot || !frame.is_empty()).then_some(frame)
     }
 
     fn on_end(&mut self, round: u32, failure: Failure) -> Result<(), Error> {

@@ -17,6 +17,10 @@ use std::collections::BTreeMap;
 use wavefront_graph::Extract;
 
 const ORDERS_MAX: usize = 4096;
+/// Setting a share aside holds up the cell's next wave, so further orders wait for a later job.
+const ORDERS_PER_JOB_MAX: usize = 8;
+/// A long job gets a thread to itself, and enough of those would outweigh the waves' threads at any priority.
+const SERIES_JOBS_MAX: usize = 8;
 const WORK_NS_PER_BYTE: u64 = 20;
 
 /// A scan, with the node that makes it.
@@ -35,10 +39,7 @@ pub enum Share {
 impl Share {
     pub fn of(cell: &Cell, sought: &Sought) -> Self {
         match sought {
-            Sought::Series(query) => match cell.extract(query) {
-                extract if extract.is_ready() => Self::Made(Self::Series(extract).page(Place::default())),
-                extract => Self::Series(extract),
-            },
+            Sought::Series(query) => Self::Series(cell.extract(query)),
             Sought::SetAside(signals) => Self::Made(Ok((encode(&cell.set_aside(signals)).into(), None))),
             Sought::Values(signals) => {
                 let (parted, others): (Vec<_>, Vec<_>) = signals.iter().partition(|&&signal| cell.has_per(signal));
@@ -113,10 +114,11 @@ impl Orders {
 
     /// Those for a job that ends with this wave.
     pub fn due(&self, wave: Wave) -> Vec<(Asker, Sought)> {
-        self.open()
-            .filter(|(_, order)| order.wave <= wave)
-            .map(|(&asker, order)| (asker, order.sought.clone()))
-            .collect()
+        let (exact, mut others): (Vec<_>, Vec<_>) =
+            self.open().filter(|(_, order)| order.wave <= wave).partition(|(_, order)| order.is_exact);
+        others.sort_by_key(|(_, order)| order.wave);
+        others.truncate(ORDERS_PER_JOB_MAX);
+        exact.into_iter().chain(others).map(|(&asker, order)| (asker, order.sought.clone())).collect()
     }
 
     pub fn put(&mut self, shares: Vec<(Asker, Share)>, wave: Wave, time_ms: u64) {
@@ -131,9 +133,10 @@ impl Orders {
         for (asker, Waiting { order, share, .. }) in self.0.extract_if(.., is_ready) {
             let (wave, time_ms, share) = share.expect("it is ready");
             let (wanted, sent, heard_us) = (Some(Place::default()), None, cx.mono_us());
-            extracts
-                .0
-                .insert((asker, order.cell), Kept { wave, time_ms, share: Ok(share.into()), wanted, sent, heard_us });
+            let is_series = matches!(share, Share::Series(_));
+            let kept =
+                Kept { wave, time_ms, is_series, share: Ok(share.into()), wanted, sent, heard_us, idle_us: heard_us };
+            extracts.0.insert((asker, order.cell), kept);
         }
     }
 }
@@ -145,12 +148,15 @@ pub struct Extracts(BTreeMap<(Asker, CellId), Kept>);
 struct Kept {
     wave: Wave,
     time_ms: u64,
+    is_series: bool,
     /// The share, or the job that has it.
     share: Result<Box<Share>, JobId>,
     wanted: Option<Place>,
     /// The last page that was sent, and when.
     sent: Option<(Place, Micros)>,
     heard_us: Micros,
+    /// Since when it has waited for a job.
+    idle_us: Micros,
 }
 
 pub struct MakePage(Box<Share>, Place);
@@ -179,7 +185,7 @@ impl Kept {
             |(bytes, next)| ScanReply::Page(ScanPage { wave: self.wave, time_ms: self.time_ms, place, next, bytes });
         cx.send(node, Message::Scanned(id, cell, made.map_or_else(ScanReply::Failed, page)));
         self.wanted.take_if(|wanted| *wanted == place);
-        self.sent = Some((place, cx.mono_us()));
+        (self.sent, self.idle_us) = (Some((place, cx.mono_us())), cx.mono_us());
         has_more
     }
 }
@@ -216,9 +222,28 @@ impl Extracts {
         }
     }
 
+    /// Those that have waited longest, as far as there are jobs to spare.
+    fn series_in_turn(&self) -> Vec<(Asker, CellId)> {
+        let series = || self.0.iter().filter(|(_, kept)| kept.is_series);
+        let spare = SERIES_JOBS_MAX.saturating_sub(series().filter(|(_, kept)| kept.share.is_err()).count());
+        let waiting = series().filter(|(_, kept)| spare > 0 && kept.share.is_ok() && kept.wanted.is_some());
+        let mut waiting = Vec::from_iter(waiting.map(|(&key, kept)| (kept.idle_us, key)));
+        waiting.sort_unstable();
+        waiting.into_iter().take(spare).map(|(_, key)| key).collect()
+    }
+
+    /// An author's code has hung or crashed in this job, and would do so again.
+    pub fn on_stuck(&mut self, job: JobId, cause: &str) {
+        for kept in self.0.values_mut().filter(|kept| kept.share.as_ref().err() == Some(&job)) {
+            (kept.share, kept.is_series) = (Ok(Share::Made(Err(cause.into())).into()), false);
+        }
+    }
+
     pub fn flush(&mut self, cx: &mut Context) {
+        let turns = self.series_in_turn();
         self.0.retain(|&key, kept| {
-            let Some(place) = kept.wanted.filter(|_| kept.share.is_ok()) else { return true };
+            let may_start = kept.share.is_ok() && (!kept.is_series || turns.contains(&key));
+            let Some(place) = kept.wanted.filter(|_| may_start) else { return true };
             let Ok(share) = std::mem::replace(&mut kept.share, Err(JobId(0))) else { return true };
             if let Share::Made(made) = *share {
                 return kept.send(cx, key, place, made);

@@ -1,6 +1,6 @@
 //! Why a signal changed in a wave: the inputs that changed, down to the updates and their writers.
 
-use super::explain_keys::ByKey;
+use super::explain_keys::{ByKey, Focus};
 use super::playback::{Bench, Evaluator, Playback, PlaybackState};
 use crate::program::batch;
 use crate::protocol::block::Block;
@@ -81,15 +81,16 @@ fn explain(
     let changed = key.map_or(has_news[target.index()], |key| by_key.has_changed(&state.evaluator, target, key));
     for (source, _, update) in updates(block, state) {
         has_news[source.index()] = true;
-        by_key.note_update(source, update.key);
+        by_key.note_update(source, &update);
     }
+    by_key.trace_prices(target);
     // Only the key itself matters of the signals that are read key by key.
-    let mut keys = BTreeMap::from_iter(key.map(|key| (target, key)));
+    let mut keys = BTreeMap::from_iter(key.map(|key| (target, Focus::Key(key))));
 
     let backdated = state.evaluator.backdated();
 
     const HELD: &str = "the scope holds all upstream of the signal";
-    let values = |signal: SignalId, key: Option<u64>| match graph.space(signal) {
+    let values = |signal: SignalId, key: Option<Focus>| match graph.space(signal) {
         Some(_) => by_key.values(&state.evaluator, signal, key),
         None => (before[signal.index()].clone().expect(HELD), state.evaluator.value(signal).expect(HELD).clone()),
     };
@@ -101,13 +102,16 @@ fn explain(
         // A former input may have had a correction.
         let amending = IndexSet::<SignalId, FxBuildHasher>::from_iter(state.evaluator.amended_by(signal));
         let own_key = keys.get(&signal).copied();
-        let key_of = |input| own_key.filter(|_| by_key.is_aligned(signal, input));
+        let key_of = |input| by_key.focus(&state.evaluator, (signal, own_key), input);
         // A reactor's past can change while its value stays.
         let is_cause = |input: SignalId| {
-            if let Some(key) = key_of(input) {
-                return by_key.is_moved(&state.evaluator, input, key, &has_news);
+            match key_of(input) {
+                Some(Focus::Key(key)) => return by_key.is_moved(&state.evaluator, input, key, &has_news),
+                Some(group) if !by_key.has_news_of(&state.evaluator, input, group) => return by_key.is_repriced(input),
+                _ => {}
             }
             has_news[input.index()]
+                || by_key.is_repriced(input)
                 || backdated.contains(&(input, signal))
                 || (amending.contains(&input) && !graph.is_source(input))
         };
@@ -144,7 +148,10 @@ fn explain(
 
     let mut room = UPDATES_MAX;
     for (source, (writer, seq, index), update) in updates(block, state) {
-        match accounts.get_mut(&source).filter(|_| keys.get(&source).is_none_or(|&key| key == update.key)) {
+        match accounts
+            .get_mut(&source)
+            .filter(|_| by_key.is_in(&state.evaluator, keys.get(&source).copied(), update.key))
+        {
             Some(account) if room == 0 => account.left_out += 1,
             Some(account) => {
                 let writer = String::from_utf8_lossy(writer).into();

@@ -2,7 +2,7 @@
 
 use super::playback::Evaluator;
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_graph::{Graph, KeyDelta, KeyMap, SignalId, Value};
+use wavefront_graph::{Graph, KeyDelta, KeyMap, SignalId, Update, Value};
 
 /// Of a signal of which every key may matter, as behind a group.
 const KEYS_MAX: usize = 100;
@@ -11,20 +11,112 @@ pub struct ByKey<'a> {
     graph: &'a Graph,
     before: BTreeMap<SignalId, BTreeMap<u32, KeyMap<Value>>>,
     updated: BTreeSet<(SignalId, u64)>,
+    /// The signals with a dated update of this wave behind them.
+    dated: BTreeSet<SignalId>,
+    /// Those of them by whose past a keyed total may be priced.
+    repriced: BTreeSet<SignalId>,
+}
+
+/// The keys of a signal that matter to what is explained.
+#[derive(Clone, Copy)]
+pub enum Focus {
+    Key(u64),
+    /// Those that this mapping puts in this group, before the wave or after it.
+    Group(SignalId, u64),
+}
+
+/// The key or the group that a mapping's value names.
+fn target(mapped: Option<&Value>) -> Option<u64> {
+    if let Some(&Value::Int(to)) = mapped { to.try_into().ok() } else { None }
 }
 
 impl<'a> ByKey<'a> {
     pub fn before_wave(graph: &'a Graph, evaluator: &Evaluator) -> Self {
         let before = graph.parted_ids().map(|signal| (signal, evaluator.frozen_parts(signal))).collect();
-        Self { graph, before, updated: BTreeSet::new() }
+        Self { graph, before, updated: BTreeSet::new(), dated: BTreeSet::new(), repriced: BTreeSet::new() }
     }
 
-    pub fn note_update(&mut self, source: SignalId, key: u64) {
-        self.updated.extend(self.graph.space(source).map(|_| (source, key)));
+    pub fn note_update(&mut self, source: SignalId, update: &Update) {
+        self.updated.extend(self.graph.space(source).map(|_| (source, update.key)));
+        self.dated.extend(update.at_ms.map(|_| source));
+    }
+
+    /// Once all updates are noted. A price's past changes with that of any level behind it, though no value may.
+    pub fn trace_prices(&mut self, explained: SignalId) {
+        let graph = self.graph;
+        for id in graph.ids() {
+            self.dated.extend(graph.inputs(id).iter().any(|input| self.dated.contains(input)).then_some(id));
+        }
+        let mut behind = BTreeSet::from([explained]);
+        let mut unvisited = vec![];
+        while let Some(id) = behind.pop_last().filter(|&id| !graph.is_source(id)) {
+            behind.extend(graph.inputs(id));
+            unvisited.extend(graph.space(id).filter(|_| graph.is_total(id) || graph.closes_periods(id)).map(|_| id));
+        }
+        while let Some(id) = unvisited.pop() {
+            let levels = graph.inputs(id).iter().filter(|&&it| !graph.gathers(id) && !graph.is_total(it));
+            unvisited.extend(levels.filter(|&&it| self.dated.contains(&it) && self.repriced.insert(it)));
+        }
+    }
+
+    pub fn is_repriced(&self, signal: SignalId) -> bool {
+        self.repriced.contains(&signal)
+    }
+
+    /// That of an input, given the reactor's own.
+    pub fn focus(
+        &self,
+        evaluator: &Evaluator,
+        (reactor, own): (SignalId, Option<Focus>),
+        input: SignalId,
+    ) -> Option<Focus> {
+        if self.is_aligned(reactor, input) {
+            return own;
+        }
+        let (Some(Focus::Key(key)), Some(_), &[mapping, ..]) =
+            (own, self.graph.space(input), self.graph.inputs(reactor))
+        else {
+            return None;
+        };
+        if self.graph.gathers(reactor) {
+            let group = Focus::Group(mapping, key);
+            // A late amount goes to a former group of its key.
+            return self
+                .graph
+                .inputs(reactor)
+                .iter()
+                .any(|&it| self.has_news_of(evaluator, it, group))
+                .then_some(group);
+        }
+        // Likewise, an old amount is priced by a former mapping.
+        let is_cause = |&to: &u64| !self.is_repriced(input) || self.is_moved(evaluator, input, to, &[]);
+        target(evaluator.key_value(mapping, key)).filter(is_cause).map(Focus::Key)
+    }
+
+    pub fn is_in(&self, evaluator: &Evaluator, focus: Option<Focus>, key: u64) -> bool {
+        match focus {
+            None => true,
+            Some(Focus::Key(own)) => key == own,
+            Some(Focus::Group(mapping, group)) => [self.before(mapping, key), evaluator.key_value(mapping, key)]
+                .into_iter()
+                .any(|mapped| target(mapped).unwrap_or(u64::MAX) == group),
+        }
+    }
+
+    /// Whether any of these keys has changed, or has had an update in its space.
+    pub fn has_news_of(&self, evaluator: &Evaluator, signal: SignalId, focus: Focus) -> bool {
+        let updated = self.updated.iter().filter(|&&(source, _)| self.graph.per(source) == self.graph.per(signal));
+        let changed = self.changes(evaluator, signal).map(|(key, _)| key);
+        changed.chain(updated.map(|&(_, key)| key)).any(|key| self.is_in(evaluator, Some(focus), key))
+    }
+
+    fn changes(&self, evaluator: &Evaluator, signal: SignalId) -> impl Iterator<Item = (u64, Option<Value>)> {
+        let delta = if let Some(Value::Keys(delta)) = evaluator.value(signal) { Some(delta) } else { None };
+        delta.into_iter().flat_map(KeyDelta::iter)
     }
 
     /// Whether each key of the reactor reads that same key of the input.
-    pub fn is_aligned(&self, reactor: SignalId, input: SignalId) -> bool {
+    fn is_aligned(&self, reactor: SignalId, input: SignalId) -> bool {
         !self.graph.gathers(reactor) && self.graph.per(reactor) == self.graph.per(input)
     }
 
@@ -45,7 +137,11 @@ impl<'a> ByKey<'a> {
             }
             let (aligned, others): (Vec<SignalId>, Vec<SignalId>) =
                 self.graph.inputs(id).iter().partition(|&&it| self.is_aligned(id, it));
-            if others.iter().any(|input| has_news[input.index()] && self.graph.space(*input).is_none()) {
+            let is_plain_news =
+                |input: SignalId| has_news.get(input.index()) == Some(&true) && self.graph.space(input).is_none();
+            if !self.graph.gathers(id)
+                && others.into_iter().any(|input| is_plain_news(input) || self.is_repriced(input))
+            {
                 return true;
             }
             unvisited.extend(aligned.into_iter().filter(|&input| seen.insert(input)));
@@ -54,15 +150,13 @@ impl<'a> ByKey<'a> {
     }
 
     /// Before the wave and after it. Without a key, they have some of the keys that changed.
-    pub fn values(&self, evaluator: &Evaluator, signal: SignalId, key: Option<u64>) -> (Value, Value) {
-        if let Some(key) = key {
+    pub fn values(&self, evaluator: &Evaluator, signal: SignalId, focus: Option<Focus>) -> (Value, Value) {
+        if let Some(Focus::Key(key)) = focus {
             let shown = |value: Option<&Value>| value.cloned().unwrap_or(Value::Json("null".into()));
             return (shown(self.before(signal, key)), shown(evaluator.key_value(signal, key)));
         }
-        let changed = match evaluator.value(signal) {
-            Some(Value::Keys(delta)) => Vec::from_iter(delta.iter().take(KEYS_MAX)),
-            _ => Vec::new(),
-        };
+        let changed = self.changes(evaluator, signal).filter(|&(key, _)| self.is_in(evaluator, focus, key));
+        let changed = Vec::from_iter(changed.take(KEYS_MAX));
         let before = KeyDelta::changed(changed.iter().map(|&(key, _)| (key, self.before(signal, key))));
         (Value::Keys(before), Value::Keys(KeyDelta::changed(changed.iter().map(|(key, value)| (*key, value.as_ref())))))
     }

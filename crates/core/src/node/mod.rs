@@ -174,6 +174,7 @@ impl Node {
                 self.cx.warn("reactor_stuck", format!("{name} in wave {wave}: {cause}"));
                 self.on_replayed(job, Err(Refusal::Unavailable(cause.clone())));
                 self.on_laid_out(job, None);
+                self.cells.extracts.on_stuck(job, &cause);
                 self.leader.iter_mut().for_each(|leader| leader.on_stuck(&mut self.cx, job, reactor, &cause));
                 if let Some(reactor) = reactor {
                     self.cells.on_stuck(&self.cx, job, (reactor, key), wave, cause);

@@ -1,15 +1,22 @@
 //! One verdict on the cluster, so that the status, the probes, the metrics and the page agree.
 
 use crate::types::timeout::PROMISE;
-use crate::types::{Health, Memory, NodeStatus, Status};
+use crate::types::{Health, Memory, NodeStatus, Refusal, Status};
 
 /// Of the nodes or sinks that have one problem.
 const NAMED_MAX: usize = 8;
 
 /// Fills in `health` and `problems` from the rest. `is_in_touch` says that only outputs can keep it from being ready.
-pub fn judge(mut status: Status, is_in_touch: bool) -> Status {
+pub fn judge(mut status: Status, is_in_touch: bool, refusal_of_writes: Option<Refusal>) -> Status {
     let stoppage = status.waiting_for.as_ref().map(|cause| format!("{} waits for {cause}", status.name));
-    status.problems = stoppage.into_iter().chain(flaws(&status)).collect();
+    let refusal = refusal_of_writes.filter(|_| is_in_touch).and_then(|refusal| match refusal {
+        Refusal::OutOfDisk => Some("the disks are full".into()),
+        Refusal::OutOfMemory => Some("the cluster is out of memory".into()),
+        Refusal::SinkBehind(sink) => Some(format!("the disks are full of history for the named sink {sink}")),
+        _ => None,
+    });
+    let refusal = refusal.map(|cause: String| format!("All writes are refused, as {cause}"));
+    status.problems = stoppage.into_iter().chain(refusal).chain(flaws(&status)).collect();
     status.health = match status.ready {
         _ if !is_in_touch => Health::CutOff,
         false => Health::Stalled,
@@ -65,5 +72,16 @@ fn listed<'a>(text: &str, mut names: impl Iterator<Item = &'a String>) -> Option
         _ if first.is_empty() => None,
         0 => Some(format!("{text}: {}", first.join(", "))),
         more => Some(format!("{text}: {} and {more} more", first.join(", "))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_disks_are_a_problem() {
+        let health = |refusal| judge(Status { ready: true, ..Status::default() }, true, refusal).health;
+        assert_eq!([None, Some(Refusal::OutOfDisk)].map(health), [Health::Healthy, Health::Degraded]);
     }
 }

@@ -166,6 +166,6 @@ impl Node {
         status.settled = status.ready && is_listed && are_all_back && self.follower.are_twins_level;
         self.leader.iter().for_each(|leader| leader.add_gauges(&mut status));
         cluster_state.iter().for_each(|it| super::state_sizes::add(&mut status, &it.program, self.cells.sizes()));
-        problems::judge(status, is_in_touch)
+        problems::judge(status, is_in_touch, self.refusal_of_writes())
     }
 }

@@ -2,15 +2,18 @@
 
 use super::Selection;
 use super::cursor::Cursor;
+use super::scan::Sought;
 use super::state::Hash;
+use crate::program::plan::CellId;
 use crate::program::{Program, codec};
 use crate::types::{Moment, Wave, json};
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
-use wavefront_graph::{Aside, Cause, RowPage, SeriesQuery, SetAside, SignalId, Value};
+use wavefront_graph::{Aside, Cause, Holders, RowPage, SeriesQuery, SetAside, SignalId, Value};
 
 #[derive(Clone, Debug)]
 pub enum Inquiry {
@@ -43,9 +46,63 @@ pub enum Inquiry {
     Series(Arc<Program>, SeriesQuery),
     /// The same for the values of all keys.
     Values(Selection),
-    /// These two name a scan that has [more](Scanned::more).
+    /// These three name a scan that has [more](Scanned::more).
     GoOn(u64),
     GiveUp(u64),
+    /// Its client is still reading the last pages.
+    Keep(u64),
+}
+
+/// What a node has only so many of for inquiries.
+#[derive(Clone, Copy)]
+pub enum Cost {
+    Scan,
+    /// It reads several cells, and each keeps its state of one wave in memory.
+    WideScan,
+    /// It may hold a copy of the whole graph's state.
+    Replay,
+}
+
+impl Cost {
+    pub const ALL: [Self; 3] = [Self::Scan, Self::WideScan, Self::Replay];
+
+    pub const fn limit(self) -> usize {
+        match self {
+            Self::Scan => 4096,
+            Self::WideScan => 32,
+            Self::Replay => 16,
+        }
+    }
+}
+
+/// What a scan seeks in each cell of a program.
+type Orders<'a> = (&'a Arc<Program>, Vec<(CellId, Sought)>);
+
+impl Inquiry {
+    /// `None` unless it opens a scan of the cells' present state.
+    pub(crate) fn orders(&self) -> Option<Orders<'_>> {
+        let of = |selection: &Selection, sought: fn(_) -> Sought| {
+            selection.by_cell().into_iter().map(|(cell, own)| (cell, sought(own))).collect()
+        };
+        Some(match self {
+            Self::Series(program, query) if let Holders::Owners(holders) = query.holders(program.graph()) => {
+                let cells = BTreeSet::from_iter(holders.into_iter().map(|holder| program.cell_of(holder)));
+                (program, cells.into_iter().map(|cell| (cell, Sought::Series(query.clone()))).collect())
+            }
+            Self::Values(selection) => (&selection.program, of(selection, Sought::Values)),
+            Self::SetAside(it) if it.program.graph().has_keys() => (&it.program, of(it, Sought::SetAside)),
+            _ => return None,
+        })
+    }
+
+    /// Of one that names no open scan.
+    pub fn costs(&self) -> &'static [Cost] {
+        match self.orders() {
+            Some((_, cells)) if cells.len() > 1 => &[Cost::Scan, Cost::WideScan],
+            Some(_) => &[Cost::Scan],
+            None => &[Cost::Replay],
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -83,7 +140,7 @@ pub struct Explanation {
     /// The last wave up to this one in which it changed, however long ago. Of a key, only if that was found.
     pub last_change: Option<Wave>,
     /// Of a key whose last change was not found: the last wave in which it may have been.
-    #[serde(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unsearched: Option<Wave>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub alarm: Option<Box<Alarm>>,

@@ -16,7 +16,7 @@ use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::bookmark::{Bookmark, Bracket};
 use crate::protocol::cursor::Cursor;
-use crate::protocol::findings::{Explanation, Finding, Inquiry, Scanned};
+use crate::protocol::findings::{Cost, Explanation, Finding, Inquiry, Scanned};
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{Answer, Message, Question};
 use crate::protocol::scan::{Order, Place, ScanId, ScanPage, ScanReply, ScanRequest, Sought};
@@ -27,12 +27,11 @@ use crate::types::timeout::{OPERATION_US, TICK_US};
 use crate::types::{Invariant, Micros, NodeId, Refusal, Wave};
 use rand::Rng;
 use rustc_hash::FxHashSet;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use wavefront_graph::{Holders, SeriesQuery};
 
-/// Each may hold a copy of the whole graph's state.
-const OPEN_MAX: usize = 16;
+const OPEN_MAX: usize = Cost::Replay.limit();
 const SEEKS_MAX: usize = 256;
 /// No key records its last change. It is looked for between so many checkpoints at which its part had changed.
 const SEARCHES_MAX: usize = 16;
@@ -150,24 +149,18 @@ fn scan_reply(reply: Reply) -> Option<ScanReply> {
 
 impl Inquiries {
     pub fn open(&mut self, around: &mut Surroundings, request: RequestId, inquiry: Inquiry) {
+        if let Some((program, cells)) = inquiry.orders() {
+            return self.scans.open(around, request, program.clone(), cells);
+        }
         match &inquiry {
-            Inquiry::Series(program, query) if let Holders::Owners(holders) = query.holders(program.graph()) => {
-                let cells = BTreeSet::from_iter(holders.into_iter().map(|holder| program.cell_of(holder)));
-                let cells = cells.into_iter().map(|cell| (cell, Sought::Series(query.clone()))).collect();
-                return self.scans.open(around, request, program.clone(), cells);
-            }
             // Each of its cell's runners replays it, so that two can agree.
             Inquiry::Series(program, query) if scans::is_doubted(program, query) => {
                 let cells = vec![(program.cell_of(query.signal), Sought::Series(query.clone()))];
                 return self.scans.open(around, request, program.clone(), cells);
             }
-            Inquiry::Values(selection) => {
-                let cells = selection.by_cell().into_iter().map(|(cell, own)| (cell, Sought::Values(own))).collect();
-                return self.scans.open(around, request, selection.program.clone(), cells);
-            }
-            Inquiry::SetAside(selection) if selection.program.graph().has_keys() => {
-                let cells = selection.by_cell().into_iter().map(|(cell, own)| (cell, Sought::SetAside(own))).collect();
-                return self.scans.open(around, request, selection.program.clone(), cells);
+            &Inquiry::Keep(token) => {
+                self.scans.keep(around.cx, token);
+                return around.cx.reply(request, Reply::Done);
             }
             &Inquiry::GoOn(token) => return self.scans.go_on(around.cx, request, token),
             &Inquiry::GiveUp(token) => {
@@ -360,7 +353,9 @@ impl Case {
             }
             Inquiry::SetAside(selection) => self.pursue(around, Goal::SetAside { selection, wave: None }),
             Inquiry::Series(program, query) => self.pursue(around, Goal::Series { program, query, wave: None }),
-            Inquiry::Values(_) | Inquiry::GoOn(_) | Inquiry::GiveUp(_) => unreachable!("they are for scans"),
+            Inquiry::Values(_) | Inquiry::GoOn(_) | Inquiry::GiveUp(_) | Inquiry::Keep(_) => {
+                unreachable!("they are for scans")
+            }
             Inquiry::Backup(known) => {
                 self.backup = Some(Backup::Known(known));
                 self.pursue(around, Goal::Seal { from: Since::TheEnd, to: None })
@@ -443,8 +438,12 @@ impl Case {
             (Round::First, None, _) if let Some(wave) = explanation.unsearched => {
                 (wave, Round::Search(explanation.into(), 1))
             }
-            (Round::Search(first, _), Some(wave), _) if !explanation.changed => (wave, Round::Change(first)),
-            (Round::Search(first, searched), None, _) => {
+            (Round::Search(mut first, _), Some(wave), _) if !explanation.changed => {
+                (first.last_change, first.unsearched) = (Some(wave), None);
+                (wave, Round::Change(first))
+            }
+            (Round::Search(mut first, searched), None, _) => {
+                first.unsearched = explanation.unsearched;
                 match explanation.unsearched.filter(|_| searched < SEARCHES_MAX) {
                     Some(wave) => (wave, Round::Search(first, searched + 1)),
                     None => return found(Finding::Explanation(first.into())),

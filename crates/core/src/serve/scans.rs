@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::history::withheld;
 use crate::program::Program;
 use crate::program::plan::CellId;
-use crate::protocol::findings::{Finding, Scanned};
+use crate::protocol::findings::{Cost, Finding, Scanned};
 use crate::protocol::message::{Answer, Message, Question};
 use crate::protocol::scan::{Order, Place, ScanId, ScanPage, ScanReply, ScanRequest, Sought};
 use crate::protocol::stream::{Course, Producer};
@@ -17,10 +17,6 @@ use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use wavefront_graph::SeriesQuery;
-
-const OPEN_MAX: usize = 4096;
-/// Of scans that read several cells. Each keeps their state of its wave in memory.
-const WIDE_MAX: usize = 32;
 
 #[derive(Default)]
 pub struct Scans(BTreeMap<u64, Scan>);
@@ -110,7 +106,7 @@ impl Scans {
         cells: Vec<(CellId, Sought)>,
     ) {
         let wide = || self.0.values().filter(|scan| scan.sources.len() > 1).count();
-        if self.0.len() >= OPEN_MAX || (cells.len() > 1 && wide() >= WIDE_MAX) {
+        if self.0.len() >= Cost::Scan.limit() || (cells.len() > 1 && wide() >= Cost::WideScan.limit()) {
             return around.cx.reply(request, Reply::Refused(Refusal::Overloaded));
         }
         let (id, now_us) = (ScanId { token: around.cx.rng.random(), attempt: 0 }, around.cx.mono_us());
@@ -136,6 +132,10 @@ impl Scans {
             Some(scan) => scan.request = Some(request),
             None => cx.reply(request, Reply::Refused(unavailable("the read was given up"))),
         }
+    }
+
+    pub fn keep(&mut self, cx: &Context, token: u64) {
+        self.0.entry(token).and_modify(|scan| scan.answered_us = cx.mono_us());
     }
 
     pub fn has(&self, token: u64) -> bool {

@@ -30,16 +30,6 @@ impl Circuit {
         self.held.graph.part(holder).is_none_or(|part| self.keyed.owns(part))
     }
 
-    /// No fewer than [`Self::rows`] goes through.
-    pub fn updates_behind(&self, query: &SeriesQuery, holder: SignalId) -> u64 {
-        let (graph, series) = (&self.held.graph, Facts::of(&self.held, &self.board).series(holder));
-        match (graph.part(holder), query.key) {
-            (Some(part), Some(key)) if !part.is_partial => self.keyed.updates_of(part.index, key),
-            (Some(_), _) => u64::MAX,
-            (None, key) => series.map_or(0, |series| series.len(key)),
-        }
-    }
-
     /// One page of a plain signal or a part, from this key on. Also gives the key with which the next begins.
     pub fn rows(&self, query: &SeriesQuery, holder: SignalId, first_key: u64) -> Result<(RowPage, Option<u64>)> {
         let (graph, facts) = (&self.held.graph, Facts::of(&self.held, &self.board).for_reactor(query.signal));
@@ -70,6 +60,10 @@ impl Facts<'_> {
         let series = self.held.sources.series(slot);
         let keys = sheet.query.key.map_or_else(|| series.keys().collect(), |key| vec![key]);
         keys.into_iter().for_each(|key| sheet.read_source(series, key, 0));
+        if let Some(held) = self.held.sources.held(slot) {
+            let keys = sheet.query.key.map_or_else(|| held.keys().collect(), |key| vec![key]);
+            keys.into_iter().for_each(|key| sheet.read_held(held, key, 0));
+        }
         sheet.lose(0, self.with_unkept(slot, series.lost()));
     }
 

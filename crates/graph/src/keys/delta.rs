@@ -77,6 +77,26 @@ impl KeyDelta {
         writer.finish().if_news()
     }
 
+    #[doc(hidden)]
+    pub fn has_error(&self) -> bool {
+        Entries(self.entries()).any(|entry| matches!(entry.value, Some(Shown::Error(_))))
+    }
+
+    /// With other texts for some of its errors. `None` if all stay.
+    #[doc(hidden)]
+    pub fn reworded(&self, reword: impl Fn(&str) -> Option<Arc<str>>) -> Option<Self> {
+        let other = |entry: &Entry| if let Some(Shown::Error(cause)) = entry.value { reword(cause) } else { None };
+        Entries(self.entries()).find_map(|entry| other(&entry))?;
+        let mut writer = DeltaWriter::new(self.is_whole());
+        for entry in Entries(self.entries()) {
+            match other(&entry) {
+                Some(cause) => writer.push(entry.key, Some(&Value::Error(cause))),
+                None => writer.0.extend_from_slice(entry.bytes),
+            }
+        }
+        Some(writer.finish())
+    }
+
     fn if_news(self) -> Option<Self> {
         (self.is_whole() || !self.is_empty()).then_some(self)
     }

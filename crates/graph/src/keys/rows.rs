@@ -15,7 +15,8 @@ impl HeldPart {
     /// Rising. A key whose readings are all withdrawn has no value, but may still have a past.
     fn all_keys(&self) -> impl Iterator<Item = u64> {
         let source = if let Body::Source(source) = &self.body { Some(source) } else { None };
-        self.values.keys().merge(source.into_iter().flat_map(|source| source.series().keys())).dedup()
+        let held = source.and_then(|source| source.held()).into_iter().flat_map(|held| held.keys());
+        self.values.keys().merge(source.into_iter().flat_map(|source| source.series().keys())).merge(held).dedup()
     }
 }
 
@@ -23,12 +24,6 @@ impl KeyedCircuit {
     pub fn owns(&self, Part { signal, index, is_partial }: Part) -> bool {
         let place = KeyedSignal::place(&self.signals, signal, is_partial);
         place.is_some_and(|place| self.signals[place].owned.binary_search(&index).is_ok())
-    }
-
-    /// How many updates of this key the sources keep.
-    pub fn updates_of(&self, index: u32, key: u64) -> u64 {
-        let parts = self.signals.iter().filter_map(|signal| signal.parts.get(index as usize)?.as_deref());
-        parts.map(|part| if let Body::Source(source) = &part.body { source.series().len(Some(key)) } else { 0 }).sum()
     }
 
     /// Writes an owned part's keys from this one on. Gives the first for which the sheet has no room.
@@ -53,6 +48,11 @@ impl KeyedCircuit {
         let is_known = |&key: &u64| {
             let has_key = |part: &HeldPart| match &part.body {
                 Body::Source(source) if source.series().len(Some(key)) > 0 => true,
+                Body::Source(source)
+                    if source.held().is_some_and(|it| it.within(key, 0..=u64::MAX).next().is_some()) =>
+                {
+                    true
+                }
                 _ => part.values.get(key).is_some(),
             };
             sheet.query.key.is_none() || part.is_partial || inputs.clone().chain([own]).any(has_key)
@@ -66,6 +66,7 @@ impl KeyedCircuit {
             match (&signal.role, &own.body) {
                 (_, Body::Source(source)) => {
                     sheet.read_source(source.series(), key, key);
+                    source.held().into_iter().for_each(|held| sheet.read_held(held, key, key));
                     sheet.lose(key, source.series().lost());
                     sheet.lose(key, Lost { dated: None, undated: source.unkept() });
                 }

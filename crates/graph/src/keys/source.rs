@@ -123,6 +123,10 @@ impl SourcePart {
         &self.book.series
     }
 
+    pub fn held(&self) -> Option<&crate::source::HeldFacts> {
+        Some(&self.book.unusual.as_ref()?.held)
+    }
+
     pub fn tracks(&self) -> &Tracks {
         &self.tracks
     }

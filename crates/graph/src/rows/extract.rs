@@ -9,9 +9,6 @@ use crate::{Engine, Error, Graph, Result, SignalId, SignalState, WaveTime};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// The rows of one key that has no more updates than this are made at once.
-const FEW_UPDATES_MAX: u64 = 100_000;
-
 /// Where a page begins: the number of a part among the engine's, and a key. It means the same to twins.
 pub type PagePlace = (u32, u64);
 
@@ -43,14 +40,11 @@ impl Engine {
         let (ByRules::Present(circuit), graph) = (&self.0, self.graph()) else {
             return Extract(Held::Ready(Err(past_rules())));
         };
-        let at_once = |holder| Extract(Held::Ready(circuit.rows(query, holder, 0).map(|(page, _)| page)));
-        let Holders::Owners(mut holders) = query.holders(graph) else { return at_once(query.signal) };
+        let Holders::Owners(mut holders) = query.holders(graph) else {
+            // Only a playback has such an engine, and no wave waits for that.
+            return Extract(Held::Ready(circuit.rows(query, query.signal, 0).map(|(page, _)| page)));
+        };
         holders.retain(|&holder| circuit.has_part_or_plain(holder));
-        if let [holder] = holders[..]
-            && circuit.updates_behind(query, holder) <= FEW_UPDATES_MAX
-        {
-            return at_once(holder);
-        }
         let is_needed = |&id: &SignalId| query.step_ms.is_some() || graph.part(id).is_none();
         let used = holders.iter().flat_map(|&holder| graph.uses(holder)).map(|(id, _)| id).filter(is_needed);
         let mut states = BTreeMap::new();
@@ -62,11 +56,6 @@ impl Engine {
 }
 
 impl Extract {
-    /// Whether it has one page, which is made already.
-    pub fn is_ready(&self) -> bool {
-        matches!(self.0, Held::Ready(_))
-    }
-
     /// The first begins at the default place. Also tells where the next does.
     pub fn page(&mut self, (nth, first_key): PagePlace) -> Result<(RowPage, Option<PagePlace>)> {
         let Saved { query, graph, wave, holders, states, restored } = match &mut self.0 {
@@ -87,5 +76,22 @@ impl Extract {
         let (page, next_key) = circuit.rows(query, holder, first_key)?;
         let next_holder = Some((nth + 1, 0)).filter(|&(next, _)| (next as usize) < holders.len());
         Ok((page, next_key.map(|key| (nth, key)).or(next_holder)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{GraphSpec, Kinds};
+
+    #[test]
+    fn no_rows_are_made_between_two_waves_however_few() {
+        let spec = r#"{"keys": {"m": {"expected": 1, "retain_days": 1}}, "sources": [{"name": "a", "per": "m"}, {"name": "b"}]}"#;
+        let graph = Arc::new(Graph::new(&GraphSpec::from_json(spec).unwrap(), &Kinds::standard()).unwrap());
+        let engine = Engine::new(graph.clone(), &Vec::from_iter(graph.units()), &mut |_| None::<SignalState>).unwrap();
+        for signal in graph.ids() {
+            let query = SeriesQuery::new(&graph, signal, Some(7), 0..1, None).unwrap();
+            assert!(matches!(engine.extract(&query).0, Held::Saved(_)));
+        }
     }
 }

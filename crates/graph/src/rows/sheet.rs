@@ -5,7 +5,8 @@ use super::{SeriesQuery, coarse};
 use crate::engine::pieces;
 use crate::metering::amounts::Amounts;
 use crate::metering::piece::Piece;
-use crate::store::{Lost, Sample, Series};
+use crate::source::HeldFacts;
+use crate::store::{Lost, Sample, Series, samples};
 use crate::{Data, Error, Graph, Result, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -227,6 +228,14 @@ impl<'a> Sheet<'a> {
         });
     }
 
+    /// Likewise for the readings that wait for their time. They are no growth yet.
+    pub fn read_held(&mut self, held: &HeldFacts, of_key: u64, key: u64) {
+        if self.query.step_ms.is_none() && !self.query.times.is_empty() {
+            let data = held.within(of_key, self.query.times.start..=self.query.times.end - 1).cloned();
+            samples(data).for_each(|sample| self.push(key, reading(sample)));
+        }
+    }
+
     /// To be called after each key. Tells whether the page has room for another.
     pub fn end_key(&mut self) -> bool {
         self.amounts += KEY_AMOUNTS;
@@ -266,6 +275,11 @@ impl Gathering {
         sums.ints.into_iter().for_each(|(key, steps)| self.sums.ints.entry(key).or_default().add(steps));
         sums.floats.into_iter().for_each(|(key, steps)| self.sums.floats.entry(key).or_default().add(steps));
         RowPage::check_count(self.sums.len())
+    }
+
+    /// Roughly the memory that it holds.
+    pub fn bytes(&self) -> usize {
+        self.sums.ints.values().map(Steps::bytes).chain(self.sums.floats.values().map(Steps::bytes)).sum()
     }
 
     /// Once all shares are in.

@@ -48,6 +48,11 @@ impl<N: Number> Steps<N> {
         self.sums.len() + self.unknown.len()
     }
 
+    /// A tree that is filled in order is half empty.
+    pub fn bytes(&self) -> usize {
+        2 * self.len() * size_of::<(u64, N::Sum)>()
+    }
+
     pub fn add_piece(&mut self, piece: &Piece, ruler: &Ruler) {
         if let Some(arrival) = piece.arrival {
             // It is found by its wave's time, and lies where the clocks stood.

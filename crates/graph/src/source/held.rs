@@ -1,8 +1,10 @@
 //! Readings and events that wait for their time.
 
 use crate::store::{Datum, Place};
+use itertools::Itertools;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 #[derive(Default)]
 pub(crate) struct HeldFacts {
@@ -25,7 +27,16 @@ impl HeldFacts {
     }
 
     pub fn at(&self, key: u64, at_ms: u64) -> impl Iterator<Item = &Datum> {
-        self.data.range(Place::first(key, at_ms)..=Place::last(key, at_ms)).map(|(_, datum)| datum)
+        self.within(key, at_ms..=at_ms)
+    }
+
+    pub fn within(&self, key: u64, times: RangeInclusive<u64>) -> impl Iterator<Item = &Datum> {
+        self.data.range(Place::first(key, *times.start())..=Place::last(key, *times.end())).map(|(_, datum)| datum)
+    }
+
+    /// Rising.
+    pub fn keys(&self) -> impl Iterator<Item = u64> {
+        self.data.values().map(|datum| datum.key).dedup()
     }
 
     pub fn first_due_ms(&self) -> Option<u64> {

@@ -14,6 +14,7 @@ pub(crate) mod standing;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use held::HeldFacts;
 pub(crate) use saved::{SourceState, convert, is_present};
 
 use crate::graph::SourceSetup;
@@ -251,6 +252,10 @@ impl Sources {
     pub fn series_mut(&mut self, slot: u32) -> &mut Series {
         self.open(slot);
         &mut self.details[slot as usize].book.get_or_insert_default().series
+    }
+
+    pub fn held(&self, slot: u32) -> Option<&HeldFacts> {
+        Some(&self.book(slot)?.unusual.as_ref()?.held)
     }
 
     pub fn aside(&self, slot: u32) -> Option<&SetAside> {

@@ -1,5 +1,6 @@
 //! Who may talk to a node. `docs/security.md` describes it.
 
+pub(crate) mod censor;
 pub(crate) mod expiry;
 mod grant;
 mod tls;

@@ -2,6 +2,7 @@
 
 use super::encoding::{self, NextIsLong};
 use super::status;
+use crate::http::pacing::{Patience, while_read};
 use crate::parts::{self, Part, Parts, Read};
 use crate::past::{self, Time, WaveOrTime};
 use crate::selecting::Patterns;
@@ -171,7 +172,7 @@ impl Feed {
             signals = Some(describe(&self.selection).await);
         }
         if self.takes_parts && parts::is_large(&frame) {
-            return self.next_part(parts::split(frame), signals).await;
+            return self.next_part(while_read(parts::split(frame), Patience::WITH_SINKS), signals).await;
         }
         let is_long = frame.protobuf.get().is_none() && frame.is_long();
         let encode = move || frame.protobuf.get_or_init(|| pack(&frame).encode_to_vec().into()).clone();

@@ -11,11 +11,11 @@ mod write;
 
 use crate::Handle;
 use crate::access::{Caller, Denial, Role};
-use crate::http::Routes;
+use crate::http::{Routes, pacing};
 use crate::selecting::Patterns;
 use crate::serving::{abridged, aside_if, in_time};
 use crate::subscription::{self, sink_name};
-use axum::middleware::{map_request, map_response};
+use axum::middleware::{from_fn, map_request, map_response};
 use axum::routing::post_service;
 use futures_util::stream::BoxStream;
 use intake::Intake;
@@ -50,15 +50,10 @@ pub fn add_routes(routes: Routes, handle: Handle) -> Routes {
     let service = Service { handle, intake: Arc::default() };
     let server = WavefrontServer::new(service).max_decoding_message_size(proto::REQUEST_BYTES_MAX);
     METHODS.iter().fold(routes, |routes, &(method, role)| {
-        routes.route(
-            &format!("/{}/{method}", WavefrontServer::<Service>::NAME),
-            role,
-            post_service(server.clone()).layer((
-                map_request(arrivals::watch),
-                map_response(own_codes),
-                map_response(encoding::poll_aside),
-            )),
-        )
+        let layers = (map_request(arrivals::watch), map_response(own_codes), map_response(encoding::poll_aside));
+        let handlers = post_service(server.clone()).layer(layers);
+        let handlers = if method.starts_with("Read") { handlers.route_layer(from_fn(pacing::pace)) } else { handlers };
+        routes.route(&format!("/{}/{method}", WavefrontServer::<Service>::NAME), role, handlers)
     })
 }
 
@@ -118,7 +113,7 @@ impl Wavefront for Service {
         let (caller, proto::SeriesRequest { signal, key, from_ms, to_ms, step_ms }) = open(request);
         let asked = crate::series::Asked { signal, key, times: from_ms..to_ms, step_ms };
         asked.check(&caller)?;
-        series::read(&self.handle, asked).await.map(Response::new).map_err(status)
+        series::read(&self.handle.on_behalf_of(&caller), asked).await.map(Response::new).map_err(status)
     }
 
     async fn commit_sink(&self, request: Request<proto::CommitSinkRequest>) -> Reply<proto::Done> {

@@ -43,6 +43,7 @@ async fn collect(mut body: Body, bytes_max: usize, room: &Semaphore, step: Durat
         let frame = frame.map_err(|error| ApiError::malformed(format!("cannot read the request's body: {error}")))?;
         let part = frame.into_data().unwrap_or_default();
         held.merge(room.try_acquire_many(part.len() as u32).map_err(|_| {
+            crate::metrics::overloaded();
             let message = "this node is receiving too many large requests: send this one again";
             ApiError::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", message)
         })?);

@@ -1,6 +1,7 @@
 //! `GET /v1/read` and `GET /v1/subscribe`.
 
 use super::holds::Holds;
+use super::pacing::{Patience, chunks, while_read};
 use super::{ApiError, ApiResult, event_source, frame_json, shared_json_response, streamed_json_response};
 use crate::access::Caller;
 use crate::parts::{self, Part, Read};
@@ -97,7 +98,9 @@ pub async fn subscribe(
         let is_shown = empty || frame.snapshot || !frame.is_empty();
         let event = match is_shown {
             true if parts::is_large(&frame) => {
-                return Some((large_event(frame, parts).right_stream(), (subscription, None)));
+                let pieces =
+                    large_event(frame, parts).map_ok(|it| stream::iter(chunks(it).map(Ok::<_, Refusal>))).try_flatten();
+                return Some((while_read(pieces, Patience::WITH_SINKS).right_stream(), (subscription, None)));
             }
             true => event(frame).await,
             false if is_event_source => event_source::progress(frame.wave),

@@ -42,15 +42,19 @@ pub struct ExportQuery {
     at: Option<Time>,
 }
 
-pub async fn explain(State(handle): State<Handle>, query: Result<Query<ExplainQuery>, QueryRejection>) -> ApiResult {
+pub async fn explain(
+    State(handle): State<Handle>,
+    Extension(caller): Extension<Caller>,
+    query: Result<Query<ExplainQuery>, QueryRejection>,
+) -> ApiResult {
     let Query(ExplainQuery { signal, key, wave, through, at }) = query?;
-    let program = handle.program()?;
+    let (program, handle) = (handle.program()?, handle.on_behalf_of(&caller));
     let inquiry = match (wave, WaveOrTime::either(through, at)?) {
         (Some(_), Some(_)) => return Err(Refusal::Invalid("give only one of wave, through and at".into()).into()),
         (Some(wave), None) => Inquiry::Explain { signal, key, wave },
         (None, through) => Inquiry::ExplainLast { signal, key, through: past::wave(&handle, through).await? },
     };
-    let finding = in_time(handle.inquire(inquiry)).await;
+    let finding = handle.find(inquiry).await;
     let Finding::Explanation(explanation) = handle.stand_by(&program, finding).await? else {
         unreachable!("the node answers each inquiry in kind")
     };

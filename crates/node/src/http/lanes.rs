@@ -3,8 +3,8 @@
 //! Each thread has a runtime of its own, so no request wakes a second thread. A connection begins on a writers' thread,
 //! and moves with all its tasks when its requests show what it is for.
 
-use super::shares::{Place, Pool};
 use crate::process::{lower_priority, named, spawn_vital};
+use crate::shares::{Place, Pool};
 use parking_lot::Mutex;
 use std::cell::Cell;
 use std::io::{self, IoSlice};

@@ -14,11 +14,11 @@ mod history;
 mod holds;
 mod lanes;
 mod monitor;
+pub mod pacing;
 mod pinning;
 mod routes;
 mod series;
 mod server;
-mod shares;
 mod write;
 
 pub use admin::NodeReport;
@@ -47,13 +47,13 @@ type ApiResult = Result<Response, ApiError>;
 fn router(handle: Handle) -> Router {
     let routes = Routes::default()
         .route("/v1/write", Role::WriteSome, post(write::write))
-        .route_with_query("/v1/read", Role::ReadSome, get(frames::read))
+        .route_with_query("/v1/read", Role::ReadSome, get(frames::read).route_layer(from_fn(pacing::pace)))
         .route_with_query(
             "/v1/subscribe",
             Role::ReadSome,
             get(frames::subscribe).layer(from_fn(event_source::keep_trying)),
         )
-        .route_with_query("/v1/series", Role::ReadSome, get(series::series))
+        .route_with_query("/v1/series", Role::ReadSome, get(series::series).route_layer(from_fn(pacing::pace)))
         .route("/v1/status", Role::AnyToken, get(admin::status))
         .route_with_query("/v1/sinks/{name}", Role::ReadSome, delete(admin::drop_sink))
         .route_with_query("/v1/sinks/{name}/commit", Role::ReadSome, post(admin::commit_sink))

@@ -30,7 +30,7 @@ pub async fn series(
     let Query(SeriesParams { signal, key, from_ms, to_ms, step_ms }) = query?;
     let asked = Asked { signal, key, times: from_ms..to_ms, step_ms };
     asked.check(&caller)?;
-    let Series { wave, is_by_key, pages } = series::read(&handle, asked).await?;
+    let Series { wave, is_by_key, pages } = series::read(&handle.on_behalf_of(&caller), asked).await?;
     let head = format!("{{\"wave\":{wave},{}", if is_by_key { "\"keys\":{" } else { "\"rows\":" });
     let writer = Writer { is_by_key, has_keys: false, forgotten_until_ms: None };
     let pieces = stream::try_unfold(Some((pages, writer)), |state| async move {

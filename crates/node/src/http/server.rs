@@ -6,6 +6,7 @@ use super::routes::{deny, refuse};
 use super::{ApiError, pinning, router};
 use crate::Handle;
 use crate::access::{Caller, Denial};
+use crate::metrics::{count_refusal, overloaded};
 use crate::process::open_file_limit;
 use axum::Router;
 use axum::extract::Request;
@@ -35,6 +36,8 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// What a gRPC writer may send ahead: 40 MB/s over a round trip of 100 ms.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+/// With megabytes waiting in its socket, a slow reader would look like one that has stopped.
+const UNSENT_BYTES_MAX: u32 = 512 << 10;
 const STREAMS_PER_CONNECTION_MAX: u32 = 200;
 /// The first byte of a TLS handshake.
 const TLS_HANDSHAKE: u8 = 22;
@@ -51,7 +54,10 @@ pub fn serve(listener: std::net::TcpListener, handle: Handle, gate: Gate, thread
         TcpListener::from_std(listener)?
     };
     let refusal = Refusal::Unavailable(format!("this node has its limit of {connections_max} connections"));
-    let refuser = Router::new().fallback(async move || ([(CONNECTION, "close")], ApiError::from(refusal)));
+    let refuser = Router::new().fallback(async move || {
+        count_refusal(&refusal);
+        ([(CONNECTION, "close")], ApiError::from(refusal))
+    });
     let server = Server { lanes, connections_max, router: router(handle.clone()), refuser, gate, handle };
     runtime.spawn(server.accept(listener));
     Ok(())
@@ -102,6 +108,7 @@ async fn converse(
     host: (&Handle, &Seat),
 ) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
+    SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT))?;
     let stream = TcpStream::from_std(stream)?;
     let tls = gate.keys().map(|keys| TlsAcceptor::from(keys.tls.borrow().for_clients.clone()));
@@ -160,7 +167,7 @@ async fn speak_http(
 
 /// For a request that would take a connection which is kept for writers, or for other holders.
 fn turn_away<B>(request: &Request<B>) -> axum::response::Response {
-    let mut response = refuse(request, Refusal::Overloaded);
+    let mut response = refuse(request, overloaded());
     if request.version() < axum::http::Version::HTTP_2 {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }

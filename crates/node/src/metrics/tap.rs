@@ -1,6 +1,7 @@
 //! Measures the node by its inputs and outputs, with the times that the driver has read anyway.
 
 use super::METERS;
+use super::turnout::Turnout;
 use rustc_hash::FxHashMap;
 use wavefront_core::{DiskOp, FileOp, Input, Micros, Output, Refusal, Reply, Request, RequestId};
 
@@ -9,6 +10,7 @@ pub struct Tap {
     /// When each open write came.
     writes: FxHashMap<RequestId, Micros>,
     append_us: Micros,
+    turnout: Turnout,
 }
 
 impl Tap {
@@ -42,7 +44,11 @@ impl Tap {
     }
 
     fn on_reply(&mut self, id: RequestId, reply: &Reply, now_us: Micros) {
-        match (self.writes.remove(&id), reply) {
+        let since_us = self.writes.remove(&id);
+        if since_us.is_some() {
+            self.turnout.note(reply, now_us);
+        }
+        match (since_us, reply) {
             (_, Reply::Refused(refusal)) => count_refusal(refusal),
             (Some(since_us), Reply::Written(outcomes)) => {
                 let refusals = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());
@@ -66,6 +72,12 @@ fn count_saved(batches: usize, took_us: Micros) {
 
 pub fn count_refusal(refusal: &Refusal) {
     METERS.refusals.with_label_values(&[crate::http::status_and_code(refusal).1]).inc();
+}
+
+/// Counted, for a request that is refused before it reaches the node's thread or the hub.
+pub fn overloaded() -> Refusal {
+    count_refusal(&Refusal::Overloaded);
+    Refusal::Overloaded
 }
 
 fn seconds(span_us: Micros) -> f64 {

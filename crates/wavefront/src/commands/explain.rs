@@ -93,7 +93,9 @@ fn story(explanation: &Explanation, is_searched: bool, shown_max: usize) -> Resu
         (Some(last), true) => {
             writeln!(out, "{signal} last changed in wave {last}, which cannot be had; this is {when}")?
         }
-        (None, true) if explanation.key.is_some() => writeln!(out, "{signal} has no recent change; this is {when}")?,
+        (None, true) if let Some(through) = explanation.unsearched => {
+            writeln!(out, "{signal} has no recent change, and the search stopped at wave {through}; this is {when}")?
+        }
         (None, true) => writeln!(out, "{signal} has no change on record; this is {when}")?,
     }
     let Some(Alarm { params, params_wave, present_params, rose, crossed }) = alarm.as_deref() else {

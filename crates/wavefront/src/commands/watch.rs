@@ -49,7 +49,7 @@ pub fn run(Args { patterns, after, sink: name, keys, only, frames, format, targe
         let (mut left, mut committed_ms) = (frames.unwrap_or(u64::MAX), 0);
         while left > 0 {
             let frame = sink.next().await?;
-            if !frame.is_empty() {
+            if frame.snapshot || !frame.is_empty() {
                 left -= 1;
                 if let Err(error) = format.print(&frame) {
                     return print::finish(Err(error));

@@ -11,6 +11,7 @@ mod regrouped;
 mod regular;
 mod replaced;
 pub mod rig;
+mod rows;
 mod stopped;
 mod twins;
 mod users;

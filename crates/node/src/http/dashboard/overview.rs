@@ -91,6 +91,7 @@ pub async fn alarms(State(handle): State<Handle>, query: Result<Query<AlarmsQuer
             "active": active.count(),
             "failed": failed.count(),
             "matching": matching.len(),
+            "keyed_count": keyed.len(),
             "keyed": Vec::from_iter(keyed.iter().take(LISTED_MAX).map(|&id| program.graph().name(id))),
             "alarms": listed.collect::<Vec<_>>(),
         }))

@@ -36,12 +36,13 @@ impl KeyJudge {
         Ok(())
     }
 
-    /// Those that may have expired, and undated updates, may be missing.
+    /// One that waits for its time is a row too. Those that may have expired, and undated updates, may be missing.
     fn check_readings(&self, scene: Scene, query: &SeriesQuery, key: u64, rows: &[&SeriesRow]) -> Result<(), String> {
         let entries =
             scene.facts.written[query.signal.index()].meters.get(&key).map_or(&[][..], |it| it.entries.items());
         let (mut entries, horizon_ms) = (Vec::from_iter(entries), self.retention.horizon_ms(scene.graph, query.signal));
-        entries.retain(|it| it.counts && [it.at.time_ms, it.at.date_ms].iter().any(|ms| query.times.contains(ms)));
+        entries.retain(|it| it.counts || (it.due_ms == NEVER && it.value.is_some()));
+        entries.retain(|it| [it.at.time_ms, it.at.date_ms].iter().any(|ms| query.times.contains(ms)));
         entries.sort_by_key(|it| !it.at.is_dated());
         for SeriesRow { at_ms, value, .. } in rows {
             let place = entries

@@ -6,15 +6,18 @@ import { explain } from "./explain.js";
 
 /** A row outlasts its alarm by this long, since a finger or a pointer may be on its way there. */
 const LINGER_MS = 5000;
+/** A count of keys that was asked for longer ago tells nothing of the present. */
+const COUNT_LASTS_MS = 10_000;
 const ROWS_MAX = 600;
 
 /** By name, in the order in which they came, each with the last wave that showed it. */
 const rows = new Map();
 
 /** The names of the alarms with `per`, and the last counts of their keys. Those come less often. */
-let keyed = [];
+let [keyed, keyedCount] = [[], 0];
 const counts = new Map();
-const areAllCounted = () => keyed.every((name) => counts.has(name));
+const isCounted = (name) => performance.now() - counts.get(name)?.askedMs < COUNT_LASTS_MS;
+const areAllCounted = () => keyed.length === keyedCount && keyed.every(isCounted);
 
 /** No row moves while the pointer or the keyboard is in the list. */
 function update({ wave, graph, alarms }) {
@@ -31,7 +34,7 @@ function update({ wave, graph, alarms }) {
 }
 
 function showAlarms(answer) {
-  keyed = answer.keyed;
+  [keyed, keyedCount] = [answer.keyed, answer.keyed_count];
   const sum = (field) => keyed.reduce((all, name) => all + (counts.get(name)?.[field] ?? 0), 0);
   const [total, active, failed] = [answer.total + sum("keys"), answer.active + sum("active"), answer.failed + sum("failed")];
   const unknown = failed > 0 && h("small.warn", {}, `${number(failed)} failed`);
@@ -39,24 +42,30 @@ function showAlarms(answer) {
   show(byId("active"), h(active ? "span.bad" : "span", {}, number(active)), h("small", {}, whole), unknown);
   update(answer);
   show(byId("alarm-list"), keyed.map(keyedRow), [...rows].map(([name, { json, absence }]) =>
-    h(`a.alarm.${absence ? "over" : json === true ? "" : "failed"}`, { href: linkTo(name), "data-alarm": name, title: name },
+    h(`a.alarm.${absence ? "over" : json === true ? "" : "failed"}`, { href: linkTo(name, null), "data-alarm": name, title: name },
       h("b", {}, name), json !== true && value(json), h("span.quiet", {}, absence ?? "why?"))));
   show(byId("alarm-note"), note(total, active + failed, answer.matching, [...rows.values()].filter((row) => !row.absence).length));
 }
 
 function keyedRow(name) {
   const { active, failed } = counts.get(name) ?? {};
-  const text = active === undefined ? "not counted yet" : count(active, "key") + (failed ? `, ${number(failed)} failed` : "");
-  return h(`a.alarm.keyed.${active ? "" : failed ? "failed" : "over"}`, { href: linkTo(name, null), title: name },
+  const counted = active !== undefined && count(active, "key") + (failed ? `, ${number(failed)} failed` : "");
+  const text = !counted ? "not counted yet" : isCounted(name) ? counted : `${counted} at the last count`;
+  return h(`a.alarm.keyed.${active ? "" : failed ? "failed" : "over"}.${isCounted(name) ? "" : "stale"}`, { href: linkTo(name, null), title: name },
     h("b", {}, name), h("span.quiet", {}, text));
 }
 
 async function countKeys() {
-  for (const name of keyed) counts.set(name, await get("top", { name, limit: 1 }, LONG_TIMEOUT_MS));
+  const countOne = async (name) => {
+    const askedMs = performance.now();
+    counts.set(name, { ...(await getAnew("top", { name, limit: 1 }, LONG_TIMEOUT_MS, "counts")), askedMs });
+  };
+  for (const name of keyed) await countOne(name);
 }
 
 function note(total, raised, matching, listed) {
-  if (!areAllCounted() || (keyed.length > 0 && raised > 0 && matching === 0)) return false;
+  if (!areAllCounted()) return "Some keys are not counted up to now, so more alarms may be active.";
+  if (keyed.length > 0 && raised > 0 && matching === 0) return false;
   if (total === 0 && keyed.length === 0) return "The graph has no alarms. Any reactor whose value is a bool counts as one.";
   if (raised === 0) return `All clear: none of ${count(total, "alarm")} is active.`;
   if (matching === 0) return "No active alarm matches.";

@@ -7,6 +7,12 @@ const TIMEOUT_MS = 5000;
 /** What is shown counts as out of date once its next answer has taken this long. */
 const LATE_MS = 2000;
 
+/** The longest pause between two rounds, however long the last one took. */
+const REST_MS_MAX = 5000;
+
+/** A browser has six connections to a node. One is kept for the status, which never waits for the cluster. */
+const WAITING_MAX = 5;
+
 /** The node's messages tell a program what to do next, so only those about the operator's own input are passed on. */
 const REFUSALS = {
   unavailable: "the cluster cannot answer just now",
@@ -24,23 +30,46 @@ const askers = new Map();
 /** For what goes through many keys or readings. */
 export const LONG_TIMEOUT_MS = 120_000;
 
-/** Ends the asker's earlier request. A browser has six connections to a node, and the status must not wait for one. */
+/** Ends the asker's earlier request. */
 export function getAnew(route, query, timeoutMs, asker = route) {
   askers.get(asker)?.abort();
   askers.set(asker, new AbortController());
   return get(route, query, timeoutMs, [askers.get(asker).signal]);
 }
 
+let waiting = 0;
+const queued = new Set();
+
+/** Runs `request` once a connection is free for it, unless `signal` ends the wait. */
+async function inTurn(request, signal) {
+  signal.throwIfAborted();
+  if (waiting < WAITING_MAX) waiting++;
+  else {
+    await new Promise((start, fail) => {
+      queued.add(start);
+      signal.addEventListener("abort", () => queued.delete(start) && fail(signal.reason));
+    });
+  }
+  try {
+    return await request();
+  } finally {
+    const [next] = queued;
+    if (queued.delete(next)) next();
+    else waiting--;
+  }
+}
+
 export async function get(route, query = {}, timeoutMs = TIMEOUT_MS, stops = []) {
   for (;;) {
     await asking;
     const token = sessionStorage.getItem("token");
-    const response = await fetch(`v1/${route}?${new URLSearchParams(query)}`, {
-      headers: token ? { Authorization: `Bearer ${token}` } : {},
-      cache: "no-store",
-      signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), ...stops]),
-    });
-    const body = JSON.parse(await response.text(), keepLargeIntegers);
+    const signal = AbortSignal.any([AbortSignal.timeout(timeoutMs), ...stops]);
+    const request = async () => {
+      const headers = token ? { Authorization: `Bearer ${token}` } : {};
+      const response = await fetch(`v1/${route}?${new URLSearchParams(query)}`, { headers, cache: "no-store", signal });
+      return [response, JSON.parse(await response.text(), keepLargeIntegers)];
+    };
+    const [response, body] = await (route === "status" ? request() : inTurn(request, signal));
     if (response.ok) return body;
     const cause = REFUSALS[body.error] ?? body.message;
     if (response.status !== 401 && response.status !== 403) throw new Refusal(cause);
@@ -76,7 +105,7 @@ export function markAllStale() {
 /**
  * Loads and shows, again and again, while the page is visible. While an answer is late or has failed,
  * and while the page is hidden, `panel` is marked as stale and `fail` has been called.
- * It pauses `everyMs`, or `restRatio` times as long as the last load took if that is longer.
+ * It pauses `everyMs`, or `restRatio` times as long as the last load took, up to a limit.
  * Returns a function that starts the next round at once, and drops the answer to one that is under way.
  */
 export function poll({ panel, everyMs, restRatio = 0, lateMs = LATE_MS, load, show, fail }) {
@@ -97,7 +126,7 @@ export function poll({ panel, everyMs, restRatio = 0, lateMs = LATE_MS, load, sh
     const [outcome] = await Promise.allSettled([load()]);
     if (round !== latest) return;
     clearTimeout(timer);
-    timer = setTimeout(refresh, Math.max(everyMs, restRatio * (performance.now() - startMs)));
+    timer = setTimeout(refresh, Math.max(everyMs, Math.min(restRatio * (performance.now() - startMs), REST_MS_MAX)));
     settle(outcome);
   }
   document.addEventListener("visibilitychange", refresh);

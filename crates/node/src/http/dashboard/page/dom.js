@@ -59,9 +59,8 @@ export const asKey = (text) => (/^\s*\d+\s*$/.test(text) && BigInt(text) < 2n **
 /** The address of the page with this signal in the middle of the graph, and this key of those that have keys. */
 export const linkTo = (signal, key = linkedKey()) => `#${new URLSearchParams({ signal, ...(key !== null && { key }) })}`;
 
-/** Of a keyed signal it is that of the linked key. A statement shows its amount. */
-export function valueOf({ keyed, per, series, value: json }) {
-  const key = linkedKey();
+/** Of a keyed signal it is that of one key. A statement shows its amount. */
+export function valueOf({ keyed, per, series, value: json }, key = linkedKey()) {
   if (keyed && key === null) return h("span.value.quiet", {}, `by ${per ?? "key"}`);
   const own = !keyed ? json : json?.error ? { error: json.error } : json?.keys?.[key];
   return own === undefined ? h("span.value.quiet", {}, "no value") : brief(series, own);

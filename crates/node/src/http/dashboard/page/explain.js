@@ -1,7 +1,7 @@
 // Why a signal last changed: a tree from the signal down to the writes of that wave.
 
 import { causeOf, getAnew } from "./api.js";
-import { byId, h, linkTo, number, show, value, when } from "./dom.js";
+import { byId, h, linkTo, linkedKey, number, on, show, value, when } from "./dom.js";
 
 /** The node gives up sooner. */
 const TIMEOUT_MS = 35_000;
@@ -11,14 +11,15 @@ const OPEN_DEPTH_MAX = 10;
 /** Of one signal's causes or updates. An answer may hold 100,000. */
 const LISTED_MAX = 500;
 
-let latest = 0;
+let [latest, subject] = [0, {}];
 
 /** Its last change. `query` may name a `key`, and the wave `through` which to look. */
 export async function explain(signal, query) {
   const [round, panel] = [++latest, byId("explanation")];
   const say = (...parts) => round === latest && byId("causes").replaceChildren(...parts);
   panel.hidden = false;
-  show(byId("explained"), signal);
+  subject = { signal, key: query.key };
+  show(byId("explained"), signal, query.key !== undefined && ` of key ${query.key}`);
   say(h("p.quiet", {}, "Replaying the log…"));
   // Not once the answer is here, when the pointer may be aiming at another alarm.
   panel.scrollIntoView({ block: "nearest" });
@@ -30,6 +31,10 @@ export async function explain(signal, query) {
 }
 
 byId("dismiss").addEventListener("click", () => (byId("explanation").hidden = true));
+on(byId("causes"), "click", "through", (through) => explain(subject.signal, { key: subject.key, through }));
+addEventListener("hashchange", () => {
+  if (subject.key !== undefined && ![null, subject.key].includes(linkedKey())) byId("explanation").hidden = true;
+});
 
 const moment = ({ wave, time_ms }) => `in wave ${number(wave)}, at ${when(time_ms)}`;
 
@@ -39,10 +44,11 @@ function limits(title, params) {
 }
 
 function story(explanation) {
-  const { signal, wave, changed, last_change, alarm } = explanation;
+  const { signal, wave, changed, last_change, unsearched, alarm } = explanation;
   const { params, params_wave, present_params, rose, crossed } = alarm ?? {};
+  const further = unsearched && [`It has not changed since wave ${number(unsearched)}. `, h("button", { "data-through": unsearched }, "Look further back")];
   const unchanged = last_change === null
-    ? "It has no change on record."
+    ? (further ?? "It has no change on record.")
     : `It last changed in wave ${number(last_change)}. The writes of that wave cannot be had.`;
   return [
     h("p.quiet", {}, changed ? `It changed ${moment(explanation)}.` : unchanged),
@@ -87,7 +93,7 @@ function shorten(step) {
   return { ...step, causes, updates, left_out: step.left_out + dropped };
 }
 
-const link = (name) => h("a", { href: linkTo(name) }, name);
+const link = (name) => h("a", { href: linkTo(name, null) }, name);
 
 function remarks({ kind, before, value: after, causes, steady, updates, left_out }) {
   const written = updates.map(({ writer, seq, key, value: json }) =>

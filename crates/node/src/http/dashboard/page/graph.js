@@ -12,10 +12,12 @@ async function chosenName() {
   return linkedSignal() ?? (await get("signals", { limit: 1 })).signals[0]?.name;
 }
 
-function neighbour(signal, onward) {
+/** A key means nothing in another key space. `space` is that of the linked key. */
+function neighbour(signal, onward, space) {
+  const key = signal.keyed && signal.per === space ? linkedKey() : null;
   const further = signal[onward] > 0 && `, ${count(signal[onward], onward.slice(0, -1))}`;
-  return h("a.signal", { href: linkTo(signal.name), title: `${signal.name}: ${signal.kind}${further || ""}` },
-    h("b", {}, h("bdi", { dir: "ltr" }, signal.name)), valueOf(signal), h("span.quiet", {}, signal.kind, further));
+  return h("a.signal", { href: linkTo(signal.name, key), title: `${signal.name}: ${signal.kind}${further || ""}` },
+    h("b", {}, h("bdi", { dir: "ltr" }, signal.name)), valueOf(signal, key), h("span.quiet", {}, signal.kind, further));
 }
 
 /** Curves from each row to the middle, in a box whose height is that of a full page. */
@@ -56,6 +58,7 @@ export function watchGraph(onSignal) {
   function draw({ wave, time_ms, signal, inputs, readers }) {
     name = signal.name;
     key = signal.keyed ? linkedKey() : null;
+    const space = signal.keyed ? signal.per : undefined;
     const place = !signal.keyed ? `, in cell ${signal.cell}` : key !== null && `, key ${key}`;
     trail = [...trail.slice(1 - TRAIL_MAX), Number(signal.keyed ? signal.value?.keys?.[key] : signal.value)].filter(Number.isFinite);
     show(byId("graph-note"), `in wave ${number(wave)}`);
@@ -63,7 +66,7 @@ export function watchGraph(onSignal) {
     show(byId("around"),
       heading("inputs", inputs),
       heading("readers", readers),
-      h("div.column", { id: "inputs" }, inputs.signals.map((input) => neighbour(input, "inputs"))),
+      h("div.column", { id: "inputs" }, inputs.signals.map((input) => neighbour(input, "inputs", space))),
       wires(inputs.signals, true),
       h("div", { id: "focus" },
         h("b", { title: name }, name),
@@ -72,7 +75,7 @@ export function watchGraph(onSignal) {
         sparkline(trail),
         h("button", { "data-explain": name, disabled: signal.per !== null && key === null }, "Why did it change?")),
       wires(readers.signals, false),
-      h("div.column", { id: "readers" }, readers.signals.map((reader) => neighbour(reader, "readers"))));
+      h("div.column", { id: "readers" }, readers.signals.map((reader) => neighbour(reader, "readers", space))));
     onSignal(signal, time_ms);
   }
 

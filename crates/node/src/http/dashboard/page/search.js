@@ -26,7 +26,7 @@ export function offerSearch() {
   async function search() {
     const text = input.value;
     const rows = await get("signals", { search: text, limit: FOUND_MAX })
-      .then((answer) => rowsOf(answer, asKey(text)), (error) => remark(causeOf(error)));
+      .then((answer) => rowsOf(answer, text), (error) => remark(causeOf(error)));
     if (text !== input.value) return;
     show(list, rows);
     choose(0);
@@ -57,9 +57,11 @@ export function offerSearch() {
 
 const remark = (text) => h("span.quiet", {}, text);
 
-function rowsOf({ matching, signals, spaces }, key) {
-  const keys = key === null ? [] : spaces.map(({ name, signal }) => [`${name} ${key}`, "key", linkTo(signal, key)]);
-  const rows = [...keys, ...signals.map(({ name, kind }) => [name, kind, linkTo(name)])].map(([name, kind, href], place) =>
+function rowsOf({ matching, signals, spaces }, text) {
+  const [, space, digits] = /^(.*?)(\d*)\s*$/s.exec(text.toLowerCase());
+  const [key, named] = [asKey(digits), spaces.filter(({ name }) => space.trim() === "" || `${name.toLowerCase()} ` === space.trimStart())];
+  const keys = key === null ? [] : named.map(({ name, signal }) => [`${name} ${key}`, "key", linkTo(signal, key)]);
+  const rows = [...keys, ...signals.map(({ name, kind }) => [name, kind, linkTo(name, null)])].map(([name, kind, href], place) =>
     h("a", { id: `found-${place}`, role: "option", tabindex: -1, href, title: name }, h("b", {}, name), remark(kind)));
   const rest = matching > signals.length && remark(`and ${number(matching - signals.length)} more`);
   return rows.length ? [...rows, rest] : remark("No signal matches");

@@ -9,7 +9,7 @@ const LAST_MS = 253_402_300_800_000;
 /** Those that only some kinds have are left out of the others' tables. */
 const COLUMNS = { amount: "Amount", revision: "Revision", difference: "Difference", complete: "Complete" };
 
-const moment = (timeMs) => new Date(timeMs).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+const moment = (timeMs) => new Date(timeMs).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "long" });
 
 export async function loadStatements({ names, key }) {
   const answers = [];

@@ -1,0 +1,46 @@
+"""The explanation of a key leads to its cause, through prices, lookups and groups."""
+
+import time
+from pathlib import Path
+from typing import Any
+
+from cluster import Node, cluster
+from test_keys import HOUR_MS, by_meter, reading, send
+
+GRAPH = {
+    "keys": {space: {"expected": 200, "retain_days": 40} for space in ["meter", "zone"]},
+    "sources": [
+        *({"name": name, "per": "meter"} for name in ["dial", "load", "zone_of"]),
+        {"name": "zone/spot", "per": "zone"},
+        {"name": "spot", "initial": 1},
+    ],
+    "reactors": [
+        {"name": "retail", "kind": "linear", "inputs": ["spot"], "params": {"weights": [2]}},
+        {"name": "zone/load", "kind": "group_sum", "per": "zone", "inputs": ["zone_of", "load"]},
+        by_meter("zoned", "lookup", "zone_of", "zone/spot"),
+        by_meter("planned", "lookup", "zone_of", "retail"),
+        *(by_meter(f"bill/{price}", "bill", price, "dial") for price in ["zoned", "planned", "retail"]),
+    ],
+}
+
+
+def writes_behind(node: Node, name: str, key: int) -> list[tuple[Any, ...]]:
+    accounts = node.settled(f"/v1/explain?signal={name}&key={key}")[1]["signals"]
+    return [(it["name"], update["writer"], update["key"]) for it in accounts for update in it["updates"]]
+
+
+def test_a_bill_leads_to_an_old_price_and_a_group_to_its_own_keys(tmp_path: Path) -> None:
+    start_ms = int(time.time() * 1000) - 2 * HOUR_MS
+
+    def prices(value: int, at_ms: int) -> list[dict[str, object]]:
+        return [reading(key, value, at_ms, name) for name, key in [("spot", 0), ("zone/spot", 0), ("zone/spot", 1)]]
+
+    with cluster(tmp_path, 1, GRAPH) as [node]:
+        send(node, "map", [reading(key, int(key == 199), start_ms, "zone_of") for key in range(200)])
+        for at_ms in [start_ms, start_ms + HOUR_MS]:
+            send(node, f"at-{at_ms}", [*prices(10, at_ms), reading(7, 5, at_ms)])
+        send(node, "market", prices(90, start_ms))
+        for price, source in [("zoned", "zone/spot"), ("planned", "spot"), ("retail", "spot")]:
+            assert writes_behind(node, f"bill/{price}", 7) == [(source, "market", 0)]
+        send(node, "meters", [{"source": "load", "key": key, "value": 1} for key in range(200)])
+        assert writes_behind(node, "zone/load", 1) == [("load", "meters", 199)]
