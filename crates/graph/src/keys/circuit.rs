@@ -89,6 +89,16 @@ impl KeyedSignal {
         Some(part)
     }
 
+    /// Readings expire in the waves that touch their part. After a lower `retain_days`, none may come by itself.
+    fn touch_readings(&mut self) {
+        for index in 0..self.space.parts {
+            let body = self.parts[index as usize].as_ref().map(|part| &part.body);
+            if matches!(body, Some(Body::Source(part)) if part.kept(false).has_updates) {
+                self.touch(index);
+            }
+        }
+    }
+
     fn due(&self, time: WaveTime) -> Vec<u32> {
         let ranges = time.due().into_iter().filter(|due| !self.wakes.is_empty() && !due.is_empty());
         ranges.flat_map(|due| self.wakes.range((*due.start(), 0)..=(*due.end(), u32::MAX))).map(|it| it.1).collect()
@@ -359,6 +369,9 @@ impl KeyedCircuit {
         self.write_queued();
         let (before, [signal, ..]) = self.signals.split_at_mut(self.next) else { unreachable!("one is next") };
         self.next += 1;
+        if facts.is_edit_wave() && facts.graph().rule_set() >= RuleSet::Five {
+            signal.touch_readings();
+        }
         let indexes = if matches!(signal.role, Role::Reactor(_)) {
             signal.parts_to_run(before, facts, self.time)
         } else {

@@ -56,3 +56,18 @@ fn a_migration_of_its_type_converts_each_key_and_its_readings() {
     rig.write("limit", 1, (), Some(NOW_MS - 1)).wave(NOW_MS + 2);
     assert_eq!(rig.json("limit")["1"], json!({"wh": 1000}));
 }
+
+#[test]
+fn a_lower_retain_days_frees_the_old_readings_though_no_new_one_comes() {
+    let mut rig = KeyedRig::new(&[per("meter", source("wh", "last"))]);
+    let ints = Vec::from_iter((0..5000).map(|at| at * at * at % 999_983));
+    rig.series("wh", 1, NOW_MS - 50 * DAY_MS, DAY_MS / 100, &ints).wave(NOW_MS);
+    let bytes = |rig: &KeyedRig| {
+        let sizes =
+            rig.whole.save().into_iter().map(|(_, it)| it.chunks.iter().fold(it.state.len(), |sum, it| sum + it.len()));
+        sizes.sum::<usize>()
+    };
+    let (before, keys) = (bytes(&rig), json!({"meter": {"expected": 100, "retain_days": 2, "parts": 4}}));
+    rig.edit(json!({"keys": keys}), None, NOW_MS + 9).unwrap().wave(NOW_MS + 9);
+    assert!(bytes(&rig) < before / 2, "{} of {before}", bytes(&rig));
+}
