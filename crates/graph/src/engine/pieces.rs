@@ -163,12 +163,13 @@ pub(crate) fn condense(pieces: Vec<Piece>, keeps_updates: bool) -> Vec<Piece> {
     condensed
 }
 
-/// Makes one of the pieces that differ only in their factors, or of ints at one time. What is taken back stays apart
-/// from what is added, so that its floats round as they did when it was added.
+/// Makes one of the pieces that differ only in their factors, or of ints at one time. What is taken back cancels its
+/// equal, and else stays apart from what is added. So its floats round as they did when it was added.
 ///
 /// Floats that have passed no float weight need no rounding. They come second, and are left to [`condense`].
 pub(crate) fn join(pieces: impl IntoIterator<Item = Piece>, value_type: ValueType) -> [Vec<Piece>; 2] {
-    let mut groups = IndexMap::<Vec<u8>, (Piece, Vec<Factor>), FxBuildHasher>::default();
+    // Each with the factors that are added, and those that are taken back.
+    let mut groups = IndexMap::<Vec<u8>, (Piece, [Vec<Factor>; 2]), FxBuildHasher>::default();
     let (is_float, mut joined, mut apart) = (value_type == f64::TYPE, Vec::new(), Vec::new());
     for mut piece in pieces {
         if piece.is_unknown() || matches!(piece.factor, Factor::Doublings(_)) {
@@ -178,25 +179,48 @@ pub(crate) fn join(pieces: impl IntoIterator<Item = Piece>, value_type: ValueTyp
         if piece.is_point() && !is_float {
             (piece.factor, piece.original) = (Factor::Int(unsigned::<i64>(&piece)), Original::Even(Scalar::Int(1)));
         }
-        let Piece { factor, final_ms, .. } = piece;
-        let name = postcard::to_stdvec(&Piece { factor: Factor::ONE, via: 0, final_ms: 0, ..piece.clone() });
-        let (first, factors) = groups.entry(name.expect("numbers encode")).or_insert((piece, Vec::new()));
+        let Piece { factor, final_ms, is_taken_back, .. } = piece;
+        let bare = Piece { factor: Factor::ONE, via: 0, final_ms: 0, is_taken_back: false, ..piece.clone() };
+        let name = postcard::to_stdvec(&bare).expect("numbers encode");
+        let (first, factors) = groups.entry(name).or_insert((piece, Default::default()));
         first.final_ms = first.final_ms.min(final_ms);
-        factors.push(factor);
+        factors[usize::from(is_taken_back)].push(factor);
     }
     for (piece, factors) in groups.into_values() {
+        let with = |is_taken_back, factor| Piece { factor, is_taken_back, ..piece.clone() };
+        let signed =
+            || [false, true].into_iter().flat_map(|is| factors[usize::from(is)].iter().map(move |&it| (is, it)));
         if !is_float {
             let mut sum = IntSum::default();
-            factors.into_iter().for_each(|factor| sum.add_term(Scalar::Int(1), factor, false));
-            joined.push(Piece { factor: Factor::Int(sum), ..piece });
-        } else if factors.iter().any(|factor| matches!(factor, Factor::Float(_))) {
-            let sum = factors.into_iter().map(Factor::to_float).sorted_by(f64::total_cmp).sum();
-            joined.push(Piece { factor: Factor::Float(sum), ..piece });
+            signed().for_each(|(is_taken_back, factor)| sum.add_term(Scalar::Int(1), factor, is_taken_back));
+            joined.extend((sum != IntSum::default()).then(|| with(false, Factor::Int(sum))));
+        } else if signed().any(|(_, factor)| matches!(factor, Factor::Float(_))) {
+            joined.extend(float_sums(signed()).map(|(is_taken_back, sum)| with(is_taken_back, Factor::Float(sum))));
         } else {
-            apart.extend(factors.into_iter().map(|factor| Piece { factor, ..piece.clone() }));
+            apart.extend(signed().map(|(is_taken_back, factor)| with(is_taken_back, factor)));
         }
     }
     [joined, apart]
+}
+
+/// Of the factors that do not cancel, the sums of those that are added and of those that are taken back.
+fn float_sums(factors: impl Iterator<Item = (bool, Factor)>) -> impl Iterator<Item = (bool, f64)> {
+    /// Up to so many equal amounts of one wave are still rounded one by one.
+    const EQUALS_MAX: usize = 7;
+    let counts = factors.map(|(is_taken_back, it)| (it.to_float().to_bits(), if is_taken_back { -1_isize } else { 1 }));
+    let add_up =
+        |one: (u64, isize), next: (u64, isize)| (one.0 == next.0).then_some((one.0, one.1 + next.1)).ok_or((one, next));
+    let counts = Vec::from_iter(counts.sorted().coalesce(add_up).filter(|&(_, count)| count != 0));
+    [true, false].into_iter().flat_map(move |is_taken_back| {
+        let own = || {
+            counts.iter().filter(|it| (it.1 < 0) == is_taken_back).map(|it| (f64::from_bits(it.0), it.1.unsigned_abs()))
+        };
+        // Twice a sum is exact, so only an odd number of amounts needs copies.
+        let copies =
+            (1..=EQUALS_MAX).rev().step_by(2).find(|&it| own().all(|(_, count)| count.is_multiple_of(it))).unwrap_or(1);
+        let sum = own().map(|(factor, count)| factor * (count / copies) as f64).reduce(|sum, term| sum + term);
+        sum.into_iter().flat_map(move |sum| std::iter::repeat_n((is_taken_back, sum), copies))
+    })
 }
 
 /// Both [`join`] and [`condense`].

@@ -39,9 +39,8 @@ impl Drawer {
         Self { features: features.map(|(name, _)| name).collect(), random }
     }
 
-    /// Also with exchanges, error codes, net meters, tiers below 0, and intervals of many lengths.
-    fn with_odd_meters(mut self) -> Self {
-        self.features.insert("odd_meters");
+    fn with(mut self, feature: &'static str) -> Self {
+        self.features.insert(feature);
         self
     }
 
@@ -150,6 +149,13 @@ impl Drawer {
             reactor("latch", "latch", per, &["alarm", "seen", "all_seen"], json!({})),
             self.invoice("invoice"),
         ];
+        for layer in (0..4).take_while(|_| self.has("surcharges")) {
+            let [subtotal, share] = ["subtotal", "share"].map(|name| format!("{name}{layer}"));
+            reactors.iter_mut().find(|it| it["name"] == "bill").unwrap()["name"] = json!(subtotal);
+            let params = json!({"weights": [if self.has("floats") { json!(0.07) } else { json!(2) }]});
+            reactors.push(json!({"name": share, "kind": "linear", "per": per, "inputs": [subtotal], "params": params}));
+            reactors.push(json!({"name": "bill", "kind": "sum", "per": per, "inputs": [subtotal, share]}));
+        }
         let mut keys = json!({});
         if per.is_some() {
             let space = json!({"expected": 10, "parts": 2, "retain_days": if self.has("expiry") { 2 } else { 60 }});
@@ -184,6 +190,11 @@ impl Drawer {
         if self.has("odd_meters") && self.one_in(4) {
             let register = spec.reactors.iter_mut().find(|reactor| reactor.name == "used").unwrap();
             return register.params = self.fields(json!({"no_meter": [-1, null], "net": [false, true]}));
+        }
+        if self.has("surcharges") && self.one_in(2) {
+            let name = format!("share{}", self.random.random_range(0..4));
+            let weight = self.pick(if self.has("floats") { json!([0.03, 0.11]) } else { json!([1, -3]) });
+            return spec.reactors.iter_mut().find(|it| it.name == name).unwrap().params = json!({"weights": [weight]});
         }
         let name = self.pick(names);
         let mut new: wavefront_graph::ReactorSpec =
@@ -321,8 +332,8 @@ pub fn play_with_keys(case: &Case) -> Result<Figures, Failure> {
     Ok(Figures { invoices: oracle.invoices_judged(), ..figures })
 }
 
-fn check_all(drawer: fn(u64) -> Drawer) {
-    let figures = sweep(0..200, |seed| {
+fn check_all(count: u64, drawer: fn(u64) -> Drawer) {
+    let figures = sweep(0..count, |seed| {
         let case = drawer(seed).case();
         play(&case).map(|(figures, _)| figures).map_err(|failure| Box::new((seed, case, failure)))
     });
@@ -331,11 +342,17 @@ fn check_all(drawer: fn(u64) -> Drawer) {
 
 #[test]
 fn every_invoice_and_latch_is_what_its_facts_give() {
-    check_all(Drawer::new);
+    check_all(200, Drawer::new);
 }
 
+/// With exchanges, error codes, net meters, tiers below 0, and intervals of many lengths.
 #[test]
 #[should_panic = "[(\"a young reading was set aside\", 1)]"]
 fn so_is_every_invoice_of_odd_meters() {
-    check_all(|seed| Drawer::new(seed).with_odd_meters());
+    check_all(200, |seed| Drawer::new(seed).with("odd_meters"));
+}
+
+#[test]
+fn so_is_every_invoice_of_percentages_of_subtotals() {
+    check_all(100, |seed| Drawer::new(seed).with("surcharges"));
 }
