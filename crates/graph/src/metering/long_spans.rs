@@ -74,9 +74,3 @@ impl LongSpans {
         Error::new("not known yet, since an amount that spans many years is being booked: ask again in a minute")
     }
 }
-
-pub(crate) fn take_if_any<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
-}

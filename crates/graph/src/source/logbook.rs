@@ -8,7 +8,7 @@ use super::events::Imported;
 use super::held::HeldFacts;
 use crate::limits::DUE_LEAD_MS;
 use crate::store::{Datum, KeyedStore, KnownBy, Series};
-use crate::{Aside, Cause, Change, Fact, Reading, Result, Sender, SetAside, Table, Value, WaveTime};
+use crate::{Aside, Cause, Change, Fact, Reading, Result, RuleSet, Sender, SetAside, Table, Value, WaveTime};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -120,8 +120,12 @@ impl Logbook {
     }
 
     /// Ends a wave that wrote to it.
-    pub fn expire(&mut self, &Rules { remember, spared_ms, .. }: &Rules, time: WaveTime) {
+    pub fn expire(&mut self, &Rules { remember, spared_ms, rule_set, .. }: &Rules, time: WaveTime) {
         let time = WaveTime { time_ms: time.time_ms.saturating_sub(spared_ms), ..time };
+        let long_spans = self.unusual.as_mut().and_then(|it| it.long_spans.as_deref_mut());
+        for store in long_spans.into_iter().chain([&mut self.series.dated]) {
+            store.awaits_longest = rule_set >= RuleSet::Five;
+        }
         self.series.expire(remember, time);
         if let Some(Unusual { replaced, long_spans, imported, .. }) = self.unusual.as_deref_mut() {
             replaced.iter_mut().for_each(|replaced| replaced.expire(remember.into(), u64::MAX));

@@ -227,10 +227,7 @@ impl<N: Number> Reactor for SoFar<N> {
 pub struct Close<N: Number = i64, P = PeriodParams> {
     follower: Follower<N>,
     statements: Statements<N>,
-    #[serde(
-        skip_serializing_if = "LongSpans::is_empty",
-        deserialize_with = "crate::metering::long_spans::take_if_any"
-    )]
+    #[serde(skip_serializing_if = "LongSpans::is_empty", deserialize_with = "crate::append::take_if_any")]
     long: LongSpans,
     #[serde(skip)]
     params: PhantomData<fn(P)>,

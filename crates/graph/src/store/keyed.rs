@@ -34,6 +34,9 @@ pub(crate) struct KeyedStore<const DAYS: u64 = 1> {
     /// Once it has been [asked for](Self::end_ms).
     #[serde(skip)]
     end_ms: OnceLock<u64>,
+    /// The data of one time expire by age together. This makes them wait for the longest, where version 4 goes by the shortest.
+    #[serde(skip)]
+    pub awaits_longest: bool,
 }
 
 /// What is known of a key without reading a page. It is kept short enough for a table to pack.
@@ -352,7 +355,11 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         let (mut head, mut floor, mut lost, mut horizon_ms) = (old, None, self.lost(), old.horizon_ms());
         for datum in self.range((key, old), 0..=u64::MAX, Direction::Rising) {
             head.oldest_ms = datum.time_ms;
-            let is_kept = head.len <= len_max && datum.end_ms() > from_ms;
+            let may_be_longer = self.awaits_longest && datum.time_ms + old.span_ms_max > from_ms;
+            let others = || self.range((key, old), datum.time_ms..=datum.time_ms, Direction::Falling);
+            let is_young =
+                || datum.time_ms >= head.first_ms && may_be_longer && others().any(|it| it.end_ms() > from_ms);
+            let is_kept = head.len <= len_max && (datum.end_ms() > from_ms || is_young());
             if datum.time_ms >= head.first_ms && (is_kept || datum.time_ms >= spared_ms) {
                 break;
             }

@@ -347,7 +347,6 @@ fn every_invoice_and_latch_is_what_its_facts_give() {
 
 /// With exchanges, error codes, net meters, tiers below 0, and intervals of many lengths.
 #[test]
-#[should_panic = "[(\"a young reading was set aside\", 1)]"]
 fn so_is_every_invoice_of_odd_meters() {
     check_all(200, |seed| Drawer::new(seed).with("odd_meters"));
 }

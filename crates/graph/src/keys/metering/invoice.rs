@@ -45,7 +45,7 @@ pub(crate) struct Books {
     /// The most by which an undated amount has lain apart from its wave's time, which a pull goes by.
     skew_ms: u64,
     /// It has run by the rules of version 5. The bytes of version 4 end before this field.
-    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "crate::metering::long_spans::take_if_any")]
+    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "crate::append::take_if_any")]
     is_reviewed: bool,
 }
 

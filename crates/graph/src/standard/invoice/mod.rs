@@ -55,10 +55,7 @@ pub struct Invoices<N: Number = i64> {
     /// Each input's growth, by the [hash](Input::hash) of its name and the quarter hour. Its sources may forget sooner.
     quarters: Table<(u64, u64), N::Sum>,
     /// By the hash of their input. One of no input only opens its periods.
-    #[serde(
-        skip_serializing_if = "LongSpans::is_empty",
-        deserialize_with = "crate::metering::long_spans::take_if_any"
-    )]
+    #[serde(skip_serializing_if = "LongSpans::is_empty", deserialize_with = "crate::append::take_if_any")]
     long: LongSpans,
     #[serde(skip)]
     terms: Option<Box<Terms<N>>>,
