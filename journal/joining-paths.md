@@ -18,7 +18,9 @@ Counting all paths from all signals is quadratic in a chain. So each sum remembe
 **What failed.**
 - The first check filled the graph's cache of demands before an edit had its dates. Hundreds of drawn edits then went wrong.
 - Joining floats that had passed only plain sums made a factor infinite after 1,024 layers, where it had been exact. Those stay apart.
-- Joining all that a wave adds left 3e-14 in an emptied group, in 1 of 120 drawn cases. A wave may add an amount, take it back and add it again. Equal factors now cancel first.
+- An emptied group kept 3e-14, in 1 of 120 drawn cases. The first guess was a wave that adds an amount, takes it back and adds it again, so equal factors now cancel first.
+  The second was a pull that sums an amount on one path, so a pull now takes each. The cause was the same in the wave itself: the last share told only sums, which were not joined.
+  All totals behind such a sum now tell each amount.
 
 **What is refused.** An int divisor nests its terms, so they cannot be joined. A `count` or `peak` tells updates apart, and a bill counts one doubt for each piece that has no price.
 Such graphs may have 32 paths. One that is running keeps what it has.

@@ -178,7 +178,8 @@ impl Circuit {
             pieces.retain(|piece| !piece.is_unknown() || (restates && piece.phase == Phase::Restated));
             pieces.iter_mut().filter(|it| !restates || it.phase == Phase::Former).for_each(|it| it.phase = Phase::Now);
         }
-        let quarters = match pieces.len() > LOOSE_MAX && !graph.has_increments(id) && !graph.wants_each_amount(id) {
+        let is_each = || graph.has_increments(id) || graph.wants_each_amount(id) || graph.feeds_a_join(id);
+        let quarters = match pieces.len() > LOOSE_MAX && !is_each() {
             true if graph.value_type(id) == f64::TYPE => Quarters::take::<f64>(&mut pieces, graph.cuts()),
             true => Quarters::take::<i64>(&mut pieces, graph.cuts()),
             false => Vec::new(),

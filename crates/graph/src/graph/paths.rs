@@ -15,6 +15,8 @@ const UNJOINED_MAX: u32 = 32;
 #[derive(Default)]
 pub(super) struct Paths {
     joining: BTreeSet<SignalId>,
+    /// The totals whose amounts reach one of those.
+    feeding: BTreeSet<SignalId>,
     /// Each with the signal whose amounts reach it too often.
     overrun: BTreeMap<SignalId, SignalId>,
 }
@@ -42,6 +44,11 @@ impl Graph {
             && !self.is_source(id)
             && self.is_sum_of_totals(id)
             && self.paths().joining.contains(&id)
+    }
+
+    /// Whether a total must tell each amount. One that a path had summed would not be joined, and so round otherwise.
+    pub(crate) fn feeds_a_join(&self, id: SignalId) -> bool {
+        self.rule_set() >= RuleSet::Five && self.paths().feeding.contains(&id)
     }
 
     /// Refuses too many paths that cannot be joined, unless the `old` graph had them.
@@ -87,6 +94,14 @@ impl Graph {
             paths.overrun.extend((unjoined.1 > UNJOINED_MAX).then_some((id, unjoined.0)));
             origins.insert(id, [if self.divides_by(id, &self.setups[setup]) { (id, 1) } else { undivided }, unjoined]);
         });
+        let mut unvisited = Vec::from_iter(paths.joining.iter().copied().filter(|&id| self.setup(id).takes_floats()));
+        let mut rounds = false;
+        while let Some(id) = unvisited.pop() {
+            rounds |= self.setup(id).takes_floats() && self.setup(id).kind.traits.weights.is_some();
+            let new = self.inputs(id).iter().copied().filter(|&input| paths.feeding.insert(input));
+            unvisited.extend(new.filter(|&input| !self.is_source(input) && self.is_sum_of_totals(input)));
+        }
+        paths.feeding.retain(|_| rounds);
         paths
     }
 

@@ -74,6 +74,7 @@ impl Grain {
         // Each with whether it lies beyond a reactor that gathers.
         let (mut unvisited, mut seen) = (vec![(total, graph.gathers(total))], BTreeSet::new());
         while let Some((id, is_gathered)) = unvisited.pop() {
+            grain.is_each |= graph.feeds_a_join(id);
             for &reader in graph.readers(id).iter().filter(|&&reader| takes_amounts(graph, reader, id)) {
                 grain.is_wanted = true;
                 let (traits, has_price) =

@@ -31,8 +31,8 @@ pub(crate) struct Puller {
     joined: RefCell<Option<Joined>>,
 }
 
-/// By the signal, the times, and whether sums will do.
-type Joined = FxHashMap<(SignalId, Range<u64>, bool), (Amounts, Lost)>;
+/// By the signal and the times.
+type Joined = FxHashMap<(SignalId, Range<u64>), (Amounts, Lost)>;
 
 /// What is asked for.
 #[derive(Clone)]
@@ -128,12 +128,12 @@ impl Puller {
 
     /// Works out each such sum only once, however many paths lead to it.
     fn joined(&self, id: SignalId, sought: &Sought, out: &mut Amounts) -> Lost {
-        let (name, is_outermost) =
-            ((id, sought.times.clone(), sought.bounds.is_some()), self.joined.borrow().is_none());
+        let (name, is_outermost) = ((id, sought.times.clone()), self.joined.borrow().is_none());
         let known = self.joined.borrow_mut().get_or_insert_default().remove(&name);
         let (amounts, lost) = known.unwrap_or_else(|| {
             let mut amounts = Amounts::default();
-            let lost = self.pull_inputs(id, Version::Present, sought, &mut amounts);
+            // An amount that one path had summed would not be joined, and so round otherwise than in its wave.
+            let lost = self.pull_inputs(id, Version::Present, &sought.each(), &mut amounts);
             pieces::join_all(&mut amounts, sought.part.wave.graph().value_type(id));
             (amounts, lost)
         });
