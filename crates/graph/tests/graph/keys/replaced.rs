@@ -250,3 +250,37 @@ fn an_edit_keeps_the_former_prices_of_an_upgraded_bill() {
     rig.switch_to(raised.into()).edit_to(&[signals("flat"), vec![json!({"name": "other"})]].concat()).wave(NOW + 4);
     assert_eq!(rig.reading("price", 0, 30, Some(THEN)).wave(NOW + 5).get("bill"), 3000);
 }
+
+/// What a `window` of an added reactor, and a `fresh` of the source behind it, show of an event before the edit.
+fn added_after_an_event(rule_set: RuleSet, seen: Json) -> [Json; 2] {
+    let mut rig = meters_under(rule_set, &[per("meter", json!({"name": "desk", "merge": "sum"}))]);
+    let (mut window, recent) = (reactor("window", "window", &["seen"], json!({"ms": HOUR})), json!({"ms": HOUR}));
+    window["per"] = seen["per"].clone();
+    let added = [seen, window, per("meter", reactor("fresh", "fresh", &["desk"], recent))];
+    edit(rig.write("desk", 7, 5, None).wave(NOW), json!({"reactors": added}), NOW + 1);
+    ["window", "fresh"].map(|name| rig.json(name))
+}
+
+#[test]
+fn an_event_before_an_edit_is_fresh_to_added_reactors_and_no_update() {
+    for kind in ["sum", "max"] {
+        let shown = |rule_set| added_after_an_event(rule_set, each("seen", kind, &["desk"])).map(|it| it["7"].clone());
+        assert_eq!([RuleSet::Four, RuleSet::Five].map(shown), [[5, 0], [0, 1]]);
+    }
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn the_first_value_of_an_added_sum_of_all_keys_is_no_update() {
+    let [window, _] = added_after_an_event(RuleSet::NEWEST, reactor("seen", "group_sum", &["desk"], Json::Null));
+    assert_eq!(window, 0, "an open bug");
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_late_reading_passes_a_sum_that_has_become_a_division() {
+    let mut rig = meters(&[groups("net")]);
+    let half = per("meter", reactor("net", "linear", &["used"], json!({"weights": [1], "divisor": 2})));
+    edit(&mut rig, json!({"reactors": [half]}), NOW + 1).write("dial", 7, 1140, Some(THEN + 2 * DAY)).wave(NOW + 2);
+    assert_eq!(rig.json("groups"), json!({"1": 140}), "an open bug");
+}
