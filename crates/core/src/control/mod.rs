@@ -13,6 +13,7 @@ mod runners;
 mod sequencing;
 mod stripes;
 
+pub use backfill::cutter::Cutter;
 pub use backfill::recode::Recode;
 pub use changes::jobs::CarryOver;
 pub use checkpoints::pack::Pack;
@@ -136,6 +137,7 @@ impl Leader {
             FollowerMessage::Listing(listing) => self.on_listing(cx, from, listing),
             FollowerMessage::Audited(audited) => self.stripes.on_audited(from, audited),
             FollowerMessage::QuietSink(quiet) => self.on_quiet_sink(quiet),
+            FollowerMessage::Cut(token, cut) => self.backfill.on_cut(cx, &self.membership.roster, token, cut),
             FollowerMessage::WantProgram => _ = self.announced.lacking_program.insert(from),
             FollowerMessage::WantSeed(cell, process) => {
                 if self.seeding.on_want_seed(cx, overview!(self), from, cell, process) {

@@ -110,6 +110,10 @@ impl Node {
             self.prepare_for_change();
         } else if let Some(blueprint) = done.take::<LayOut>() {
             self.on_laid_out(job, Some(blueprint));
+        } else if self.cutter.has_job(job)
+            && let Some(recoded) = done.take::<Recode>()
+        {
+            self.cutter.on_recoded(cx, recoded);
         } else if let Some(leader) = &mut self.leader {
             if let Some(block) = done.take::<Assemble>() {
                 leader.on_assembled(cx, job, block);

@@ -155,6 +155,9 @@ impl Node {
             Message::Fetch { token, asked, first, last } => self.store.on_fetch(cx, from, token, asked, (first, last)),
             Message::Fetched { token, fragments } => match (&mut self.leader, &self.follower.cluster_state) {
                 (Some(leader), _) if leader.is_fetching(token) => leader.on_fetched(from, fragments),
+                (_, Some(cluster_state)) if self.cutter.is_fetching(token) => {
+                    self.cutter.on_fetched(&cluster_state.view, from, fragments)
+                }
                 (_, Some(cluster_state)) if self.inquiries.is_fetching(token) => {
                     self.inquiries.on_fetched(cluster_state, from, token, fragments)
                 }
@@ -361,6 +364,11 @@ impl Node {
             LeaderMessage::Heard(serial, verdict) => self.cold.on_heard(term, serial, verdict),
             LeaderMessage::Audit(number) => self.on_audit(from, (term, number)),
             LeaderMessage::Code(order) => self.coder.on_order(cx, order),
+            LeaderMessage::Cut(order) => {
+                if let Some(cluster_state) = self.follower.current() {
+                    self.cutter.on_order(cx, &cluster_state.view, *order);
+                }
+            }
             LeaderMessage::Succeed => self.vote(|election, voter| election.on_succeed(voter, term)),
             LeaderMessage::Resign { .. } => {}
         }

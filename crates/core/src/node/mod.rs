@@ -14,7 +14,7 @@ mod version;
 
 use crate::context::job::JobId;
 use crate::context::{Context, Input, Output};
-use crate::control::{Foundation, Leader};
+use crate::control::{Cutter, Foundation, Leader};
 use crate::dataflow::Cells;
 use crate::history::replay::Replayed;
 use crate::ingest::gateway::{Asker, Gateway};
@@ -59,6 +59,7 @@ pub struct Node {
     store: Store,
     cold: ColdStore,
     coder: StripeCoder,
+    cutter: Cutter,
     auditing: audit::Auditing,
     follower: Follower,
     election: Election,
@@ -105,6 +106,7 @@ impl Node {
             store,
             cold: ColdStore::default(),
             coder: StripeCoder::default(),
+            cutter: Cutter::default(),
             auditing: Default::default(),
             follower,
             election,
@@ -260,6 +262,7 @@ impl Node {
             self.primaries.flush(&mut self.cx, cluster_state, roster);
             self.cells.write_states(&mut self.cx, cluster_state, roster);
             self.coder.flush(&mut self.cx, roster.cluster, |digest| self.cells.planned(digest));
+            self.cutter.flush(&mut self.cx, &cluster_state.view);
             self.cx.blob_cache.flush(&mut self.cx.bus, &cluster_state.view, self.cx.now.mono_us);
             self.cx.stripe_cache.flush(&mut self.cx.bus, (&cluster_state.view, roster), self.cx.now.mono_us);
         }

@@ -27,6 +27,7 @@ impl Message {
             | Self::Blob(BlobMessage::Keep { is_bulk: true, .. } | BlobMessage::Fetched { .. })
             | Self::Stripe(StripeMessage::Keep(_) | StripeMessage::Fetched(..))
             | Self::Fetched { .. }
+            | Self::ToLeader(_, FollowerMessage::Cut(..))
             | Self::Flow(_, Flow::Frames { more: true, .. } | Flow::Part { .. }) => Class::Bulk,
             Self::Scanned(.., ScanReply::Page(page)) if page.bytes.len() > LIVE_PAGE_BYTES_MAX => Class::Bulk,
             Self::FromLeader(

@@ -1,6 +1,7 @@
 //! Everything that nodes say to each other.
 
 use super::Command;
+use super::backfill::{Cut, CutOrder};
 use super::blob::{BlobFragment, BlobMessage, BlobRef};
 use super::block::{NamedReader, Quiet};
 use super::bookmark::{Bookmark, Bracket};
@@ -170,6 +171,8 @@ pub enum LeaderMessage {
     Succeed,
     /// The receiver is to read all that it holds, once for each number. From version 5 on.
     Audit(u64),
+    /// The receiver is to read a stretch of history, and cut what others lack of it. Since version 5.
+    Cut(Box<CutOrder>),
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -207,6 +210,8 @@ pub enum FollowerMessage {
         waited_us: Micros,
     },
     Audited(Audited),
+    /// With the order's token. Since version 5.
+    Cut(u64, Cut),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

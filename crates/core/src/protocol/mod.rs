@@ -1,5 +1,6 @@
 //! What nodes say to each other and to clients, and what they store: plain data, which sends nothing and keeps no time.
 
+pub mod backfill;
 pub mod blob;
 pub mod block;
 pub mod bookmark;

@@ -15,6 +15,7 @@ mod overload;
 mod own_reactors;
 mod planted_bugs;
 mod readings;
+mod refills;
 mod room;
 mod runners;
 mod shared_host;

@@ -4,15 +4,18 @@
 //!
 //! A sweep goes through the nodes' gaps a stretch at a time. While one stretch is sent, the next is read.
 
+pub mod cutter;
+mod errands;
 pub mod recode;
 mod refill;
+mod stretch;
 
 use crate::context::Context;
-use crate::context::blob_cache::{BlobFetch, Lost};
+use crate::context::blob_cache::Lost;
 use crate::context::job::JobId;
 use crate::control::members::peers::{Peer, Peers};
 use crate::control::sequencing::replicator::{Audience, Replicator};
-use crate::log::block_fetch::{BlockFetch, FetchState};
+use crate::protocol::backfill::{Cut, Plan, Taker};
 use crate::protocol::cuts::{self, Cuts};
 use crate::protocol::erasure::Code;
 use crate::protocol::fragment::Fragment;
@@ -20,13 +23,15 @@ use crate::protocol::view::{Recut, View};
 use crate::types::roster::{Member, Role, Roster, minority};
 use crate::types::rules::holders_needed;
 use crate::types::timeout::{BEHIND, OVERDUE, PROMISE, RETRY, TICK_US};
-use crate::types::{Micros, NodeId, Wave};
-use recode::{Plan, Rebuilt, Recode, Recoded, Taker};
+use crate::types::{Micros, NodeId, Version, Wave};
+use errands::Errands;
+use recode::Recoded;
 use refill::Refill;
 use std::collections::{BTreeMap, BTreeSet};
+use stretch::{News, STRETCH_BYTES, Stretch};
 
-/// A stretch has as many waves as are likely to come to this, with their blobs.
-const STRETCH_BYTES: usize = 2 << 20;
+/// A smaller stretch does not tell whether the next are worth giving away.
+const TELLING_BYTES_MIN: usize = 256 << 10;
 const STRETCH_WAVES_MIN: Wave = 128;
 const STRETCH_WAVES_MAX: Wave = 4096;
 /// The leader's thread handles each byte, and must have time for live waves.
@@ -35,7 +40,11 @@ const DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Default)]
 pub struct Backfill {
-    step: Step,
+    /// The one that the leader reads itself. Only that can show a wave to be lost.
+    stretch: Option<Stretch>,
+    errands: Errands,
+    /// Whether the next stretches go to other members, as far more has been read than cut.
+    delegates: bool,
     refill: Refill,
     /// This sweep has dealt with all waves before this one.
     cursor: Wave,
@@ -43,8 +52,7 @@ pub struct Backfill {
     /// a sweep has that behind the cursor as soon as it has got a stretch.
     gaps: BTreeMap<NodeId, (Wave, Wave)>,
     stretch_waves: Wave,
-    /// When the last stretch began, and when the next may.
-    began_us: Micros,
+    /// When the next stretch may begin.
     resume_us: Micros,
     /// Whether this sweep has met waves that could not be found, and how many sweeps in a row did before.
     has_failed: bool,
@@ -65,15 +73,6 @@ pub struct Backfill {
     pub recut: Recut,
 }
 
-#[derive(Default)]
-enum Step {
-    #[default]
-    Resting,
-    Reading(BlockFetch),
-    Recoding(JobId),
-    Fetching(Vec<Rebuilt>, BlobFetch),
-}
-
 fn can_take(cx: &Context, peer: &Peer) -> bool {
     peer.is_up() && cx.since(peer.synced_attempt) < cx.allow(BEHIND)
 }
@@ -88,12 +87,12 @@ pub fn history_k(roster: &Roster, peers: &Peers) -> Option<usize> {
 
 impl Backfill {
     pub fn is_fetching(&self, token: u64) -> bool {
-        matches!(&self.step, Step::Reading(block_fetch) if block_fetch.token == token)
+        self.stretch.as_ref().is_some_and(|stretch| stretch.is_fetching(token))
     }
 
     pub fn on_fetched(&mut self, view: &View, from: NodeId, fragments: Vec<Fragment>) {
-        if let Step::Reading(block_fetch) = &mut self.step {
-            block_fetch.on_fetched(view, from, fragments);
+        if let Some(stretch) = &mut self.stretch {
+            stretch.on_fetched(view, from, fragments);
         }
     }
 
@@ -167,7 +166,7 @@ impl Backfill {
 
     /// Only a sweep that is under way needs a finer clock than the ticks.
     pub fn deadline_us(&self, cx: &Context) -> Micros {
-        let is_paced = matches!(self.step, Step::Resting) && self.cursor > 0 && self.resume_us > cx.mono_us();
+        let is_paced = self.stretch.is_none() && self.cursor > 0 && self.resume_us > cx.mono_us();
         self.refill.deadline_us().min(if is_paced { self.resume_us } else { Micros::MAX })
     }
 
@@ -185,72 +184,63 @@ impl Backfill {
         if std::mem::replace(&mut self.nodes_up, view.up.len()) < view.up.len() {
             (self.failures, self.resume_us) = (0, self.resume_us.min(cx.mono_us() + RETRY.base_us));
         }
-        match &mut self.step {
-            Step::Resting if cx.mono_us() >= self.resume_us && self.refill.is_hungry(audience.peers) => {
-                self.begin(cx, audience.peers, view, kept);
-            }
-            // Fragments are slower to rebuild from, so a slower node's whole blocks get a moment.
-            Step::Reading(block_fetch) if block_fetch.is_answered() || cx.since(self.began_us) > TICK_US => {
-                match block_fetch.poll(cx, view) {
-                    FetchState::Waiting => {}
-                    FetchState::Missing { all_answered } => {
-                        // A member that is down may hold the wave, so it is waited for as long as it is a member.
-                        let for_good = all_answered && audience.peers.all().all(|(id, _)| block_fetch.has_asked(id));
-                        let (first, last) = (block_fetch.first, block_fetch.last);
-                        if !all_answered {
-                            (self.has_timed_out[0], self.waves_max) = (true, Some(1));
-                        }
-                        return self.skip(cx, first, last, Lost { for_good });
+        if let Some(first) = self.errands.call_off(cx, audience.peers, audience.roster.version) {
+            (self.cursor, self.delegates) = (self.cursor.min(first), false);
+        }
+        if let Some(stretch) = &mut self.stretch {
+            let (last, began_us) = (stretch.last, stretch.began_us);
+            let news = stretch.poll(cx, view, |cx| plan(cx, audience, &self.gaps, self.split));
+            match news {
+                News::Nothing => {}
+                News::Read => self.pace_reads(cx, audience.peers, began_us),
+                News::NoBlock { wave, lost, has_timed_out } | News::NoBlob { wave, lost, has_timed_out } => {
+                    self.has_timed_out[0] |= has_timed_out;
+                    if has_timed_out && matches!(news, News::NoBlock { .. }) {
+                        self.waves_max = Some(1);
                     }
-                    FetchState::Blocks(piles) => {
-                        self.pace_reads(cx, audience.peers);
-                        self.recode(cx, Recode::Rebuild(piles, audience.term))
-                    }
+                    return self.skip(cx, wave, last, lost);
                 }
             }
-            Step::Fetching(blocks, blob_fetch) => match blob_fetch.poll_coded(&mut cx.blob_cache, cx.now.mono_us) {
-                Ok(None) => {}
-                Ok(Some(blobs)) => {
-                    let recode = Recode::Cut(std::mem::take(blocks), blobs, plan(cx, audience, &self.gaps, self.split));
-                    self.recode(cx, recode);
-                }
-                Err(lost) => {
-                    self.has_timed_out[0] |= !lost.for_good && !blob_fetch.is_in_doubt(&cx.blob_cache);
-                    let mut waves = blocks.iter().flat_map(|block| block.blob_refs.iter().map(|_| block.whole.wave));
-                    let wave = waves.nth(blob_fetch.found()).unwrap_or(kept);
-                    return self.skip(cx, wave, self.cursor - 1, lost);
-                }
-            },
-            _ => {}
+        } else if cx.mono_us() >= self.resume_us && self.refill.is_hungry(audience.peers) {
+            self.errands.deal(cx, audience.peers, audience.term, self.stretch_waves * 3 / 2 + 1);
+            if self.errands.has_room(audience.peers) {
+                self.begin(cx, audience, view, kept);
+            }
         }
         None
     }
 
     /// Call it when a stretch has been read. A late answer is asked for again, so it takes the link several times.
-    fn pace_reads(&mut self, cx: &Context, peers: &Peers) {
-        let is_late = cx.since(self.began_us) > cx.allow(OVERDUE) + 2 * peers.round_trip_max_us();
+    fn pace_reads(&mut self, cx: &Context, peers: &Peers, began_us: Micros) {
+        let is_late = cx.since(began_us) > cx.allow(OVERDUE) + 2 * peers.round_trip_max_us();
         let next = |waves: Wave| if is_late { waves.div_ceil(2) } else { 2 * waves };
         self.waves_max = self.waves_max.map(next).filter(|&waves| waves < STRETCH_WAVES_MAX);
     }
 
-    fn begin(&mut self, cx: &mut Context, peers: &Peers, view: &View, kept: Wave) {
+    fn begin(&mut self, cx: &mut Context, audience: Audience, view: &View, kept: Wave) {
         let cursor = self.cursor.max(kept + 1);
         let ahead = |(id, peer): (NodeId, &Peer)| {
             peer.gap.or(self.split).filter(|_| can_take(cx, peer))?;
             let mut known = [self.split, peer.gap, self.gaps.get(&id).copied()].into_iter().flatten();
             known.find(|&(_, last)| last >= cursor).map(|gap| (id, gap))
         };
-        self.gaps = peers.all().filter_map(ahead).collect();
+        self.gaps = audience.peers.all().filter_map(ahead).collect();
         let gaps = self.gaps.values().copied().chain(self.unreadable.map(|wave| (wave, wave)));
         match gaps.map(|(first, last)| (first.max(cursor), last)).filter(|(first, last)| first <= last).min() {
             Some((first, last)) => {
                 let waves = self.stretch_waves.max(STRETCH_WAVES_MIN).min(self.waves_max.unwrap_or(Wave::MAX));
                 let last = last.min(first + waves - 1);
-                self.unreadable.take_if(|wave| (first..=last).contains(wave));
-                (self.step, self.began_us) = (Step::Reading(BlockFetch::start(cx, view, first, last)), cx.mono_us());
+                let is_in_doubt = self.unreadable.is_some_and(|wave| (first..=last).contains(&wave));
+                if self.delegates && self.waves_max.is_none() && !is_in_doubt {
+                    self.errands.push(first, last, plan(cx, audience, &self.gaps, self.split), audience.roster.version);
+                    self.cursor = last + 1;
+                } else if self.errands.is_empty() {
+                    self.unreadable.take_if(|wave| (first..=last).contains(wave));
+                    self.stretch = Some(Stretch::start(cx, view, first, last));
+                }
             }
             // Only then do the nodes' reports show their next gaps.
-            None if self.refill.is_done() => {
+            None if self.refill.is_done() && self.errands.is_empty() => {
                 if let Some((first, last)) = self.split.take() {
                     cx.debug("history_reunited", format!("waves {first} to {last}"));
                     let (count, _) = self.split_rest;
@@ -258,6 +248,7 @@ impl Backfill {
                 }
                 self.failures = if std::mem::take(&mut self.has_failed) { self.failures + 1 } else { 0 };
                 (self.cursor, self.stretch_waves, self.has_timed_out) = (0, 0, [false, self.has_timed_out[0]]);
+                self.delegates = false;
                 self.resume_us = cx.mono_us() + (RETRY.base_us << self.failures.min(DOUBLINGS_MAX));
             }
             None => {}
@@ -269,41 +260,38 @@ impl Backfill {
         cx.debug("history_missing", format!("wave {wave}"));
         // If the wave is lost for good, the history before it expires meanwhile.
         (self.has_failed, self.resume_us) = (self.has_failed || !for_good, cx.mono_us() + TICK_US);
-        (self.cursor, self.step) = (if for_good { wave } else { last } + 1, Step::Resting);
+        (self.cursor, self.stretch) = (if for_good { wave } else { last } + 1, None);
         for_good.then_some(wave)
     }
 
-    fn recode(&mut self, cx: &mut Context, recode: Recode) {
-        self.step = Step::Recoding(cx.work(recode));
+    pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, recoded: Recoded) {
+        let Some(stretch) = self.stretch.as_mut().filter(|stretch| stretch.has_job(job)) else { return };
+        let Some(cut) = stretch.on_recoded(recoded) else { return };
+        if cut.waves == 0 {
+            self.resume_us = cx.mono_us() + RETRY.base_us;
+        } else {
+            (self.cursor, self.resume_us) = (stretch.last + 1, stretch.began_us + (cut.bytes / BYTES_PER_US) as Micros);
+            self.pass_on(cx, cut);
+        }
+        self.stretch = None;
     }
 
-    pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, recoded: Recoded) {
-        match recoded {
-            _ if !matches!(self.step, Step::Recoding(own) if own == job) => {}
-            Recoded::Rebuilt(blocks) => self.fetch(cx, blocks),
-            Recoded::Cut(portions) => {
-                cx.debug("history_backfilled", format!("{} pieces before wave {}", portions.len(), self.cursor));
-                self.refill.push(portions);
-                self.step = Step::Resting;
-            }
+    pub fn on_cut(&mut self, cx: &mut Context, roster: &Roster, token: u64, cut: Cut) {
+        if self.errands.on_cut(token, cut.waves, roster.version) {
+            cx.debug("history_cut_by_member", String::new());
+            self.pass_on(cx, cut);
         }
     }
 
-    fn fetch(&mut self, cx: &Context, mut blocks: Vec<Rebuilt>) {
-        let mut bytes = 0;
-        blocks.retain(|block| {
-            let fits = bytes < 2 * STRETCH_BYTES;
-            bytes += if fits { block.bytes() } else { 0 };
-            fits
-        });
-        let Some(last) = blocks.last() else {
-            return (self.step, self.resume_us) = (Step::Resting, cx.mono_us() + RETRY.base_us);
-        };
-        let fitting = (blocks.len() * STRETCH_BYTES / bytes.max(1)) as Wave;
+    fn pass_on(&mut self, cx: &mut Context, Cut { waves, bytes, portions }: Cut) {
+        cx.debug("history_backfilled", format!("{} pieces before wave {}", portions.len(), self.cursor));
+        let fitting = waves.saturating_mul(STRETCH_BYTES as Wave) / bytes.max(1) as Wave;
         self.stretch_waves = fitting.min(2 * self.stretch_waves.max(STRETCH_WAVES_MIN)).min(STRETCH_WAVES_MAX);
-        (self.cursor, self.resume_us) = (last.whole.wave + 1, self.began_us + (bytes / BYTES_PER_US) as Micros);
-        let blob_fetch = BlobFetch::new(blocks.iter().flat_map(|block| block.blob_refs.iter().cloned()).collect());
-        self.step = Step::Fetching(blocks, blob_fetch);
+        let cut_bytes: usize = portions.iter().map(refill::weigh).sum();
+        if bytes > TELLING_BYTES_MIN {
+            self.delegates = cx.bus.version() >= Version::FIVE && bytes > 2 * cut_bytes;
+        }
+        self.refill.push(portions);
     }
 }
 

@@ -1,11 +1,12 @@
 //! The slow steps of a backfill, as jobs: old blocks are rebuilt, and then cut again with their blobs.
 
 use crate::context::job::Task;
+use crate::protocol::backfill::{Plan, Portion, Taker};
 use crate::protocol::blob::{BlobFragment, BlobRef};
 use crate::protocol::block::Block;
 use crate::protocol::erasure::Code;
 use crate::protocol::fragment::{Fragment, Pile};
-use crate::types::{NodeId, Progress, Term, Wave};
+use crate::types::{Progress, Term};
 use bytes::Bytes;
 
 pub enum Recode {
@@ -24,28 +25,6 @@ pub struct Rebuilt {
     /// In the code that it was found in.
     pub whole: Fragment,
     pub blob_refs: Vec<BlobRef>,
-}
-
-/// What one node gets of one wave.
-pub struct Portion {
-    pub node: NodeId,
-    pub fragment: Fragment,
-    pub blob_fragments: Vec<BlobFragment>,
-}
-
-pub struct Plan {
-    pub takers: Vec<Taker>,
-    /// For what cannot keep its code.
-    pub code: Code,
-    pub k_max: usize,
-    pub positions_since: Wave,
-}
-
-pub struct Taker {
-    pub id: NodeId,
-    pub position: u16,
-    pub is_keeper: bool,
-    pub gap: Option<(Wave, Wave)>,
 }
 
 impl Task for Recode {

@@ -1,10 +1,10 @@
 //! Sends nodes what a backfill has cut for them, a burst at a time, as fast as their links and disks take it beside
 //! the live waves.
 
-use super::recode::Portion;
 use crate::context::Context;
 use crate::control::members::peers::Peers;
 use crate::control::sequencing::replicator::{Audience, Replicator};
+use crate::protocol::backfill::Portion;
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{LeaderMessage, Message};
@@ -37,7 +37,7 @@ struct Burst {
     has_clogged: bool,
 }
 
-fn weigh(Portion { fragment, blob_fragments, .. }: &Portion) -> usize {
+pub fn weigh(Portion { fragment, blob_fragments, .. }: &Portion) -> usize {
     // Headers count, since a fragment may have only a few bytes.
     blob_fragments
         .iter()

@@ -1,0 +1,126 @@
+//! Reads a run of old waves with their blobs, and cuts the fragments that nodes lack of them.
+
+use super::recode::{Rebuilt, Recode, Recoded};
+use crate::context::Context;
+use crate::context::blob_cache::{BlobFetch, Lost};
+use crate::context::job::JobId;
+use crate::log::block_fetch::{BlockFetch, FetchState};
+use crate::protocol::backfill::{Cut, Plan};
+use crate::protocol::fragment::Fragment;
+use crate::protocol::view::View;
+use crate::types::timeout::TICK_US;
+use crate::types::{Micros, NodeId, Wave};
+
+/// A stretch has as many waves as are likely to come to this, with their blobs. It ends early at twice as much.
+pub const STRETCH_BYTES: usize = 2 << 20;
+
+pub struct Stretch {
+    step: Step,
+    first: Wave,
+    pub last: Wave,
+    bytes: usize,
+    pub began_us: Micros,
+}
+
+enum Step {
+    Reading(BlockFetch),
+    Recoding(JobId),
+    Fetching(Vec<Rebuilt>, BlobFetch),
+}
+
+pub enum News {
+    Nothing,
+    /// The blocks have come.
+    Read,
+    /// The first wave that was not found, and whether some node's answer did not come in time.
+    NoBlock {
+        wave: Wave,
+        lost: Lost,
+        has_timed_out: bool,
+    },
+    NoBlob {
+        wave: Wave,
+        lost: Lost,
+        has_timed_out: bool,
+    },
+}
+
+impl Stretch {
+    pub fn start(cx: &mut Context, view: &View, first: Wave, last: Wave) -> Self {
+        let step = Step::Reading(BlockFetch::start(cx, view, first, last));
+        Self { step, first, last, bytes: 0, began_us: cx.mono_us() }
+    }
+
+    pub fn is_fetching(&self, token: u64) -> bool {
+        matches!(&self.step, Step::Reading(block_fetch) if block_fetch.token == token)
+    }
+
+    pub fn has_job(&self, job: JobId) -> bool {
+        matches!(self.step, Step::Recoding(own) if own == job)
+    }
+
+    pub fn on_fetched(&mut self, view: &View, from: NodeId, fragments: Vec<Fragment>) {
+        if let Step::Reading(block_fetch) = &mut self.step {
+            block_fetch.on_fetched(view, from, fragments);
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, view: &View, plan: impl FnOnce(&Context) -> Plan) -> News {
+        match &mut self.step {
+            // Fragments are slower to rebuild from, so a slower node's whole blocks get a moment.
+            Step::Reading(block_fetch) if block_fetch.is_answered() || cx.since(self.began_us) > TICK_US => {
+                match block_fetch.poll(cx, view) {
+                    FetchState::Waiting => {}
+                    FetchState::Missing { all_answered } => {
+                        // A member that is down may hold the wave, so it is waited for as long as it is a member.
+                        let for_good = all_answered && cx.bus.net.members.iter().all(|&id| block_fetch.has_asked(id));
+                        return News::NoBlock {
+                            wave: self.first,
+                            lost: Lost { for_good },
+                            has_timed_out: !all_answered,
+                        };
+                    }
+                    FetchState::Blocks(piles) => {
+                        self.step = Step::Recoding(cx.work(Recode::Rebuild(piles, view.term)));
+                        return News::Read;
+                    }
+                }
+            }
+            Step::Fetching(blocks, blob_fetch) => match blob_fetch.poll_coded(&mut cx.blob_cache, cx.now.mono_us) {
+                Ok(None) => {}
+                Ok(Some(blobs)) => {
+                    let recode = Recode::Cut(std::mem::take(blocks), blobs, plan(cx));
+                    self.step = Step::Recoding(cx.work(recode));
+                }
+                Err(lost) => {
+                    let mut waves = blocks.iter().flat_map(|block| block.blob_refs.iter().map(|_| block.whole.wave));
+                    let wave = waves.nth(blob_fetch.found()).expect("a fetch that fails lacks a blob");
+                    let has_timed_out = !lost.for_good && !blob_fetch.is_in_doubt(&cx.blob_cache);
+                    return News::NoBlob { wave, lost, has_timed_out };
+                }
+            },
+            _ => {}
+        }
+        News::Nothing
+    }
+
+    /// Takes the outcome of its job. It is over once it gives a cut.
+    pub fn on_recoded(&mut self, recoded: Recoded) -> Option<Cut> {
+        let mut blocks = match recoded {
+            Recoded::Cut(portions) => {
+                return Some(Cut { waves: self.last + 1 - self.first, bytes: self.bytes, portions });
+            }
+            Recoded::Rebuilt(blocks) => blocks,
+        };
+        blocks.retain(|block| {
+            let fits = self.bytes < 2 * STRETCH_BYTES;
+            self.bytes += if fits { block.bytes() } else { 0 };
+            fits
+        });
+        let Some(last) = blocks.last() else { return Some(Cut::default()) };
+        self.last = last.whole.wave;
+        let blob_fetch = BlobFetch::new(blocks.iter().flat_map(|block| block.blob_refs.iter().cloned()).collect());
+        self.step = Step::Fetching(blocks, blob_fetch);
+        None
+    }
+}
