@@ -122,7 +122,8 @@ pub fn processor_time_us(thread: &JoinHandle<()>) -> u64 {
             libc::clock_gettime(clock, &mut time);
         }
     }
-    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
+    // libfaketime can put it below zero.
+    (time.tv_sec * 1_000_000 + time.tv_nsec / 1_000).max(0) as u64
 }
 
 fn sleep_signal() -> c_int {
