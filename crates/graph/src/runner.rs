@@ -48,6 +48,7 @@ pub(crate) trait Body: Send {
     fn statements(&self, clock_ms: u64, site: crate::keys::Site) -> Vec<SeriesRow>;
     fn history(&mut self) -> Option<&mut History>;
     fn note_no_amounts(&mut self);
+    fn revocable_from_ms(&self) -> u64;
     fn is_outdated(&self, rule_set: crate::RuleSet) -> bool;
     fn keys(&self) -> Option<&Keys>;
     fn keeps_only_per_input(&self) -> bool;
@@ -282,6 +283,10 @@ impl<R: Reactor> Body for Typed<R> {
 
     fn note_no_amounts(&mut self) {
         self.state.note_no_amounts();
+    }
+
+    fn revocable_from_ms(&self) -> u64 {
+        self.state.revocable_from_ms()
     }
 
     fn is_outdated(&self, rule_set: crate::RuleSet) -> bool {
@@ -548,6 +553,10 @@ impl Runner {
     /// Only for a standard kind.
     pub fn note_no_amounts(&mut self) {
         self.body.iter_mut().for_each(|body| body.note_no_amounts());
+    }
+
+    pub fn revocable_from_ms(&self) -> u64 {
+        self.body.as_ref().map_or(u64::MAX, |body| body.revocable_from_ms())
     }
 
     pub fn wake_ms(&self) -> Option<u64> {

@@ -110,6 +110,12 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
     #[doc(hidden)]
     fn note_no_amounts(&mut self) {}
 
+    /// From which date on a standard kind that counts readings can still give each one back.
+    #[doc(hidden)]
+    fn revocable_from_ms(&self) -> u64 {
+        u64::MAX
+    }
+
     /// Lets a standard kind read what an earlier release of Wavefront saved, in postcard, under a lower `VERSION`.
     #[doc(hidden)]
     fn upgrade(_version: u32, _state: &[u8]) -> Option<Result<Self>> {

@@ -3,9 +3,10 @@
 use crate::chunk::scoped;
 use crate::engine::{source_rules, split_facts};
 use crate::metering::prices::{Record, bits_of, unwritten_spell};
+use crate::runner::Runner;
 use crate::source::Sources;
 use crate::store::Series;
-use crate::{Graph, Kept, Result, SignalId, SignalState};
+use crate::{Graph, Kept, Result, RuleSet, SignalId, SignalState};
 
 impl Graph {
     /// The state is that of the signal's owner.
@@ -14,9 +15,18 @@ impl Graph {
         let read = || match self.part(id) {
             Some(part) => crate::keys::kept_by_part(state, self.is_source(part.signal)),
             None if self.is_source(id) => self.kept_by_source(id, state),
+            None if self.is_wired_by_the_wave(id) && self.rule_set() >= RuleSet::Five => {
+                Ok(Kept { undated_until_ms: self.revocable_from_ms(id, state)?, ..kept_of_reactor(state)? })
+            }
             None => kept_of_reactor(state),
         };
         scoped(&state.chunks, read).0.unwrap_or(Kept { has_updates: true, from_ms: u64::MAX, ..Kept::default() })
+    }
+
+    fn revocable_from_ms(&self, id: SignalId, state: &SignalState) -> Result<u64> {
+        let mut runner = Runner::new(self.setup(id), 0);
+        let restored = runner.restore(self.setup(id), split_facts(&state.state)?.1, &state.chunks);
+        Ok(restored.map_or(u64::MAX, |()| runner.revocable_from_ms()))
     }
 
     fn kept_by_source(&self, id: SignalId, SignalState { value, state, .. }: &SignalState) -> Result<Kept> {

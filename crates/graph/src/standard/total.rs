@@ -100,4 +100,8 @@ impl<T: Data> Reactor for Count<T> {
         self.count = self.count.saturating_add(inputs.tallied().count).saturating_add_signed(more);
         i64::try_from(self.count).map_err(|_| Error::overflow())
     }
+
+    fn revocable_from_ms(&self) -> u64 {
+        0
+    }
 }

@@ -107,6 +107,10 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
         if unknown_ms.is_some() { Err(Error::new(DOUBTED)) } else { total.get() }
     }
 
+    fn revocable_from_ms(&self) -> u64 {
+        self.dated.forgotten_before().max(self.doubted_ms)
+    }
+
     fn check(params: &P, _: usize) -> Result<()> {
         let fits = (1..=params.ms().max(1)).contains(&params.step_ms());
         if fits { Ok(()) } else { Err(Error::new("step_ms must be at least 1 and at most ms")) }

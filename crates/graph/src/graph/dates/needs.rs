@@ -17,9 +17,10 @@ pub struct Kept {
     pub from_ms: u64,
     /// The same for the dated ones alone.
     pub dated_from_ms: u64,
-    /// A source's undated updates all lie before this time.
+    /// A source's undated updates all lie before this time, as do the readings that a `window`, `peak` or `count` has
+    /// taken for final.
     pub undated_until_ms: u64,
-    /// And its dated ones before this.
+    /// A source's dated updates lie before this.
     pub dated_until_ms: u64,
     /// When it was an error, as a plain price.
     pub errors: Vec<Spell>,
@@ -94,7 +95,10 @@ impl Graph {
         asked.extend([old.origins(asked.iter().copied()), keyed, feeding].concat());
         asked.extend(self.newly_divided(old).map(|(_, source)| source));
         asked.extend(self.dates.annals.leaving.values().map(|&(was, _)| was));
-        self.each_need(0, |Need { of, .. }| match of {
+        self.each_need(0, |Need { reactor, of, .. }| match of {
+            Needed::Ahead(id, Hindering::Dated) => {
+                asked.extend([id, reactor].into_iter().filter_map(|it| self.predecessor(it, old)))
+            }
             Needed::Kept(id) | Needed::Unkept(id) | Needed::Waves(id) => asked.extend(self.predecessor(id, old)),
             Needed::Untraced(id, _) | Needed::Ahead(id, _) => asked.extend(self.predecessor(id, old)),
             Needed::Removed(_) | Needed::Gone(_) | Needed::Unknowable(_) => {}
@@ -205,7 +209,7 @@ impl Graph {
 
     fn kept_from_ms(&self, id: SignalId, Kept { has_updates, from_ms, undated_until_ms, .. }: Kept) -> u64 {
         // The edit may itself end the keeping of those.
-        let unkept_ms = if self.keeps_undated(id) { 0 } else { undated_until_ms };
+        let unkept_ms = if !self.is_source(id) || self.keeps_undated(id) { 0 } else { undated_until_ms };
         if has_updates { from_ms.max(unkept_ms) } else { 0 }
     }
 
@@ -335,9 +339,11 @@ impl Graph {
             }
             Needed::Ahead(id, hindering) => {
                 let kept = kept_of(id).filter(|it| it.has_updates)?;
+                let are_revocable = || kept_of(need.reactor).is_some_and(|it| it.undated_until_ms <= need.from_ms);
                 let until_ms = match hindering {
                     Hindering::Forgotten => self.kept_from_ms(id, kept),
                     Hindering::ForgottenDated => kept.dated_from_ms,
+                    Hindering::Dated if self.rule_set() >= RuleSet::Five && are_revocable() => kept.dated_from_ms,
                     Hindering::Dated => kept.dated_until_ms.max(kept.dated_from_ms),
                     Hindering::Undated if self.is_source(id) => kept.undated_until_ms,
                     Hindering::Undated => u64::MAX,
@@ -372,11 +378,16 @@ impl Graph {
     /// What holds from the clocks lies before earlier waves, if those have been set back.
     fn each_need_ahead(&self, clock_ms: u64, each: &mut impl FnMut(Need)) {
         let (dated, mut forms) = (self.dated_in(Era::Unsettled), BTreeMap::new());
-        // A key's readings last for days, and its readers name what they lack.
-        for (&reactor, restated) in dated.restating().restated.iter().filter(|(id, _)| !self.has_parts(**id)) {
+        for (&reactor, restated) in &dated.restating().restated {
             let amendment = self.dates.annals.amendments.get(&reactor);
             let goes_by_the_wave = amendment.is_some_and(|it| it.goes_by_the_wave);
             if self.edited_from_ms().is_some() && !goes_by_the_wave {
+                continue;
+            }
+            for &(id, _) in restated.iter().filter(|&&(id, _)| self.is_source(id) && self.has_parts(id)) {
+                each(Need { reactor, from_ms: clock_ms, of: Needed::Ahead(id, Hindering::Forgotten) });
+            }
+            if self.has_parts(reactor) {
                 continue;
             }
             let is_retuned = amendment.is_some_and(|it| it.measure.is_some());

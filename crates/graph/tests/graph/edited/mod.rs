@@ -4,6 +4,7 @@ mod corrections;
 mod forgotten;
 mod moves;
 mod prices;
+mod set_back;
 
 use crate::rig::{Rig, reactor};
 use serde_json::{Value as Json, json};

@@ -121,7 +121,7 @@ impl KeyJudge {
         let carried = std::mem::take(&mut self.statements).into_iter();
         self.statements = carried.filter_map(|((was, key), it)| Some(((*heirs.get(&was)?, key), it))).collect();
         self.twins.carry(old, new);
-        (self.memo, self.retention.is_edited) = (Memo::default(), true);
+        self.memo = Memo::default();
     }
 
     pub fn judge(&mut self, scene: Scene) {

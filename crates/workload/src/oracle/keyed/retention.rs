@@ -29,9 +29,6 @@ pub struct Retention {
     /// The same for a price that had had no reading.
     pub has_late_first_price: bool,
     pub has_two_times: bool,
-    /// Whether the next wave is an edit's, and whether the clocks of any such had gone back to a time that has expired.
-    pub is_edited: bool,
-    pub has_late_edit: bool,
 }
 
 impl Retention {
@@ -60,8 +57,6 @@ impl Retention {
     ) -> (Vec<Update>, Option<String>) {
         let (least_ms, most_ms) = self.clocks_ms.unwrap_or((now.date_ms, now.date_ms));
         self.clocks_ms = Some((least_ms.min(now.date_ms), most_ms.max(now.date_ms)));
-        self.has_late_edit |=
-            std::mem::take(&mut self.is_edited) && graph.ids().any(|id| now.date_ms < self.expired_ms(graph, id));
         self.has_two_times |= now.date_ms != now.time_ms;
         let (mut listed, mut fault) = (BTreeMap::new(), None);
         let mut counts = |update: &Update| {

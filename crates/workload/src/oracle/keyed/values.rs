@@ -166,9 +166,7 @@ impl KeyJudge {
     }
 
     fn may_lack_priced_facts(&self, scene: Scene) -> bool {
-        self.retention.has_late_price
-            || self.retention.has_late_edit
-            || scene.facts.written.iter().any(|written| written.kept_from_ms > 0)
+        self.retention.has_late_price || scene.facts.written.iter().any(|written| written.kept_from_ms > 0)
     }
 
     fn is_in_doubt(&mut self, scene: Scene, id: SignalId) -> bool {
