@@ -45,8 +45,8 @@ pub struct Route {
 #[derive(Clone, Copy, Debug)]
 enum Hashing {
     Trimmed,
-    /// With the spaces around a name, as up to 0.4.0.
-    Legacy,
+    /// With the spaces around a name, since a meter must keep the key that it has.
+    Verbatim,
 }
 
 /// Where one reading's fields are found.
@@ -242,7 +242,7 @@ impl Route {
         let Some(name) = json.as_str().filter(|text| is_name(text)) else { return natural(json) };
         match self.hash_keys.context("it is not a number: set `hash_keys = true` to make keys from names")? {
             Hashing::Trimmed => Ok(key_of(name.trim())),
-            Hashing::Legacy => Ok(key_of(name)),
+            Hashing::Verbatim => Ok(key_of(name)),
         }
     }
 }
@@ -327,9 +327,9 @@ fn natural(json: &Json) -> Result<u64> {
 
 fn hashing<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Hashing>, D::Error> {
     match Json::deserialize(from)? {
-        Json::Bool(is_on) => Ok(is_on.then_some(Hashing::Trimmed)),
-        Json::String(word) if word == "legacy" => Ok(Some(Hashing::Legacy)),
-        _ => Err(serde::de::Error::custom("`hash_keys` is true, false or \"legacy\"")),
+        Json::Bool(is_on) => Ok(is_on.then_some(Hashing::Verbatim)),
+        Json::String(word) if word == "trimmed" => Ok(Some(Hashing::Trimmed)),
+        _ => Err(serde::de::Error::custom("`hash_keys` is true, false or \"trimmed\"")),
     }
 }
 

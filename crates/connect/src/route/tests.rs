@@ -197,8 +197,8 @@ fn topics_overlap_if_one_message_can_match_both() {
 }
 
 #[test]
-fn the_spaces_around_a_name_are_no_part_of_its_key() {
-    for (how, name) in [("true", "A17"), ("'legacy'", " A17 ")] {
+fn a_padded_name_keeps_its_key_unless_it_is_trimmed() {
+    for (how, name) in [("'trimmed'", "A17"), ("true", " A17 ")] {
         let update = one(&format!("value = 'v'\nkey = 'id'\nhash_keys = {how}"), "int", r#"{"id": " A17 ", "v": 1}"#);
         assert_eq!(update.unwrap().key, key_of(name));
     }

@@ -118,13 +118,8 @@ impl Facts<'_> {
         });
         // Any other edit is refused if it needs undated updates that nobody kept.
         let is_unjudged = self.graph().is_upgrade() || self.graph().mends_from_ms().is_some();
-        let sources = &self.held.sources;
-        if is_unjudged
-            && self.board.rule_set >= RuleSet::Five
-            && (slot as usize) < sources.len()
-            && !sources.series(slot).has_undated()
-        {
-            lost.undated = sources.undated_times(slot);
+        if is_unjudged && self.board.rule_set >= RuleSet::Five {
+            lost = self.with_unkept(slot, lost);
         }
         lost.dated.into_iter().chain(lost.undated).filter(|it| !it.is_empty()).map(Piece::unknown).for_each(give);
     }

@@ -73,7 +73,7 @@ impl Facts<'_> {
         ((slot as usize) < sources.len() && !sources.series(slot).has_undated()).then(|| sources.undated_times(slot))?
     }
 
-    fn with_unkept(self, slot: u32, lost: Lost) -> Lost {
+    pub(super) fn with_unkept(self, slot: u32, lost: Lost) -> Lost {
         Lost { undated: self.unkept(self.id(slot)).or(lost.undated), ..lost }
     }
 
