@@ -22,4 +22,5 @@ and all again in each edit's first wave. Quarantines from version 4 get none: th
 
 ## What is left
 - A bill that shows an error hides what it charges from the ballot. If its copies' states then differ, the bill itself is quarantined, as nothing tells which state is right.
+- A keyed price that is replaced under its name is forgotten. Undated amounts that waited for it then stay without a price.
 - The status does not list a price that failed only for an earlier time.

@@ -24,7 +24,7 @@ The proof that a wave is [unseen](quarantines-and-seen-waves.md) needed no chang
 ## The model
 `crates/model/src/juries.rs` has one wave, two values and four nodes. Ballots are never lost, and a runner may count them by any jury that was ever saved.
 
-| bounds | states, all safe |
+| bounds | states, all safe, counted before a retired juror's successor got its early vote |
 |---|---|
 | `--changes 3` (one loss) | 3,354,860 |
 | `--changes 3 --losses 2` | 8,716,902 |
@@ -40,7 +40,6 @@ The proof that a wave is [unseen](quarantines-and-seen-waves.md) needed no chang
 | `one-ballot` | a runner starts again, and is in two pairs |
 | `saved-juries` | a new leader goes back to a jury that was replaced |
 | `retirement` | a move and one fault take both that agreed |
-| `handover` | a successor sides with the outvoted on a wave that the old runner agreed to |
 | `seconders` | a quarantine reaches back to a released wave |
 
 The model corrected the first design twice. Seats were nodes, and a move only waited for the last change of the jury to settle.
@@ -91,4 +90,5 @@ In the sites the median is 1.04 times theirs, and in the one run that was traced
 ## What is left
 - After a loss only two vote. A difference just then withholds some waves.
 - A reactor with few possible outputs, such as a bool, always has two copies that agree. Sinks then get that value until the quarantine.
+  No rule can mend that and keep what two copies agreed on: two that err alike send the same ballots as two sound ones.
 - Placement knows only each zone's distance from the leader. Where delays differ by pair, it would need the jurors' distances from each other.

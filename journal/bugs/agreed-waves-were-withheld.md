@@ -10,4 +10,4 @@
 
 **Cost.** A doubt proves nothing. So where two copies differ and the third hangs in the same wave, that wave is now withheld.
 
-**Tests.** `nor_does_it_while_its_cell_moves`, `a_runner_that_has_retired_has_no_part_in_the_waves_that_it_never_got`, and the model's rule `handover`.
+**Tests.** `nor_does_it_while_its_cell_moves`, `a_runner_that_has_retired_has_no_part_in_the_waves_that_it_never_got`, and the model of juries.

@@ -6,7 +6,7 @@
 
 **Cause.** A bar named only the kind.
 
-**Fix.** It names the reactor and the key or the parts. After 32 keys it takes the cell's parts, as a quarantine does.
+**Fix.** It names the reactor and the key or the parts. After 32 keys it takes the cell's parts, as a quarantine does. A barred key that has shown no price yet is unknown, and does not wait for a later one.
 
 **Cost.** Each such key costs a time-out. Version 4 is unchanged.
 

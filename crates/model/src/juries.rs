@@ -56,8 +56,6 @@ pub enum Rule {
     SavedJuries,
     /// A runner that is moved goes only once two others have released all waves that it got
     Retirement,
-    /// Its successor votes only on the waves that it never got
-    Handover,
     /// A runner that gave up over a difference may still have agreed with another
     Seconders,
 }
@@ -307,7 +305,7 @@ impl Model for Juries {
             }
             Step::CallOffMove { node } => state.nodes[usize::from(node)].retired = None,
             Step::EndMove { from } => {
-                let lacks_wave = state.living(from)?.retired == Some(false) || !self.keeps(Rule::Handover);
+                let lacks_wave = state.living(from)?.retired == Some(false);
                 self.drop_runner(&mut state, from, lacks_wave);
             }
             Step::Lose { process, restarts } => {

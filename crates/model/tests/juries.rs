@@ -29,12 +29,7 @@ fn a_quarantine_reaches_back_to_no_released_wave() {
 #[ignore = "takes minutes"]
 fn nor_do_longer_stories() {
     let is_lost = "a value is lost with both who agreed";
-    rests_on(
-        CONSTANCY,
-        "juries --changes 3",
-        &["retirement", "handover", "numbers", "fresh-pulls"],
-        "a juror is outvoted",
-    );
+    rests_on(CONSTANCY, "juries --changes 3", &["retirement", "numbers", "fresh-pulls"], "a juror is outvoted");
     rests_on(CONSTANCY, "juries --changes 3 --losses 2", &["saved-juries"], is_lost);
     rests_on(CONSTANCY, "juries --runners 2 --nodes 3 --changes 4 --losses 2", &["processes"], is_lost);
 }

@@ -78,7 +78,7 @@ fn a_bar_of_one_key_and_price_leaves_all_other_bills_right() {
     let keyed = |name, kind, inputs: &[&str]| json!({"name": name, "kind": kind, "per": "meter", "inputs": inputs});
     let spec = json!({
         "keys": {"meter": {"expected": 10, "retain_days": 9}},
-        "sources": [{"name": "spot", "per": "meter"}, {"name": "use", "per": "meter"}],
+        "sources": [{"name": "spot", "per": "meter", "initial": 1}, {"name": "use", "per": "meter"}],
         "reactors": [keyed("price", "same", &["spot"]), keyed("bill", "bill", &["price", "use"]),
             keyed("sound", "same", &["spot"]), keyed("other", "bill", &["sound", "use"])],
     });
@@ -97,6 +97,16 @@ fn a_bar_of_one_key_and_price_leaves_all_other_bills_right() {
     }
     assert!(engine.key_value(bill, 0).unwrap().is_error());
     assert_eq!([(bill, 1), (other, 0)].map(|(id, key)| engine.key_value(id, key)), [Some(&Value::Int(30)); 2]);
+
+    // This key has only its source's initial value. That is no error, so the amount must not wait for a later price.
+    let bar = PriceBar::new("price", "same", BarredKeys::All).to_string();
+    graph.units_of(bill).for_each(|part| engine.quarantine(part, &bar));
+    for (wave, source) in [(3, used), (4, spot)] {
+        engine.begin(wave, 5000 + wave);
+        engine.write_int(engine.slot(source).unwrap(), 2, 10, None);
+        engine.run(&mut |_, _| {});
+    }
+    assert!(engine.key_value(bill, 2).unwrap().is_error());
 }
 
 #[test]

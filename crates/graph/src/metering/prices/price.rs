@@ -11,7 +11,7 @@ use crate::metering::piece::{Arrival, Scalar};
 use crate::past::history::InheritedPrice;
 use crate::standard::calendar::MINUTE_MS;
 use crate::store::Series;
-use crate::{Data, SignalId, Value};
+use crate::{Data, RuleSet, SignalId, Value};
 use std::cell::RefMut;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -195,8 +195,12 @@ impl<'a> Price<'a> {
             Ok((value, wake_ms)) => Quote { value: Some(value), wake_ms: wake_ms.min(quote.wake_ms), ..quote },
             // What it showed is its value only if no reading can have come late.
             Err(Unworked::Barred) if has_dates => quote,
-            Err(_) => {
+            Err(unworked) => {
                 let mut shown = self.shown(basis, when.stamp, is_before);
+                // A key shows nothing until a source has it, and yet has a price by their initial values.
+                let is_unshown =
+                    basis.is_keyed && shown.since == Stamp::default() && matches!(unworked, Unworked::Barred);
+                shown.value.take_if(|_| is_unshown && self.facts.graph().rule_set() >= RuleSet::Five);
                 shown.narrow(quote.since, quote.next);
                 shown
             }
