@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/finds/kinds/hang_and_one_lost_node_withhold_waves.py`.
+**Tests.** `tests/finds/record/hang_and_one_lost_node_withhold_waves.py`.
