@@ -79,6 +79,7 @@ def test_a_sink_of_alarms_begins_with_a_snapshot_though_none_is_on(start: Callab
     cluster = start(1, graph=graph(None))
     with cluster.connect() as client, client.sink("*/alarm", only="true") as sink:
         first = sink.next(timeout=20)
-        assert first is not None and first.snapshot and not first.values
+        assert first is not None
+        assert (first.snapshot, first.values) == (True, {})
     command = [cluster.program, "watch", "*/alarm", "--only", "true", "--json", "--frames", "1", "--dir", "."]
     assert json.loads(subprocess.check_output(command, cwd=cluster.folder, timeout=60))["snapshot"]
