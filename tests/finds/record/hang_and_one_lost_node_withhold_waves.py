@@ -5,6 +5,9 @@ times that".
 PROGRAM is reactors.rs. The leader of five nodes restarts, and all are ready replicas again. Then three keys of a reactor hang,
 and one node is killed. The sink waits 11 s, and gets `history_gone`. --control leaves out the earlier restart."""
 
+import sys
+from contextlib import closing
+
 from lib import *
 
 GRAPH = {
@@ -23,7 +26,7 @@ async def write(node: Node, seq: int, source: str) -> None:
 
 async def main() -> int:
     program, is_control = sys.argv[1], "--control" in sys.argv[2:]
-    with Cluster(program, 5, GRAPH) as cluster:
+    with closing(Cluster(program, 5, GRAPH)) as cluster:
         await cluster.found()
         for seq in range(1, 16):
             await write(cluster.nodes[1], seq, "x")
