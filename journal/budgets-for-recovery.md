@@ -20,6 +20,16 @@ It now has `host_cores` and `dial_us`.
 
 A run that fails ends there, so its counts are cut short. The last four steps only spare duels at this size.
 
+## 1,000 real nodes
+1,000 nearly idle processes ran on one quiet 32-core AMD EPYC machine, and their network was cut for 3 s. The two programs took turns, for three runs each.
+
+| Program | Longest time without a write afterwards | Most sockets |
+|---|---|---|
+| 0.4.0 | 16, 13 and 3 s | 1.4 million |
+| `b3ec1c52`, shortly before 0.5.0 | 2 s in all three | 37,000 |
+
+The writers pause for 2 s, so that is the floor. 1,000 nodes under a storm have not been run again.
+
 ## What failed
 - **Turns, and a limit on the connections of searches.** Real nodes came back from a first outage in 5 s, and not from the second. Detours kept themselves going at 4,500 a second for three minutes:
   a stalled detour starts a search, whose probes keep other sessions alive and stall them. So packets are paid for as well, and a node whose timers are late earns nothing.
