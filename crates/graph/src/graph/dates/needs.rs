@@ -140,6 +140,11 @@ impl Graph {
             let is_priced_anew = self.edited_from_ms().is_none() && self.read_over_time(need.reactor).next().is_some();
             let until_ms = match need.of {
                 Needed::Removed(_) if is_priced_anew => ahead_ms,
+                // Of a key's updates, only those are missed that have expired.
+                Needed::Ahead(id, _) if self.has_parts(id) => {
+                    let retain_ms = self.predecessor(id, old).and_then(|was| old.retain_ms(was));
+                    time.time_ms.saturating_sub(retain_ms.unwrap_or(0))
+                }
                 _ => time.time_ms.max(time.clock_ms()).max(ahead_ms),
             };
             if refusal.is_none() && need.from_ms < until_ms {

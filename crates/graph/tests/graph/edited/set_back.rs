@@ -54,3 +54,12 @@ fn a_price_is_not_changed_for_amounts_that_expired_while_the_clocks_were_ahead()
         assert_eq!(rig.wave(time).json("bill"), json!({"7": 60}));
     }
 }
+
+#[test]
+fn undated_updates_that_a_keyed_source_never_kept_hinder_no_edit() {
+    let total = |inputs| per("meter", plain("all", "total", inputs));
+    let mut rig = KeyedRig::new(&[per("meter", source("a", "sum")), per("meter", source("b", "sum")), total(&["a"])]);
+    rig.write("b", 7, 10, None).wave(NOW + 6 * HOUR);
+    let [first, time] = mended(NOW + 6 * HOUR);
+    assert!(rig.wave(first).edit(json!({"reactors": [total(&["a", "b"])]}), None, time).is_ok());
+}
