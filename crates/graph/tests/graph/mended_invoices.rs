@@ -233,6 +233,40 @@ fn use_before_the_first_plan_is_an_error_until_that_plan_comes() {
 }
 
 #[test]
+fn the_quarter_hour_in_which_the_first_plan_begins_waits_for_no_other() {
+    let history = |it: &mut Meter| {
+        let at_ms = day(10) + 7 * MINUTE;
+        it.send("dial", &[(at_ms, 1000), (day(10) + 60 * MINUTE, 1053)]).send("plan", &[(at_ms, 1)]);
+    };
+    check(&by_plans(), history, [(); 2].map(|()| json!([53_000_045, null])));
+    for mut meter in Meter::both(&by_plans()) {
+        history(&mut meter);
+        let stated = meter.send("dial", &[(day(10) - MINUTE, 992)]).january();
+        assert!(stated[0].as_str().is_some_and(|error| error.contains("has no plan")), "{stated}");
+    }
+}
+
+#[test]
+fn the_upgrade_asks_for_no_plan_of_use_that_has_partly_expired() {
+    let mut meter = Meter::new(&by_plans(), Some("meter"), RuleSet::Four);
+    let readings = Vec::from_iter((0..=75).map(|nth| (day(nth), 1000 + 10 * nth)));
+    meter.send("plan", &[(day(31), 1)]).send("dial", &readings[..40]).now_ms = day(75);
+    assert_eq!(meter.send("dial", &readings[40..]).january(), json!([10_000_000, null]));
+    assert!(meter.upgrade().is_empty());
+    assert_eq!(meter.send("plan", &[(day(20), -1)]).january(), json!([10_000_000, null]));
+    assert_eq!(meter.send("plan", &[(day(25), 1)]).january(), json!([10_000_060, null]));
+}
+
+#[test]
+fn the_upgrade_asks_a_silent_meter_for_no_plan_that_is_too_old_to_send() {
+    let mut meter = Meter::new(&by_plans(), Some("meter"), RuleSet::Four);
+    meter.send("plan", &[(day(31), 1)]).send("dial", &[(day(0), 1000), (day(31), 1310)]).now_ms = day(75);
+    meter.settle();
+    meter.upgrade();
+    assert_eq!(meter.send("plan", &[(day(0), -1)]).january(), json!([10_000_000, null]));
+}
+
+#[test]
 fn the_upgrade_leaves_a_statement_whose_readings_have_expired() {
     let history = |it: &mut Meter| {
         it.send("plan", &[(day(10), 1)]).send("dial", &[(day(10), 1000), (day(31), 1210)]).now_ms = day(200);

@@ -22,7 +22,7 @@ type Plans = Vec<(u64, Plan)>;
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(crate) struct Page<N: Number> {
-    /// By line, and then any that are unplanned. A period that a later calendar has done away with has none.
+    /// By line, and then any about missing plans. A period that a later calendar has done away with has none.
     tallies: Vec<Tally<N>>,
     plans: Plans,
     /// The sum of its [doubts](Amounts::doubts).
@@ -54,6 +54,8 @@ enum Tally<N: Number> {
     RecordsUpTo(Vec<(u32, N)>, u32, N::Sum),
     /// What the input of this line has grown by while a line needed a plan, and none had been sent. It is not 0.
     Unplanned(u32, N::Sum),
+    /// Use without a plan stays free, as version 4 left it. Some had expired by the upgrade, so no plan could end an error.
+    Waived,
 }
 
 impl<N: Number> Tally<N> {
@@ -147,28 +149,34 @@ impl<'a, N: Number> OpenPage<'a, N> {
         self.page.tallies.extend((growth != N::Sum::default()).then_some(Tally::Unplanned(line as u32, growth)));
     }
 
-    /// Finds the use without a plan that version 4 has left free, as far as its readings are kept.
+    /// Finds the use without a plan that version 4 has left free, if a plan can still be applied to it.
     pub fn review(&mut self, past: &impl Past) {
         let plans = self.read_plans(past);
         let as_before = |&(place, plan): &(u64, Plan)| (place, if plan == Plan::Missing { Plan::Other } else { plan });
         if first_difference(&Vec::from_iter(plans.iter().map(as_before)), &self.page.plans).is_some() {
             return;
         }
+        let mut found = Vec::new();
         for &(place, _) in plans.iter().filter(|(_, plan)| *plan == Plan::Missing) {
             let end = step_at(&plans, place).1.end.min(self.grid.len() as u64);
             let [start_ms, end_ms] =
                 [place, end].map(|it| self.grid.time_ms(it as u32).clamp(self.period.start, self.period.end));
             for input in (0..self.terms.inputs.len()).filter(|&input| self.edition.inputs.contains(&Some(input))) {
                 let (mut amounts, mut unplanned) = (Amounts::default(), N::Sum::default());
-                past.amounts(&self.terms.inputs[input], start_ms..end_ms, &mut amounts);
+                let lost = past.amounts(&self.terms.inputs[input], start_ms..end_ms, &mut amounts);
+                let has_plans = self.lines_of(input).any(|line| self.edition.params.lines[line].plans.is_some());
+                if has_plans && lost.is_some_and(|lost| lost.start < end_ms && start_ms < lost.end) {
+                    return self.page.tallies.push(Tally::Waived);
+                }
                 by_quarters::<N>(&amounts, start_ms..end_ms, |quarter, growth| {
                     if self.lacks_a_plan(input, self.grid.place(quarter), &plans) {
                         unplanned.add_sum(growth);
                     }
                 });
-                self.add_unplanned(input, unplanned);
+                found.push((input, unplanned));
             }
         }
+        found.into_iter().for_each(|(input, unplanned)| self.add_unplanned(input, unplanned));
         self.page.plans = plans;
     }
 
@@ -218,10 +226,22 @@ impl<'a, N: Number> OpenPage<'a, N> {
             self.page.is_lost |= known > 0;
             plans.push((0, Plan::Other));
         }
-        for (quarter, plan) in self.edition.first_plans.iter().copied().chain(steps) {
-            let place = known.max(self.grid.place(quarter).into());
+        let place = |quarter| known.max(self.grid.place(quarter).into());
+        let hold = |plans: &mut Plans, place: u64, plan| {
             plans.truncate(plans.partition_point(|&(earlier, _)| earlier < place));
             plans.extend((place < self.grid.len() as u64).then_some((place, plan)));
+        };
+        let is_waived = self.page.tallies.iter().any(|it| matches!(it, Tally::Waived));
+        for &(quarter, plan) in &self.edition.first_plans {
+            hold(&mut plans, place(quarter), if is_waived && plan == Plan::Missing { Plan::Other } else { plan });
+        }
+        for (time_ms, plan) in steps {
+            // The quarter hour in which the first plan begins does not have it yet, but waits for no other.
+            let within = place(time_ms / QUARTER_HOUR_MS);
+            if *step_at(&plans, within).0 == Plan::Missing {
+                hold(&mut plans, within, Plan::Other);
+            }
+            hold(&mut plans, place(time_ms.div_ceil(QUARTER_HOUR_MS)), plan);
         }
         plans.dedup_by_key(|&mut (_, plan)| plan);
         plans
@@ -373,7 +393,7 @@ impl<'a, N: Number> OpenPage<'a, N> {
             return Err(Error::in_doubt());
         }
         let (Edition { params, meter, .. }, mut sum) = (self.edition, N::Sum::default());
-        if self.page.tallies.len() > params.lines.len() {
+        if self.page.tallies.iter().any(|it| matches!(it, Tally::Unplanned(..))) {
             return Err(Error::new(UNPLANNED));
         }
         let (counted, end_ms) = (self.edition.counted().unwrap_or_default(), self.period.end);

@@ -139,7 +139,7 @@ impl Readings<'_> {
         }
     }
 
-    /// The plans that bear on these times, each from its quarter hour on, and the quarter hour from which they are known.
+    /// The plans that bear on these times, each from its time on, and the quarter hour from which they are known.
     pub(super) fn plans(&self, times: &Range<u64>) -> (Vec<(u64, Plan)>, u64) {
         let of_key = |&key: &u64| {
             let later = self.series.since(key, times.start).take_while(|sample| sample.time_ms < times.end);
@@ -148,7 +148,7 @@ impl Readings<'_> {
         let mut samples = Vec::from_iter(self.keys.iter().flat_map(of_key));
         samples.sort_by_key(|it| (it.time_ms, it.arrival.map(|arrival| (arrival.wave, it.number)), it.key));
         let known_ms = self.keys.iter().map(|&key| self.series.whole_from_ms(key)).fold(self.series.gap_ms(), u64::max);
-        let step = |sample: &Sample| (sample.time_ms.div_ceil(QUARTER_HOUR_MS), Plan::of(&sample.value));
+        let step = |sample: &Sample| (sample.time_ms, Plan::of(&sample.value));
         (samples.iter().map(step).collect(), known_ms.saturating_sub(1).div_ceil(QUARTER_HOUR_MS))
     }
 }

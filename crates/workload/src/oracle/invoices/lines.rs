@@ -108,6 +108,8 @@ impl<'a> Account<'a> {
             (supply.served(), params.get("meter").map(|_| supply.is_complete(&(start_ms..end_ms))));
         // By input, the quarter hours in which a line needs a plan that was never sent.
         let mut unplanned = BTreeMap::<_, BTreeSet<u64>>::new();
+        let first_plan_ms = readings.iter().map(|it| it.at.time_ms).min();
+        let gets_first_plan = |ms: u64| first_plan_ms.is_some_and(|first| (ms + 1..ms + QUARTER_MS).contains(&first));
 
         let item = |line: &'a Json| {
             let calendar =
@@ -123,7 +125,10 @@ impl<'a> Account<'a> {
                 plans.iter().filter(|&(&ms, &plan)| has_plan(plan) && !times.at(ms).is_zero()).map(|(&ms, _)| ms);
             if let Some(input) = line["of"].as_str().filter(|_| line["plans"].is_array()) {
                 let lacking = plans.iter().filter(|&(&ms, plan)| plan.is_none() && !times.at(ms).is_zero());
-                unplanned.entry(input).or_default().extend(lacking.map(|(&ms, _)| ms));
+                unplanned
+                    .entry(input)
+                    .or_default()
+                    .extend(lacking.map(|(&ms, _)| ms).filter(|&ms| !gets_first_plan(ms)));
             }
             let measure = match line["of"].as_str() {
                 None => {
