@@ -7,7 +7,7 @@ use crate::live::Board;
 use crate::metering::amounts::Amounts;
 use crate::metering::piece::{Phase, Piece};
 use crate::store::Lost;
-use crate::{Change, RuleSet, SignalId, Value};
+use crate::{Change, SignalId, Value};
 use std::ops::Range;
 
 /// A chain of sums may be as long as the graph.
@@ -116,9 +116,7 @@ impl Facts<'_> {
             self.each_change(slot, supply, &mut |piece| give(piece.clone()));
             Lost { dated: Some(0..self.held.time.clock_ms()), undated: None }
         });
-        // Any other edit is refused if it needs undated updates that nobody kept.
-        let is_unjudged = self.graph().is_upgrade() || self.graph().mends_from_ms().is_some();
-        if is_unjudged && self.board.rule_set >= RuleSet::Five {
+        if self.graph().reports_unkept() {
             lost = self.with_unkept(slot, lost);
         }
         lost.dated.into_iter().chain(lost.undated).filter(|it| !it.is_empty()).map(Piece::unknown).for_each(give);

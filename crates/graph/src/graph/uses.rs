@@ -95,6 +95,7 @@ impl Graph {
             _ if self.is_tracking(reactor) => self.use_of_facts(input),
             // Only a copy that has the value has the undated updates.
             true if self.may_restate_the_past() && self.keeps_undated(input) => Use::VALUE,
+            true if self.reports_unkept() && self.wants_pieces(reactor) => Use::VALUE,
             true if !self.reads_value(reactor, input, port) && port.reads_each_update => Use::EACH_UPDATE,
             true if !self.reads_value(reactor, input, port) => Use::HELD,
             _ => Use::VALUE,

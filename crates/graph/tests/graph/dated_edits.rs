@@ -413,11 +413,12 @@ fn a_bill_that_is_added_for_all_times_charges_what_one_does_that_was_always_ther
 
 #[test]
 fn a_late_price_reaches_the_increments_of_a_users_kind_from_before_the_upgrade() {
-    for (inputs, expected) in [(&["spot", "mine"][..], Some(570)), (&["spot", "mine", "other"], None)] {
+    let all = ["spot", "mine", "other"];
+    for (inputs, other, expected) in [(&all[..2], 1, Some(570)), (&all, 0, Some(570)), (&all, 1, None)] {
         let sources = ["meter", "other", "spot"].map(|name| source(name, "last"));
         let signals = [&sources[..], &[plain("mine", "own", &["meter"]), plain("bill", "bill", inputs)]].concat();
         let mut rig = Rig::of(graph(&Kinds::standard().kind::<Own>("own"), &signals).unwrap().under(RuleSet::Three));
-        rig.send("spot", &[(0, 2)], 1).send("other", &[(1, 1)], 2).send("meter", &[(1, 100)], 3);
+        rig.send("spot", &[(0, 2)], 1).send("other", &[(1, other)], 2).send("meter", &[(1, 100)], 3);
         raise(rig.write("meter", 10).wave(hour(4))).wave(hour(5)).send("meter", &[(2, 4)], 6);
         let bill = rig.send("spot", &[(0, 5)], 7).get("bill");
         assert!(expected.map_or(bill.to_string().contains("unknown"), |it| bill == it), "{bill}");

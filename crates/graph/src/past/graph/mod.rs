@@ -110,6 +110,12 @@ impl Graph {
         self.lineage.stopped_ms.filter(|_| self.rule_set() >= RuleSet::Five)
     }
 
+    /// Whether its first wave must tell periods which undated updates nobody kept. Any other edit that needs those is refused.
+    pub(crate) fn reports_unkept(&self) -> bool {
+        let is_upgrade = self.is_upgrade() && self.lineage.upgraded_to.is_some();
+        is_upgrade || (self.mends_from_ms().is_some() && self.rule_set() >= RuleSet::Five)
+    }
+
     /// With those of the decoded traces that fit it.
     pub(crate) fn with_traces(mut self, Traces { tenures, formers, former_prices, untraced, .. }: Traces) -> Self {
         self.past.untraced = untraced;

@@ -7,7 +7,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde_json::{Value as Json, json};
-use wavefront_graph::{Edit, RuleSet};
+use std::collections::BTreeMap;
+use wavefront_graph::{Edit, Engine, RuleSet, Settlement};
 
 const HOUR: u64 = 3_600_000;
 /// A midnight in UTC, early in a month.
@@ -122,4 +123,17 @@ fn drawn_histories_are_billed_as_if_there_had_been_no_upgrade() {
         }
     }
     assert!(failures.is_empty(), "{} differ:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn a_cell_that_lacks_the_meter_keeps_its_undated_amounts_too() {
+    let month = reactor("month", "so_far", &["total"], json!({"zone": "UTC", "period": "month"}));
+    let mut rig = under(RuleSet::Three, &[source("m", "last"), reactor("total", "total", &["m"], json!({})), month]);
+    raise_after_edits(rig.write("m", 300).wave(NOW), None);
+    let (saved, (new, judgement)) = (BTreeMap::from_iter(rig.engine.save()), rig.unsettled.take().unwrap());
+    new.settle(Settlement { wave: 2, clock_ms: NOW + HOUR, time_ms: NOW + HOUR, judgement });
+    let owned = ["total", "month"].map(|name| rig.id(name));
+    rig.engine = Engine::new(new.into(), &owned, &mut |id| saved.get(&id).cloned()).unwrap();
+    rig.wave_without_failover(NOW + HOUR).write("m", 1).wave_without_failover(NOW + 2 * HOUR);
+    assert_eq!(rig.get("month"), 301);
 }
