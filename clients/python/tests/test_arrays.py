@@ -23,6 +23,9 @@ def test_arrays_with_gaps_and_their_entries_fit_their_sources(start: Callable[..
         for values, step_ms in [(numpy.array([1.5]), 1), ({1: 2}, 1), ([1], numpy.timedelta64(1, "s"))]:
             with pytest.raises(Invalid):
                 writer.write([Series("ints", values, at_ms, step_ms)])
+        for rounded in (numpy.array([123456789], "f4"), numpy.array([2049], "f2")):
+            with pytest.raises(Invalid):
+                writer.write([Series("ints", rounded, at_ms, 1)])
         for call in (client.read, client.sink):
             with pytest.raises(Invalid, match="`keys` is empty"):
                 call("ints", keys=[])

@@ -20,7 +20,7 @@ struct Pace {
     /// From the time before the newest. None for good once the meter has gone back, since its order then proves nothing.
     step_ms: Option<u64>,
     has_gone_back: bool,
-    /// It has sent a time before that came, as of a price. When it sends then tells nothing.
+    /// It sends its times before they come, as of prices. When it sends then tells nothing.
     is_ahead: bool,
 }
 
@@ -28,6 +28,8 @@ impl Folds {
     /// `sent_ms` is when the message was sent, at the latest. None if both moments are possible.
     pub fn settle(&mut self, meter: u64, moment: Moment, sent_ms: u64) -> Option<u64> {
         let pace = self.0.entry(meter);
+        // Only a time that has one meaning can show that the meter is ahead no more.
+        pace.is_ahead &= moment.first_ms != moment.last_ms;
         pace.is_ahead |= sent_ms + SKEW_MS_MAX < moment.first_ms;
         let at_ms = pace.choose(moment, sent_ms)?;
         pace.note(at_ms);
@@ -100,6 +102,15 @@ mod tests {
             assert_eq!(connection(&times, |_| CHANGE_MS / 2), Vec::from_iter(times.iter().copied().map(Some)));
         }
         assert_eq!(connection(&[CHANGE_MS], |_| CHANGE_MS / 2), [None]);
+    }
+
+    #[test]
+    fn a_live_meter_is_settled_though_it_was_once_ahead() {
+        let (mut folds, times) = (Folds::default(), night(15 * MINUTE_MS));
+        folds.settle(0, shown(times[2]), times[0]);
+        for at_ms in times {
+            assert_eq!(folds.settle(0, shown(at_ms), at_ms), Some(at_ms));
+        }
     }
 
     #[test]

@@ -188,8 +188,11 @@ def _readings(series: Series) -> list[Json]:
     values = [value if (value == value) is True else None for value in map(_plain, _plain(series.values))]
     if not isinstance(series.values, Array):
         return values
+    # A larger float may be an int that was rounded. One of unknown width is held to 32 bits.
+    width = getattr(getattr(series.values, "dtype", series.values), "itemsize", 4)
+    exact_below = {2: 2**11, 4: 2**24}.get(width, 2**53)
     # One NaN turns all ints of an array into floats. A source of floats takes ints too.
-    return [int(it) if isinstance(it, float) and it.is_integer() and abs(it) < 2**53 else it for it in values]
+    return [int(it) if isinstance(it, float) and it.is_integer() and abs(it) < exact_below else it for it in values]
 
 
 def _plain(value: Any) -> Any:

@@ -34,6 +34,8 @@ pub struct Draft<'a> {
     pub unwanted: u64,
     /// How many rows were taken for titles.
     pub titles: u64,
+    /// Some time has a dash that begins its end, and no offset.
+    pub has_ranges: bool,
     pub ignored_meters: BTreeSet<String>,
     is_played: bool,
     place: Place,
@@ -68,6 +70,7 @@ impl<'a> Draft<'a> {
             problems,
             unwanted: 0,
             titles: 0,
+            has_ranges: false,
             ignored_meters,
             is_played,
             place,
@@ -140,7 +143,7 @@ impl<'a> Draft<'a> {
     pub fn finish<'s>(mut self, signals: &'s [SignalInfo]) -> Result<Sheet<'s>> {
         self.problems.check()?;
         self.refuse_blanks(signals);
-        let Self { unwanted, titles, ignored_meters, first_meters, shelf, doubts, mut settled, .. } = self;
+        let Self { unwanted, titles, has_ranges, ignored_meters, first_meters, shelf, doubts, mut settled, .. } = self;
         doubts.settle(&mut settled)?;
         let Settled { options, entries, gaps, mut problems } = settled;
         let (rows, summary) = sift(entries.finish()?, signals, &mut problems)?;
@@ -148,7 +151,16 @@ impl<'a> Draft<'a> {
         ensure!(self.place.rows_before > 0 || unwanted == 0, "--only matches no meter of the file");
         let selection = Selection { only: options.only.iter().cloned().collect(), ignored_meters };
         let left_out = LeftOut { gaps, unwanted, titles, superseded: summary.superseded, is_cut: false };
-        Ok(Sheet { rows, summary, first_meters: first_meters.latest_first(), shelf, signals, selection, left_out })
+        Ok(Sheet {
+            rows,
+            summary,
+            first_meters: first_meters.latest_first(),
+            shelf,
+            signals,
+            selection,
+            left_out,
+            was_read_otherwise: has_ranges,
+        })
     }
 
     /// A cell that is empty where others are filled was most likely meant to repeat the one above it.

@@ -6,7 +6,7 @@ use super::marks::{wide_hash, writer_of};
 use super::notes::{Notes, amend};
 use super::record::Record;
 use super::{Content, Import};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
@@ -24,6 +24,23 @@ impl Edition {
         let path = path.canonicalize().unwrap_or_else(|_| path.into());
         Ok(Self { path: wide_hash(&path.to_string_lossy()) as u64, content: content.hash()? })
     }
+}
+
+/// For a file whose rows fit none of the `records`. Refuses it if an earlier release may have made other readings of it.
+pub fn check_rereading(import: &Import<'_>, records: &[Record], selection: u64) -> Result<()> {
+    let Import { sheet, name, edition, answers, .. } = *import;
+    let is_same_file = |record: &Record| {
+        record.edition.content == edition.content && record.selection == selection && record.rows(RowKind::Reading) > 0
+    };
+    let is_answered = answers.all_new || answers.imported_through.is_some();
+    ensure!(
+        !sheet.was_read_otherwise || is_answered || !records.iter().any(is_same_file),
+        "this file gave other readings when it was imported as {name:?}, by an earlier release or with other flags, \
+         so nothing was imported now.\n\
+         To import it anew, give it another --name. First withdraw the readings that had other times, or both count.\n\
+         With --created it outranks its corrections, so import those again too, with later times."
+    );
+    Ok(())
 }
 
 /// Comes before any row is saved.

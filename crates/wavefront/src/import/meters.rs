@@ -97,7 +97,7 @@ impl<'a> Meters<'a> {
     fn find_in(&mut self, source: &'a SignalInfo, name: &str, key_cell: &str, numbers: Numbers) -> Result<Meter<'a>> {
         let name = name.trim();
         let is_digits = key_cell.bytes().all(|byte| byte.is_ascii_digit());
-        let is_named = !is_digits && is_key_name(key_cell);
+        let is_named = !is_digits && is_key_name(key_cell) || self.are_uuids && !key_cell.is_empty();
         let label = if key_cell.is_empty() { name } else { key_cell };
         let told_key = matching(&self.options.key, label);
         let key = match told_key {

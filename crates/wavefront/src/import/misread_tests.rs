@@ -42,6 +42,27 @@ fn no_row_vanishes_between_stray_quotes() {
 }
 
 #[test]
+fn a_row_without_a_value_hides_no_stray_quote() {
+    for (first, second) in [("", "7"), ("5", ""), ("", "")] {
+        let file = format!("key,time,value,note\n1,1799190000,{first},\"\n1,1799193600,{second},\"\n");
+        is_refused(&file, "--source dial --ignore note", "a quote is not closed");
+    }
+}
+
+#[test]
+fn what_only_resembles_a_misread_file_is_read() {
+    for file in [
+        "date,zone,value\n2027-01-05,-05:00,1",
+        "start,end,value\n2027-01-05 00:00-05:00,2027-01-06 00:00-05:00,1",
+        "source,time,value,note\nM1,2027-01-05T05:00Z,1,\"J Doe\nFlat 1, High St, Leeds\"",
+        "Account,12345,Meter,678\nFrom,2027-01-05,Days,31\ntime,value\n2027-01-05T05:00Z,1",
+    ] {
+        let flags = if file.contains("note") { "--source live --key M1=0 --ignore note" } else { "--source live" };
+        means(file, flags, &["live 0 1 2027-01-05 05:00"]);
+    }
+}
+
+#[test]
 fn of_joined_files_none_passes_for_the_titles_of_another() {
     let nem12 = "100,NEM12,202701070900\n200,N,E1,1,E1,N1,S1,Wh,720,\n300,20270105,1,2,A,,,,\n900\n";
     let files = [
@@ -160,6 +181,8 @@ fn day(count: usize, quality: &str, updated: &str) -> String {
 #[test]
 fn a_nem12_day_needs_a_time_that_ranks_it() {
     is_refused(&day(2, "A", ""), CHANNEL, "--created");
+    is_refused(&day(2, "N", ""), &format!("{CHANNEL} --withdraw-gaps"), "--created");
+    means(&day(2, "N", ""), CHANNEL, &["2 gaps"]);
     is_refused(&format!("100,NEM12,202701070900\n{0}{0}", day(2, "A", "")), CHANNEL, "line 6");
     let signals = signals();
     let sheet = sheet(&day(2, "A", ""), &format!("{CHANNEL} --created 202701060900"), false, &signals).unwrap();
@@ -174,6 +197,8 @@ fn a_nem12_day_may_be_revised_or_withdrawn_in_other_intervals() {
     is_refused(&joined, &format!("{CHANNEL} --no-spans"), "intervals of different lengths");
     for count in [48, 96, 288] {
         assert_eq!(lengths(&day(count, "N", "20270106090000"), &format!("{CHANNEL} --withdraw-gaps")), [0; 288]);
+        let plain = "--source live --key N/E1=0 --unit Wh --withdraw-gaps";
+        assert_eq!(lengths(&day(count, "N", "20270106090000"), plain), vec![0; count]);
     }
 }
 

@@ -79,7 +79,10 @@ impl<'a, 's: 'a> Reader<'a, 's> {
         };
         let has_keys = meters.check_keys();
         drop(meters);
-        draft.finish(self.signals).and_then(|sheet| has_keys.map(|()| sheet))
+        let mut sheet = draft.finish(self.signals)?;
+        sheet.was_read_otherwise |=
+            self.options.created.is_some() || self.options.time_zone.is_some() && self.input.has_int96();
+        has_keys.map(|()| sheet)
     }
 
     fn begin(&self) -> (meters::Meters<'a>, draft::Draft<'a>) {

@@ -185,20 +185,25 @@ impl Nem12<'_, '_> {
         let midnight = parsed(record.cell(1), "date", |text| self.midnight(text))?.context("the date is empty")?;
         let (source, key) = (meter.source.id.0.into(), meter.key.unwrap_or(0));
         let updated = cells.get(count + 3).unwrap_or(&"");
-        let revision = parsed(updated, "update time", revision)?.or(self.created).context(
+        let qualities = qualities(cells[count], &events, count)?;
+        let withdraws_gaps = self.options.withdraw_gaps && meter.source.merge != Some(Merge::Sum);
+        let sends_nothing = !withdraws_gaps && qualities.iter().all(|&quality| quality == Quality::Gap);
+        let revision = parsed(updated, "update time", revision)?.or(self.created).or(sends_nothing.then_some(0));
+        let revision = revision.context(
             "neither this day nor its file says when it was made, so nothing tells which other files it revises: \
              give the file's time, as in --created 202701070900",
         )?;
         // Without their ends, intervals of different lengths never replace each other.
         let rank = if self.options.no_spans || meter.source.merge == Some(Merge::Sum) { 0 } else { revision };
         self.days.push([source, key, reading_ms(midnight)?, rank, record.line, minutes as u64]);
-        let withdraws_gaps = self.options.withdraw_gaps && meter.source.merge != Some(Merge::Sum);
+        // Each withdrawal takes one of the places that a source without `per` remembers.
+        let step = if meter.source.per.is_some() { STEP_MINUTES } else { minutes };
         let numbers = Numbers { shift, ..self.numbers };
-        for (place, quality) in qualities(cells[count], &events, count)?.into_iter().enumerate() {
+        for (place, quality) in qualities.into_iter().enumerate() {
             let start = midnight.checked_add(SignedDuration::from_mins((place * minutes) as i64))?;
             if quality == Quality::Gap && withdraws_gaps {
                 // Earlier files may have had other intervals. A withdrawal without an end takes all that begin with it.
-                for minute in (0..minutes).step_by(STEP_MINUTES) {
+                for minute in (0..minutes).step_by(step) {
                     let stamp = Some(Stamp::at(reading_ms(start + SignedDuration::from_mins(minute as i64))?));
                     draft.push(meter, Said { line: record.line, stamp, revision, value: None, quality })?;
                 }

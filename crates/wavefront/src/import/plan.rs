@@ -150,7 +150,7 @@ impl<'a> Planner<'a> {
         })
     }
 
-    fn selection(&self) -> u64 {
+    pub fn selection(&self) -> u64 {
         wide_hash(&(&self.sheet.selection.only, &self.sheet.selection.ignored_meters)) as u64
     }
 }

@@ -6,7 +6,7 @@
 use super::Sheet;
 use super::agenda::{Agenda, Sent};
 use super::aside::{Findings, Listing};
-use super::edits::{Edition, note_edition};
+use super::edits::{Edition, check_rereading, note_edition};
 use super::entry::RowKind;
 use super::likeness::{Likeness, leave_marks};
 use super::notes::Notes;
@@ -114,6 +114,9 @@ impl Import<'_> {
                 inherited = past::record(self).await?;
             }
             place = if inherited.is_none() { shared? } else { None };
+        }
+        if place.is_none() && inherited.is_none() {
+            check_rereading(self, records, planner.selection())?;
         }
         let mut record = inherited.or(place.map(|place| records[place].clone())).unwrap_or_default();
         if answers.all_new && is_first {

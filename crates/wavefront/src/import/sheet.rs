@@ -20,6 +20,8 @@ pub struct Sheet<'a> {
     /// Rising.
     pub(super) signals: &'a [SignalInfo],
     pub(super) selection: Selection,
+    /// Releases up to 0.4.0 may have given its rows other times or revisions.
+    pub(super) was_read_otherwise: bool,
     pub left_out: LeftOut,
 }
 

@@ -30,6 +30,8 @@ pub struct Stamps<'a> {
     /// Where those of the present row begin.
     first: usize,
     pub shown: Shown,
+    /// Some dash was read as the start of an end.
+    pub has_ranges: bool,
     rows_with_clock: u64,
     of_rows: Midnights,
 }
@@ -64,6 +66,7 @@ impl<'a> Stamps<'a> {
             known: Vec::new(),
             first: 0,
             shown,
+            has_ranges: false,
             rows_with_clock: 0,
             of_rows: Midnights::default(),
         })
@@ -89,6 +92,9 @@ impl<'a> Stamps<'a> {
         self.shown.dash = self.shown.dash.max(time(header, row, &header.readings[0]).ok().and_then(dash));
         let of_clock = header.clock().and_then(|role| Dashed::of_clock(header.cell(row, role))?.shows(None));
         self.shown.dash = self.shown.dash.max(of_clock);
+        // An end that stands beside its start is no range itself.
+        let end = Dashed::of(header.cell(row, Role::End)).filter(|_| header.clock() != Some(Role::End));
+        self.shown.dash = self.shown.dash.max(end.map(|_| Dash::Offset));
         let role = header.clock().filter(|role| matches!(role, Role::Hour | Role::Time));
         let clock = role.and_then(|role| times::time_of_day(header.cell(row, role)));
         self.of_rows = self.of_rows.with(clock);
@@ -140,6 +146,7 @@ impl<'a> Stamps<'a> {
             Some([start, end]) => (start.into(), end),
             None => (time, String::new()),
         };
+        self.has_ranges |= !own_end.is_empty();
         let end = Some(end(header, row, column)).filter(|end| !end.is_empty()).unwrap_or(&own_end);
         ensure!(
             end.is_empty() || self.options.interval_end.is_none_or(|length| length.is_zero()),

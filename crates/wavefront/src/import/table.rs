@@ -35,6 +35,7 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
         if std::mem::replace(&mut spelling, shown) == shown {
             titles::check(heads, |line| table.titles.iter().any(|title| title.line == line))?;
             table.stamps.check_hours()?;
+            draft.has_ranges = table.stamps.has_ranges;
             draft.ignored_meters = header.ignored_meters(options).collect();
             return Ok((meters, draft));
         }
@@ -131,7 +132,18 @@ impl Table<'_, '_> {
 
     /// Up to two. Stray quotes make one cell of all the rows between them.
     fn lines_with_readings(&mut self, row: &Row) -> usize {
-        row.lines(self.header.separator).filter(|line| self.looks_like_readings(line)).take(2).count()
+        row.lines(self.header.separator).filter(|line| self.looks_like_row(line)).take(2).count()
+    }
+
+    /// Of a line within a row. One without a value counts too, since it may withdraw a reading.
+    fn looks_like_row(&mut self, line: &Row) -> bool {
+        let header = self.header;
+        let has_time = matches!(self.stamps.read(line, &header.readings[0]), Ok(Some(_)));
+        let is_gap = |cell: &str| values::is_gap(cell, "float");
+        let has_gap = header.readings.iter().any(|it| it.place < line.cells().len() && is_gap(line.cell(it.place)));
+        // Where the flags give any name a source, a name proves nothing.
+        let needs_time = header.is_dated() && header.has(Role::Source) && self.meters.source("").is_ok();
+        has_time && has_gap || (has_time || !needs_time) && self.looks_like_readings(line)
     }
 
     /// The meter's name and its key's cell. Where nothing else names the source, the meter's number does.

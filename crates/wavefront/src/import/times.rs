@@ -275,9 +275,10 @@ impl Times {
             // `%Y` takes the "27" of 27/01/05 too.
             let is_sound = |local: &DateTime| local.year() >= 1000 && (day_end.is_none() || local.time() == Time::MIN);
             // In 20270105-0800, that is a time of day.
-            let has_odd_offset = fields
-                .offset()
-                .is_some_and(|it| it.is_negative() && (fields.hour().is_none() || !is_offset(-it.seconds())));
+            let is_joined = |(date, _): (&str, _)| date.ends_with(|c: char| c.is_ascii_digit());
+            let is_clock = || fields.hour().is_none() && text.rsplit_once('-').is_some_and(is_joined);
+            let has_odd_offset =
+                fields.offset().is_some_and(|it| it.is_negative() && (is_clock() || !is_offset(-it.seconds())));
             Some((place, fields.to_datetime().ok().filter(|it| is_sound(it) && !has_odd_offset)?, fields.offset()))
         };
         let Some((place, local, offset)) = self.formats.iter().enumerate().find_map(fit) else {

@@ -8,11 +8,20 @@ use anyhow::{Result, bail};
 pub fn check(heads: &[Head], is_title: impl Fn(u64) -> bool) -> Result<()> {
     for Head { rows, .. } in heads {
         let figures = Vec::from_iter(rows.iter().filter(|row| is_title(row.line) && has_figures(row)));
-        if let Some([first, _]) = figures.windows(2).find(|pair| pair[0].cells().len() == pair[1].cells().len()) {
+        if let Some([first, _]) = figures.windows(2).find(|pair| are_alike(pair[0], pair[1])) {
             return refuse(first.line);
         }
     }
     Ok(())
+}
+
+/// No column of a table has both a number and a date.
+fn are_alike(one: &Row, other: &Row) -> bool {
+    let is_date = |cell: &str| {
+        cell.len() == "2027-01-05".len() && cell.split(['-', '/', '.']).filter(|part| is_number(part)).count() == 3
+    };
+    let differ = |(one, other)| is_number(one) && is_date(other) || is_date(one) && is_number(other);
+    one.cells().len() == other.cells().len() && !one.cells().zip(other.cells()).any(differ)
 }
 
 pub fn refuse(line: u64) -> Result<()> {

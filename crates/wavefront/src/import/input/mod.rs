@@ -141,6 +141,10 @@ impl Input {
         if let Self::Parquet(table) = self { &table.columns } else { &[] }
     }
 
+    pub fn has_int96(&self) -> bool {
+        matches!(self, Self::Parquet(table) if table.has_int96())
+    }
+
     /// Those that may be the header, and one more. With the wrong separator they may end early.
     pub fn heads(&self) -> Vec<Head> {
         let (separators, count) = match self {

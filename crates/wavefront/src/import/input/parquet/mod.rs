@@ -18,10 +18,10 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::arrow::{
     ARROW_SCHEMA_META_KEY, FieldLevels, ProjectionMask, parquet_to_arrow_field_levels, parquet_to_arrow_schema,
 };
-use parquet::basic::{LogicalType, Type};
+use parquet::basic::{ConvertedType, LogicalType, Type};
 use parquet::file::metadata::FileMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
-use parquet::schema::types::{ColumnDescriptor, TypePtr};
+use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, Type as Node, TypePtr};
 use std::fs::File;
 
 pub const MAGIC: &[u8] = b"PAR1";
@@ -52,8 +52,14 @@ impl Table {
         });
         let columns: Vec<_> = columns.collect::<Option<_>>().context(DAMAGED)?;
         let readable = (0..columns.len()).filter(|&place| columns[place].is_readable());
+        let schema = &SchemaDescriptor::new(with_text_as_bytes(&schema.root_schema_ptr()).context(DAMAGED)?);
         let levels = parquet_to_arrow_field_levels(schema, ProjectionMask::leaves(schema, readable), Some(&hints));
         Ok(Self { levels: levels.context(DAMAGED)?, file, columns })
+    }
+
+    pub fn has_int96(&self) -> bool {
+        let columns = self.file.metadata().file_metadata().schema_descr().columns();
+        columns.iter().any(|column| column.physical_type() == Type::INT96)
     }
 
     pub fn print(&self, out: &mut RowWriter) -> Result<()> {
@@ -92,6 +98,21 @@ impl Table {
         ensure!(line as i64 == all, "it has {line} of its {all} rows");
         Ok(())
     }
+}
+
+/// The decoder fails on text that is not UTF-8, even in a column that nothing reads.
+fn with_text_as_bytes(stored: &TypePtr) -> Result<TypePtr> {
+    Ok(match &**stored {
+        Node::GroupType { basic_info, fields } => {
+            let fields = fields.iter().map(with_text_as_bytes).collect::<Result<_>>()?;
+            Node::GroupType { basic_info: basic_info.clone(), fields }.into()
+        }
+        Node::PrimitiveType { basic_info, .. } if basic_info.converted_type() == ConvertedType::UTF8 => {
+            let bytes = Node::primitive_type_builder(basic_info.name(), Type::BYTE_ARRAY);
+            bytes.with_repetition(basic_info.repetition()).build()?.into()
+        }
+        Node::PrimitiveType { .. } => stored.clone(),
+    })
 }
 
 /// What to decode these fields as: times as their writer had them, and all else in its plainest type.

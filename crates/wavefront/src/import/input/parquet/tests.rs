@@ -152,6 +152,16 @@ fn a_uuid_has_the_key_of_its_text_or_the_one_that_it_had() {
 }
 
 #[test]
+fn a_uuid_needs_no_letters_and_ignored_text_no_utf8() {
+    let fields = "required fixed_len_byte_array(16) meter (UUID); required binary town (STRING); required int32 value;";
+    let meter = column("meter", FixedSizeBinaryArray::try_from_iter([[0x11_u8; 16]].into_iter()).unwrap());
+    let town = column("town", BinaryArray::from_iter_values([b"Troms\xf8"]));
+    let file = declared(fields, &[meter, town, column("value", Int32Array::from(vec![5]))]);
+    let read = understood(&file, "--source dial --hash-keys=names --ignore town").unwrap();
+    assert_eq!(read, [format!("dial {} 5", key_of("11111111-1111-1111-1111-111111111111"))]);
+}
+
+#[test]
 fn int96_is_utc_only_if_its_writer_is_known_to_store_that() {
     let file = |key: &str, value: String| {
         let schema = parse_message_type("message file { required int96 time; required int32 value; }").unwrap();
