@@ -1,11 +1,12 @@
 //! Readers that wait for one feed or share it, in groups that get the very same frames.
 
-use super::readers::InterestId;
 use crate::protocol::block::NamedReader;
 use crate::protocol::{Frame, RequestId, Selection};
 use crate::types::Wave;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
+
+pub type InterestId = u64;
 
 pub struct Reader {
     pub id: RequestId,

@@ -1,9 +1,8 @@
 //! Deals a feed's frames out to its readers. A frame costs only as much as the groups that it concerns.
 
 use super::HubOutput;
-use super::audience::{Audience, Group};
+use super::audience::{Audience, Group, InterestId};
 use super::line::Plan;
-use super::readers::InterestId;
 use super::renumbering::Renumbering;
 use super::snapshot::Snapshot;
 use crate::protocol::feeds::FeedId;

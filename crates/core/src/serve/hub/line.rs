@@ -2,8 +2,7 @@
 //!
 //! A reader joins those that wait for the same, so the longer a line rests, the more each feed serves.
 
-use super::audience::{Audience, Group};
-use super::readers::InterestId;
+use super::audience::{Audience, Group, InterestId};
 use crate::program::plan::CellId;
 use crate::protocol::Selection;
 use crate::protocol::feeds::{FeedRequest, Wish};

@@ -1,5 +1,6 @@
 //! Who reads what. Readers with the same selection have one *interest*, which is resolved and counted once.
 
+use super::audience::InterestId;
 use super::renumbering::Renumbering;
 use super::sinks::Sink;
 use crate::program::Program;
@@ -17,7 +18,6 @@ const SIGNALS_MAX: usize = 1 << 20;
 const GRAPHS_MAX: usize = 4;
 const KEYS_MAX: usize = 1000;
 
-pub type InterestId = u64;
 type Holder = Option<Arc<str>>;
 
 #[derive(Default)]
