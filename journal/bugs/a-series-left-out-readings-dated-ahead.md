@@ -6,6 +6,6 @@
 
 **Cause.** A series read only the readings that count, and not those that wait for their time.
 
-**Fix.** Those are rows too, though not yet growth. The simulator's oracle now demands them.
+**Fix.** Those are rows too, though not yet growth. The simulator's oracle now demands them. It showed that the first fix went by a waiting reading's count, which is decided only when it is due, and stopped at a waiting withdrawal.
 
 **Test.** `a_reading_that_is_dated_ahead_is_one_row_before_its_time_and_after`.

@@ -6,7 +6,7 @@ use crate::engine::pieces;
 use crate::metering::amounts::Amounts;
 use crate::metering::piece::Piece;
 use crate::source::HeldFacts;
-use crate::store::{Lost, Sample, Series, samples};
+use crate::store::{Datum, Lost, Sample, Series, samples};
 use crate::{Data, Error, Graph, Result, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -231,7 +231,9 @@ impl<'a> Sheet<'a> {
     /// Likewise for the readings that wait for their time. They are no growth yet.
     pub fn read_held(&mut self, held: &HeldFacts, of_key: u64, key: u64) {
         if self.query.step_ms.is_none() && !self.query.times.is_empty() {
-            let data = held.within(of_key, self.query.times.start..=self.query.times.end - 1).cloned();
+            let data = held.within(of_key, self.query.times.start..=self.query.times.end - 1);
+            // A reading's count is decided only when it is due. Until then, its value tells whether it is withdrawn.
+            let data = data.filter(|it| it.value.is_some()).map(|it| Datum { count: it.count.max(1), ..it.clone() });
             samples(data).for_each(|sample| self.push(key, reading(sample)));
         }
     }

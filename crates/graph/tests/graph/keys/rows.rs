@@ -12,6 +12,8 @@ fn a_reading_that_is_dated_ahead_is_one_row_before_its_time_and_after() {
     let source = |name| json!({"name": name, "ahead_ms": 2 * DAY});
     let mut rig = KeyedRig::new(&[source("spot"), per("meter", source("plan"))]);
     rig.write("spot", 0, 5, Some(NOW + DAY)).write("plan", 7, 5, Some(NOW + DAY));
+    // A withdrawal that waits hides no later reading.
+    rig.write("spot", 0, json!(null), Some(NOW + DAY / 2)).write("plan", 7, json!(null), Some(NOW + DAY / 2));
     for now_ms in [NOW, NOW + 2 * DAY] {
         rig.wave(now_ms);
         for (name, key) in [("spot", None), ("plan", Some(7)), ("plan", None)] {
