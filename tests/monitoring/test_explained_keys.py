@@ -44,3 +44,20 @@ def test_a_bill_leads_to_an_old_price_and_a_group_to_its_own_keys(tmp_path: Path
             assert writes_behind(node, f"bill/{price}", 7) == [(source, "market", 0)]
         send(node, "meters", [{"source": "load", "key": key, "value": 1} for key in range(200)])
         assert writes_behind(node, "zone/load", 1) == [("load", "meters", 199)]
+
+
+def test_a_group_lists_the_late_amount_of_a_former_member(tmp_path: Path) -> None:
+    start_ms = int(time.time() * 1000) - 3 * HOUR_MS
+    graph = {
+        "keys": GRAPH["keys"],
+        "sources": [{"name": "zone_of", "per": "meter"}, {"name": "used", "per": "meter", "merge": "sum"}],
+        "reactors": [
+            by_meter("total", "total", "used"),
+            {"name": "zone/used", "kind": "group_sum", "per": "zone", "inputs": ["zone_of", "total"]},
+        ],
+    }
+    with cluster(tmp_path, 1, graph) as [node]:
+        send(node, "map", [reading(key, zone, start_ms, "zone_of") for key, zone in [(1, 1), (2, 1), (3, 2)]])
+        send(node, "move", [reading(2, 2, start_ms + 2 * HOUR_MS, "zone_of")])
+        send(node, "late", [reading(key, 5, start_ms + HOUR_MS, "used") for key in [1, 2, 3]])
+        assert sorted(writes_behind(node, "zone/used", 1)) == [("used", "late", 1), ("used", "late", 2)]

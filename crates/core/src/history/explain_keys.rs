@@ -1,8 +1,9 @@
 //! What an explanation shows of signals with `per`.
 
 use super::playback::Evaluator;
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_graph::{Graph, KeyDelta, KeyMap, SignalId, Update, Value};
+use wavefront_graph::{Graph, KeyDelta, KeyMap, SeriesQuery, SeriesRow, SignalId, Update, Value};
 
 /// Of a signal of which every key may matter, as behind a group.
 const KEYS_MAX: usize = 100;
@@ -15,13 +16,17 @@ pub struct ByKey<'a> {
     dated: BTreeSet<SignalId>,
     /// Those of them by whose past a keyed total may be priced.
     repriced: BTreeSet<SignalId>,
+    /// By key space and key, the earliest date among this wave's updates.
+    since_ms: BTreeMap<Option<&'a str>, BTreeMap<u64, u64>>,
+    /// By mapping and group, the [former members](Self::former_members) that have been looked for.
+    former: RefCell<BTreeMap<(SignalId, u64), BTreeSet<u64>>>,
 }
 
 /// The keys of a signal that matter to what is explained.
 #[derive(Clone, Copy)]
 pub enum Focus {
     Key(u64),
-    /// Those that this mapping puts in this group, before the wave or after it.
+    /// Those that this mapping puts in this group, before the wave or after it, or whose late updates may go there.
     Group(SignalId, u64),
 }
 
@@ -30,15 +35,31 @@ fn target(mapped: Option<&Value>) -> Option<u64> {
     if let Some(&Value::Int(to)) = mapped { to.try_into().ok() } else { None }
 }
 
+fn names(mapped: Option<&Value>, group: u64) -> bool {
+    target(mapped).unwrap_or(u64::MAX) == group
+}
+
 impl<'a> ByKey<'a> {
     pub fn before_wave(graph: &'a Graph, evaluator: &Evaluator) -> Self {
         let before = graph.parted_ids().map(|signal| (signal, evaluator.frozen_parts(signal))).collect();
-        Self { graph, before, updated: BTreeSet::new(), dated: BTreeSet::new(), repriced: BTreeSet::new() }
+        Self {
+            graph,
+            before,
+            updated: BTreeSet::new(),
+            dated: BTreeSet::new(),
+            repriced: BTreeSet::new(),
+            since_ms: BTreeMap::new(),
+            former: RefCell::default(),
+        }
     }
 
     pub fn note_update(&mut self, source: SignalId, update: &Update) {
         self.updated.extend(self.graph.space(source).map(|_| (source, update.key)));
         self.dated.extend(update.at_ms.map(|_| source));
+        if let Some(at_ms) = update.at_ms {
+            let since_ms = self.since_ms.entry(self.graph.per(source)).or_default().entry(update.key).or_insert(at_ms);
+            *since_ms = at_ms.min(*since_ms);
+        }
     }
 
     /// Once all updates are noted. A price's past changes with that of any level behind it, though no value may.
@@ -90,16 +111,63 @@ impl<'a> ByKey<'a> {
         }
         // Likewise, an old amount is priced by a former mapping.
         let is_cause = |&to: &u64| !self.is_repriced(input) || self.is_moved(evaluator, input, to, &[]);
-        target(evaluator.key_value(mapping, key)).filter(is_cause).map(Focus::Key)
+        let to = target(evaluator.key_value(mapping, key)).filter(is_cause)?;
+        if let Some(dated) = self.since_ms.get(&self.graph.per(input)) {
+            let is_other =
+                |row: &SeriesRow| target(Some(&row.value)).is_some_and(|it| it != to && dated.contains_key(&it));
+            let mut has_other = false;
+            let known_ms =
+                self.read_past(evaluator, mapping, Some(key), |_, rows| has_other |= rows.iter().any(is_other));
+            if has_other || dated.values().any(|&since_ms| since_ms < known_ms) {
+                return None;
+            }
+        }
+        Some(Focus::Key(to))
+    }
+
+    /// Gives each key's readings of a mapping, and tells from which time on none are lacking.
+    fn read_past(
+        &self,
+        evaluator: &Evaluator,
+        mapping: SignalId,
+        key: Option<u64>,
+        mut each: impl FnMut(u64, &[SeriesRow]),
+    ) -> u64 {
+        let Ok(query) = SeriesQuery::new(self.graph, mapping, key, 0..u64::MAX, None) else { return u64::MAX };
+        let (mut extract, mut next, mut known_ms) = (evaluator.extract(&query), Some((0, 0)), 0);
+        while let Some(place) = next {
+            let Ok((page, after)) = extract.page(place) else { return u64::MAX };
+            page.keys.iter().for_each(|(key, rows)| each(*key, rows));
+            (next, known_ms) = (after, known_ms.max(page.forgotten_until_ms.unwrap_or(0)));
+        }
+        known_ms
+    }
+
+    /// The keys with a dated update in this wave that may once have been in the group.
+    fn former_members(&self, evaluator: &Evaluator, mapping: SignalId, group: u64) -> BTreeSet<u64> {
+        let mut members = BTreeSet::new();
+        let Some(dated) = self.since_ms.get(&self.graph.per(mapping)) else { return members };
+        let initial = Some(self.graph.initial(mapping)).filter(|_| !self.graph.options(mapping).starts_empty);
+        let known_ms = self.read_past(evaluator, mapping, None, |key, rows| {
+            let Some(&since_ms) = dated.get(&key) else { return };
+            let first = rows.first().is_none_or(|row| since_ms <= row.at_ms).then_some(initial);
+            let mut past = rows.iter().map(|row| Some(&row.value)).chain(first);
+            members.extend(past.any(|mapped| names(mapped, group)).then_some(key));
+        });
+        members.extend(dated.iter().filter(|&(_, &since_ms)| since_ms < known_ms).map(|(&key, _)| key));
+        members
     }
 
     pub fn is_in(&self, evaluator: &Evaluator, focus: Option<Focus>, key: u64) -> bool {
         match focus {
             None => true,
             Some(Focus::Key(own)) => key == own,
-            Some(Focus::Group(mapping, group)) => [self.before(mapping, key), evaluator.key_value(mapping, key)]
-                .into_iter()
-                .any(|mapped| target(mapped).unwrap_or(u64::MAX) == group),
+            Some(Focus::Group(mapping, group)) => {
+                let find = || self.former_members(evaluator, mapping, group);
+                names(self.before(mapping, key), group)
+                    || names(evaluator.key_value(mapping, key), group)
+                    || self.former.borrow_mut().entry((mapping, group)).or_insert_with(find).contains(&key)
+            }
         }
     }
 

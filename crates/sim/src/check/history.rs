@@ -5,7 +5,7 @@ use crate::report::{Promise, Violation};
 use crate::time::{Micros, seconds};
 use serde_json::json;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use wavefront_core::Wave;
 use wavefront_core::history::{Account, Archive, Explanation, Written};
 use wavefront_graph::{Engine, KeyedParts, Kinds, SignalId, Value};
@@ -17,6 +17,8 @@ pub(crate) struct Explained {
     pub found: Arc<Explanation>,
     /// If it is of the last change: the signal has had no later one up to this wave.
     pub steady_through: Wave,
+    /// The oracle's values before the wave. Only the wave decides which keys are explained.
+    pub keys_before: OnceLock<BTreeMap<(SignalId, u64), Value>>,
 }
 
 pub(crate) struct Exported {
@@ -197,7 +199,9 @@ mod tests {
             alarm: None,
             signals: chain.iter().enumerate().map(account).collect(),
         });
-        Explained { at: 0, node: 0, found, steady_through: 0 }.check_after(1, &oracle, &changed, Vec::new).is_ok()
+        Explained { at: 0, node: 0, found, steady_through: 0, keys_before: OnceLock::new() }
+            .check_after(1, &oracle, &changed, Vec::new)
+            .is_ok()
     }
 
     #[test]

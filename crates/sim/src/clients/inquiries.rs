@@ -131,5 +131,11 @@ fn on_explained(env: &mut ClientEnv, node: usize, found: Arc<Explanation>, stead
         on_explained(env, node, why.into(), 0);
     }
     env.ledger.on_wave(env.stage, found.wave, found.time_ms);
-    env.ledger.explanations.push(Explained { at: env.stage.now, node, found, steady_through });
+    env.ledger.explanations.push(Explained {
+        at: env.stage.now,
+        node,
+        found,
+        steady_through,
+        keys_before: Default::default(),
+    });
 }

@@ -272,6 +272,16 @@ impl Oracle {
         self.state.shown.get(id.index())?.values.get(&key)
     }
 
+    pub fn key_values(&self, id: SignalId) -> impl Iterator<Item = (&u64, &Value)> {
+        self.state.shown.get(id.index()).into_iter().flat_map(|shown| shown.values.iter())
+    }
+
+    /// The reading of a keyed source that holds at this time.
+    pub fn reading_at(&self, source: SignalId, key: u64, at_ms: u64) -> Option<&Value> {
+        let meter = self.state.scene()?.facts.written[source.index()].meters.get(&key)?;
+        meter.as_of(Moment::dated(at_ms), revised::Scope::All)?.value.as_ref()
+    }
+
     /// Invoices, latches and what rests on keys have the witness's values. This tells of the first that the facts did not allow.
     pub fn fault(&self) -> Option<&str> {
         self.keys.fault.as_deref()
