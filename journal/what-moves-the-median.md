@@ -11,8 +11,8 @@ The median steps ahead at once only to a time that it has a recorded reason to e
 | Expected | For how long |
 |---|---|
 | Up to the latest clock that was heard, while the median is only a lower bound | Until a majority agrees, or all are heard. Meanwhile heartbeats carry no time to hand on |
-| The time from which the clocks were set back | As long as they had kept it in this term, and a minute at least |
-| Wave time, for a leader that takes over while that is ahead | A minute |
+| The time from which the clocks were set back | As long as they had kept it in this term, and a minute at least. Unless they had jumped to it, also until they catch up with wave time |
+| Wave time, or the time that it saw the clocks leave, for a leader that takes over while wave time is ahead | Until the clocks catch up, and a minute at least. [A minute alone was too short](bugs/repaired-clocks-set-readings-aside.md) |
 
 At an election each voter vouches for the later of its two clocks, and the leader takes what a majority vouches for. A voter without a reading of its own vouches for
 eight ninths of the time without a leader by the best reading, which no slew can overstate. No message has changed.

@@ -28,11 +28,17 @@ pub struct Timekeeper {
     sunk_us: Micros,
     /// Wave time less the clocks, as the leader last told.
     pub ahead_ms: i64,
+    /// The time from which the clocks were set back, less the steady clock. Wave time falls ever further behind that.
+    pub former_ms: Option<i64>,
 }
 
 impl Timekeeper {
     /// The estimate begins with a heartbeat that the wall clock bears out, and sinks no faster than a clock slews.
     pub fn on_heartbeat(&mut self, cx: &Context, reading: ClockReading, ahead_ms: i64) {
+        self.former_ms.take_if(|_| self.ahead_ms != 0 && ahead_ms == 0);
+        if let Some(kept) = self.kept.filter(|kept| kept.set_back < reading.set_back) {
+            self.former_ms = self.former_ms.filter(|_| self.ahead_ms > 0).max(Some(kept.ms));
+        }
         self.ahead_ms = ahead_ms;
         self.kept.take_if(|kept| kept.set_back < reading.set_back || reading == reading.voided());
         // The heartbeats that end a long silence may be as old as that.

@@ -131,3 +131,30 @@ fn after_a_restart_the_first_wave_waits_for_the_clock_that_decides() {
         fault = [{ at = 1, do = "kill", nodes = "all", for = 5 }, { at = 2, do = "clock-jump", nodes = "any", by = -21600 }]"#;
     (0..8).for_each(|seed| _ = run(scenario, 500, seed));
 }
+
+fn assert_repair_is_followed_at_once(restart: &str) {
+    let scenario = format!(
+        r#"
+        nodes = 3
+        seconds = 76
+        fault = [{{ at = 2, do = "clock-jump", nodes = "all", by = -3600, for = 70 }}, {{ do = "kill", {restart} }}]"#
+    );
+    assert_eq!(run(&scenario, 500, 0).0.counters.get("clocks_jumped"), 0, "the repair was doubted");
+}
+
+#[test]
+fn a_new_leader_follows_clocks_that_are_repaired_after_over_a_minute() {
+    assert_repair_is_followed_at_once("at = 1.9, nodes = 'all', for = 0.2");
+}
+
+/// An open bug: only wave time outlasts the restart. That has run slowly, and understates the time that the clocks left.
+#[test]
+#[should_panic(expected = "the repair was doubted")]
+fn nodes_that_restart_long_after_a_step_back_follow_the_repair() {
+    assert_repair_is_followed_at_once("at = 40, nodes = 'all', for = 1");
+}
+
+#[test]
+fn a_leader_elected_long_after_a_step_back_follows_the_repair() {
+    assert_repair_is_followed_at_once("at = 40, nodes = 'leader', for = 1");
+}

@@ -122,7 +122,8 @@ impl Leader {
             }
         }
         peers.find_near();
-        let (clocks, programs, tempo) = (tally.clocks.clone(), follower.programs().cloned().collect(), cx.tempo);
+        let (mut clocks, programs, tempo) = (tally.clocks.clone(), follower.programs().cloned().collect(), cx.tempo);
+        clocks.former_ms = follower.time.former_ms;
         let start = TermStart { roster, peers, checkpoint, blocks, saved, clocks, programs, view, tempo };
         let mut leader = Self { timeline: Timeline::new(cx, campaign, next_wave), ..Self::new(cx, start)? };
         // Writers have a backlog by now. Until the other disks report, this one stands for them.

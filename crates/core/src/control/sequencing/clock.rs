@@ -16,7 +16,7 @@ use wavefront_graph::WaveTime;
 /// A new leader whose voters' clocks leave the time open waits this long for the others', before it makes a wave.
 const MORE_CLOCKS: Timeout = Timeout::round_trip(300_000);
 /// The pace of wave time while it is ahead: a half, and a margin for the drift of the steady clock.
-const SLOW_PERCENT: u64 = 51;
+pub(super) const SLOW_PERCENT: u64 = 51;
 
 pub struct Clock {
     /// The time of the last wave before this term.

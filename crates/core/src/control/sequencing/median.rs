@@ -4,6 +4,7 @@
 //! out of reach. What a step ahead closes and expires never comes back, so it takes one at once only to a time that it
 //! has had reason to expect.
 
+use super::clock::SLOW_PERCENT;
 use super::poll::{Poll, STEP_MS};
 use crate::context::Context;
 use crate::log::election::campaign::Clocks;
@@ -18,6 +19,11 @@ const INSIST_US: Micros = 60_000_000;
 /// How far the leader's steady clock may take it beyond what a majority has reached.
 const LEAD_MS_MAX: i64 = STEP_MS / 2;
 
+/// How long wave time stays ahead of clocks that are so far behind it.
+fn catch_up_us(behind_ms: i64) -> Micros {
+    behind_ms.unsigned_abs().saturating_mul(100_000) / (100 - SLOW_PERCENT)
+}
+
 /// All its times are offsets from the steady clock.
 #[derive(Default)]
 pub struct Median {
@@ -25,6 +31,8 @@ pub struct Median {
     set_back: Wave,
     /// When it last took a step.
     stepped_us: Micros,
+    /// That step was a jump on which the clocks insisted. Any other time they may have kept since long before this term.
+    has_jumped: bool,
     /// While it is only a lower bound: the latest time that can be right, and when that was so.
     ceiling: Option<(i64, Micros)>,
     /// The times from which it was set back, each with until when the clocks may return to it.
@@ -41,13 +49,16 @@ impl Median {
             Some((best, ms)) => (best.set_back, ms, Some(best.ms).filter(|&best_ms| best_ms > ms + LEAD_MS_MAX)),
             None => (wave, walls.after(logged_ms), walls.latest()),
         };
-        let former = (cx.now.clock_offset_ms(last.time_ms), cx.mono_us() + INSIST_US);
+        let wave_ms = cx.now.clock_offset_ms(last.time_ms);
+        let former_ms = clocks.former_ms.filter(|_| wave_ms > offset_ms + STEP_MS).unwrap_or(wave_ms).max(wave_ms);
+        let former = (former_ms, cx.mono_us() + catch_up_us(wave_ms - offset_ms).max(INSIST_US));
         Self {
             offset_ms,
             set_back,
             stepped_us: cx.mono_us(),
+            has_jumped: false,
             ceiling: ceiling_ms.filter(|_| !walls.bears_out(offset_ms)).map(|ms| (ms, cx.mono_us())),
-            former: Vec::from_iter((former.0 > offset_ms).then_some(former)),
+            former: Vec::from_iter((former_ms > offset_ms).then_some(former)),
             insisted: vec![],
         }
     }
@@ -63,16 +74,18 @@ impl Median {
             target_ms = target_ms.min(reached_ms + LEAD_MS_MAX);
             self.ceiling.get_or_insert((self.offset_ms + STEP_MS, cx.mono_us()));
         }
+        let have_insisted = self.insisted.iter().any(|&(_, us)| cx.since(us) >= INSIST_US);
         let believed_ms = self.believe(cx, target_ms);
         let step_ms = believed_ms - self.offset_ms;
         if step_ms < -STEP_MS {
             self.set_back = wave.max(self.set_back + 1);
             // Of two times, the one that the clocks have kept for longer is the likelier to be right.
-            self.former.push((self.offset_ms, cx.mono_us() + cx.since(self.stepped_us).max(INSIST_US)));
+            let kept_us = cx.since(self.stepped_us).max(if self.has_jumped { 0 } else { catch_up_us(step_ms) });
+            self.former.push((self.offset_ms, cx.mono_us() + kept_us.max(INSIST_US)));
         }
         if step_ms.abs() > STEP_MS {
             cx.warn("clocks_followed", format!("the median of the clocks moved by {} s", step_ms / 1000));
-            self.stepped_us = cx.mono_us();
+            (self.stepped_us, self.has_jumped) = (cx.mono_us(), have_insisted && step_ms > 0);
         }
         self.offset_ms = believed_ms;
         self.ceiling.take_if(|_| poll.bears_out(believed_ms));
@@ -154,6 +167,12 @@ mod tests {
         let (right, slow, fast) = (&[0; 3], &[-HOUR_MS; 3], &[HOUR_MS; 3]);
         assert_eq!(run(&[(right, 900), (slow, 300), (right, 1)]), [0, -HOUR_MS, 0]);
         assert_eq!(run(&[(fast, 300), (right, 900), (fast, 5)]), [HOUR_MS, 0, 0]);
+    }
+
+    #[test]
+    fn clocks_return_at_once_to_the_time_that_a_young_leader_took_over() {
+        let (right, slow) = (&[0; 3], &[-HOUR_MS; 3]);
+        assert_eq!(run(&[(right, 5), (slow, 900), (&[HOUR_MS; 3], 5), (right, 1)]), [0, -HOUR_MS, -HOUR_MS, 0]);
     }
 
     #[test]

@@ -24,6 +24,8 @@ const ASK_AGAIN: Timeout = Timeout::round_trip(120_000);
 const STRAGGLERS: Timeout = Timeout::round_trip(200_000);
 /// A bid ends once it has had no chance for this long.
 const HOPELESS: Timeout = Timeout::round_trip(600_000);
+/// A scout that meets silence asks about this many more, all along the roster.
+const SAMPLED: usize = 8;
 
 pub struct Campaign {
     phase: Phase,
@@ -71,6 +73,7 @@ pub struct Restraint {
     /// Of its time, and of the time between its repeats.
     pub doublings: u32,
     /// Until another node answers, it asks only the first members. Those are its rivals, to whom it may have to yield.
+    /// They may all be down, so its repeats go to a sample of the others too, which each bid draws anew.
     pub is_scouting: bool,
 }
 
@@ -129,6 +132,8 @@ pub struct Clocks {
     /// Their readings of the last leader's.
     pub kept: BTreeMap<NodeId, ClockReading>,
     pub walls_ms: BTreeMap<NodeId, i64>,
+    /// The time from which this node saw them set back.
+    pub former_ms: Option<i64>,
 }
 
 impl Clocks {
@@ -217,7 +222,10 @@ impl Campaign {
     fn ask(&mut self, cx: &mut Context, store: &Store) {
         let Some(roster) = store.roster() else { return };
         let reach = if self.restraint.is_scouting { LINKS_MAX } else { usize::MAX };
-        let members = (0..).zip(&roster.members).filter(|&(position, it)| position < reach || it.id == cx.me);
+        let stride = roster.members.len().div_ceil(SAMPLED);
+        let draw = self.probe_token().filter(|_| self.asked_us.is_some());
+        let is_asked = |position| position < reach || draw.is_some_and(|it| position % stride == it as usize % stride);
+        let members = (0..).zip(&roster.members).filter(|&(position, it)| is_asked(position) || it.id == cx.me);
         let (members, within_us) = (members.map(|(_, it)| it.id), self.deadline_us.saturating_sub(cx.mono_us()));
         let (question, mut asked): (_, Vec<NodeId>) = match &self.phase {
             &Phase::Probing { token, .. } => (
