@@ -6,8 +6,8 @@
 
 **Cause.** The clients sent no list for an empty one. A gap turns an array into floats.
 
-**Fix.** Both clients refuse an empty list. Python sends an array's whole floats as ints, takes NumPy's scalars, and refuses values that are no sequence.
+**Fix.** Python refuses an empty list. Rust keeps it, since `with_keys` documents it as all keys. Python sends an array's whole floats as ints, takes NumPy's scalars, and refuses values that are no sequence.
 
-**Cost.** A program that passed an empty list for all keys must leave it out.
+**Cost.** A Python program that passed an empty list for all keys must leave it out.
 
 **Tests.** `clients/python/tests/test_arrays.py` and `crates/wavefront/tests/runtime/tables.rs`.

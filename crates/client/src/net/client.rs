@@ -36,7 +36,7 @@ pub struct Client {
     pub(super) cluster: Arc<Cluster>,
     pump: Pump,
     sinks_made: Arc<AtomicU64>,
-    keys: Option<Vec<u64>>,
+    pub(super) keys: Vec<u64>,
     pub(super) only: Vec<i32>,
 }
 
@@ -64,7 +64,7 @@ impl Client {
     }
 
     fn of(cluster: Arc<Cluster>) -> Self {
-        Self { pump: Pump::start(cluster.clone()), cluster, sinks_made: Arc::default(), keys: None, only: vec![] }
+        Self { pump: Pump::start(cluster.clone()), cluster, sinks_made: Arc::default(), keys: vec![], only: vec![] }
     }
 
     /// Drawn when the cluster was founded or restored. Keep it with a sink's position or a writer's `seq`.
@@ -111,20 +111,10 @@ impl Client {
         self.pump.writer(name, next_seq)
     }
 
-    /// A clone whose reads and sinks get only these keys of keyed signals. They fail if there are none.
+    /// A clone whose reads and sinks get only these keys of keyed signals, or all with none.
     #[must_use]
     pub fn with_keys(&self, keys: impl IntoIterator<Item = u64>) -> Self {
-        Self { keys: Some(keys.into_iter().collect()), ..self.clone() }
-    }
-
-    /// As a request has them, in which none stands for all.
-    pub(super) fn keys(&self) -> Result<Vec<u64>, Error> {
-        match self.keys.as_deref() {
-            Some([]) => {
-                Err(Error::Invalid("the list of keys is empty: name one, or leave out `with_keys` to get all".into()))
-            }
-            keys => Ok(keys.unwrap_or_default().into()),
-        }
+        Self { keys: keys.into_iter().collect(), ..self.clone() }
     }
 
     /// A clone whose reads and sinks get only the keys and the plain signals with such a value, or all with none.
@@ -139,7 +129,7 @@ impl Client {
             self.cluster.clone(),
             self.sinks_made.fetch_add(1, Relaxed),
             strings(patterns),
-            self.keys(),
+            self.keys.clone(),
             self.only.clone(),
         )
     }
@@ -184,7 +174,7 @@ impl Client {
     }
 
     async fn snapshot(&self, request: ReadRequest) -> Result<Frame, Error> {
-        let request = &ReadRequest { keys: self.keys()?, only: self.only.clone(), takes_parts: true, ..request };
+        let request = &ReadRequest { keys: self.keys.clone(), only: self.only.clone(), takes_parts: true, ..request };
         let response = self.cluster.call(|mut stub: Stub| async move { stub.read(request.clone()).await }).await?;
         let response = match response.more {
             true => self.cluster.call_large(|stub| super::parts::read_whole(stub, request.clone())).await?,

@@ -53,7 +53,7 @@ impl Client {
     pub async fn read_in_parts(&self, patterns: impl IntoIterator<Item: Into<String>>) -> Result<Parts, Error> {
         let request = &ReadRequest {
             patterns: strings(patterns),
-            keys: self.keys()?,
+            keys: self.keys.clone(),
             only: self.only.clone(),
             ..ReadRequest::default()
         };

@@ -29,8 +29,6 @@ pub struct Sink {
     key: u64,
     logic: SinkLogic,
     request: SubscribeRequest,
-    /// Why it cannot subscribe.
-    flaw: Option<Error>,
     names: Option<Arc<Names>>,
     stream: Option<Open>,
     /// The subscription that had the last frame and then fell silent, and its names. It is kept until another has a
@@ -72,24 +70,17 @@ async fn next_event(open: Option<&mut Open>) -> Event {
 }
 
 impl Sink {
-    pub(super) fn new(
-        cluster: Arc<Cluster>,
-        key: u64,
-        patterns: Vec<String>,
-        keys: Result<Vec<u64>, Error>,
-        only: Vec<i32>,
-    ) -> Self {
-        let flaw = keys.as_ref().err().cloned();
+    pub(super) fn new(cluster: Arc<Cluster>, key: u64, patterns: Vec<String>, keys: Vec<u64>, only: Vec<i32>) -> Self {
         let request = SubscribeRequest {
             patterns,
-            keys: keys.unwrap_or_default(),
+            keys,
             only,
             takes_parts: true,
             takes_holds: true,
             ..SubscribeRequest::default()
         };
         let (names, stream, former, packed) = Default::default();
-        Self { cluster, key, logic: SinkLogic::new(key, None), request, flaw, names, stream, former, packed }
+        Self { cluster, key, logic: SinkLogic::new(key, None), request, names, stream, former, packed }
     }
 
     /// Goes on after this wave. Store each frame's wave together with its effect, and pass it here after a restart:
@@ -112,7 +103,6 @@ impl Sink {
 
     /// Waits for the next frame, however long that takes. Dropping this future loses nothing.
     pub async fn next(&mut self) -> Result<Frame, Error> {
-        self.flaw.clone().map_or(Ok(()), Err)?;
         loop {
             let deadline = self.cluster.instant(self.logic.deadline());
             let deadline = if self.stream.is_some() { deadline.max(Instant::now() + GRACE) } else { deadline };

@@ -32,7 +32,7 @@ pub struct Args {
 
 pub fn run(Args { patterns, wave, at, keys, only, format, target }: Args) -> Result<ExitCode> {
     target.with_client(async |client: Client| {
-        let client = if keys.is_empty() { client } else { client.with_keys(keys) }.with_only(only);
+        let client = client.with_keys(keys).with_only(only);
         let frame = match (wave, at) {
             (Some(wave), _) => client.read_at(patterns, wave).await?,
             (_, Some(Time(time_ms))) => match client.read_at_time(patterns, time_ms).await {

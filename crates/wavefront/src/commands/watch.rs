@@ -37,8 +37,7 @@ const COMMIT_EVERY_MS: u64 = 1000;
 
 pub fn run(Args { patterns, after, sink: name, keys, only, frames, format, target }: Args) -> Result<ExitCode> {
     target.with_client(async |client: Client| {
-        let client = if keys.is_empty() { client } else { client.with_keys(keys) };
-        let mut sink = client.with_only(only).sink(patterns);
+        let mut sink = client.with_keys(keys).with_only(only).sink(patterns);
         if let Some(wave) = after {
             sink = sink.after(wave);
         }

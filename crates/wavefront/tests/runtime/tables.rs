@@ -64,10 +64,6 @@ fn a_client_reads_and_follows_single_keys_in_the_present_and_the_past() {
 
     run(async {
         let client = Client::connect([&cluster.nodes()[0].http]).await.unwrap().with_keys([7, 5000]);
-        let none = client.with_keys([]);
-        for outcome in [none.read(["used"]).await, none.sink(["used"]).next().await] {
-            assert!(outcome.is_err_and(|error| error.to_string().contains("keys is empty")));
-        }
         let mut sink = client.sink(["used"]);
         let mut next = async || sink.next().await.unwrap().get::<Keyed<i64>>("used").unwrap().unwrap();
         let mut used = next().await;

@@ -36,10 +36,8 @@ pub struct Results {
 
 impl Results {
     /// Returns once it has its snapshot.
-    pub fn start(entry: &Remote, addresses: &[String], mut keys: impl Iterator<Item = u64>) -> Result<Self> {
+    pub fn start(entry: &Remote, addresses: &[String], keys: impl Iterator<Item = u64>) -> Result<Self> {
         let (runtime, (outbox, frames)) = (runtime()?, mpsc::channel());
-        // A sink needs a key even if no meter is timed.
-        let keys = std::iter::once(keys.next().unwrap_or(0)).chain(keys);
         let client = runtime.block_on(connect(entry, addresses, false))?.with_keys(keys);
         let mut sink =
             client.sink(["bill", INVOICE, "all/*"].into_iter().chain(GROUPS.map(|it| it.daily))).every_wave();
