@@ -205,6 +205,16 @@ fn a_removal_confirms_no_doubted_reading() {
     }
 }
 
+#[test]
+fn a_removal_confirms_nothing_that_is_sent_after_the_upgrade_whatever_its_date() {
+    let readings = [(day(9) + 1, -1), (day(0), 1000), (day(5), 1005), (day(9), 99_999_999)];
+    for (per, early) in [(None, 0), (None, 3), (Some("meter"), 0), (Some("meter"), 3)] {
+        let mut meter = Meter::new(&by_dial(json!({"no_meter": -1}), &json!({})), per, RuleSet::Four);
+        meter.send("dial", &[(day(39), -1)]).send("dial", &readings[..early]).upgrade();
+        assert_eq!(meter.send("dial", &readings[early..]).january(), json!([9_000_005, false]), "{per:?}, {early}");
+    }
+}
+
 fn by_plans() -> [Json; 5] {
     let lines = json!([{"name": "use", "of": "used", "plans": [1], "price": 1},
                        {"name": "demand", "of": "used", "highest": 1, "interval": "day", "price": 1_000_000}]);

@@ -2,11 +2,13 @@
 
 use super::rule::{Made, Rule, Steady, Tip, is_no_meter};
 use super::size::Size;
+use super::walk::stamp;
 use crate::metering::amounts::Run;
 use crate::metering::piece::{Arrival, Piece, Scalar};
 use crate::store::Sample;
 use crate::{ExactSum, Number, Value};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 const QUARTER_MS: u64 = 900_000;
 const QUARTERS_A_DAY: u64 = 96;
@@ -26,7 +28,7 @@ const RETURN_RISES: u64 = 10;
 const LISTED_MAX: usize = 16;
 
 /// What sort of dial a meter has.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Face {
     pub rollover: Option<i64>,
     pub is_net: bool,
@@ -34,31 +36,38 @@ pub(super) struct Face {
 }
 
 /// The reading which says that a meter has been taken out. Stored, so variants may only be appended.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum NoMeter {
     None,
     /// Version 4 lets it confirm a doubted reading before it.
     Confirming(i64),
-    /// What that version has counted must still be taken back by a correction, so its times keep its rule.
-    ConfirmingBefore(i64, u64),
+    /// What that version has counted must still be taken back by a correction, so those removals keep its rule.
+    ConfirmingOnly(i64, Option<Box<Confirmed>>),
+}
+
+/// The removals by which version 4 may have counted a doubted reading.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Confirmed {
+    /// By key and time.
+    pub dated: BTreeSet<(u64, u64)>,
+    pub undated_until_ms: u64,
 }
 
 impl NoMeter {
-    fn code(self) -> Option<i64> {
-        match self {
+    fn code(&self) -> Option<i64> {
+        match *self {
             Self::None => None,
-            Self::Confirming(code) | Self::ConfirmingBefore(code, _) => Some(code),
+            Self::Confirming(code) | Self::ConfirmingOnly(code, _) => Some(code),
         }
     }
 
-    pub fn confirms_at(self, time_ms: u64) -> bool {
-        !matches!(self, Self::ConfirmingBefore(_, until_ms) if until_ms <= time_ms)
-    }
-
-    pub fn stop_confirming(&mut self, from_ms: impl FnOnce() -> u64) {
-        if let Self::Confirming(code) = *self {
-            *self = Self::ConfirmingBefore(code, from_ms());
-        }
+    /// Whether the key's removal with this [stamp] confirms a doubted reading.
+    pub fn confirms_at(&self, key: u64, stamp: u64) -> bool {
+        let Self::ConfirmingOnly(_, confirmed) = self else { return true };
+        confirmed.as_ref().is_some_and(|it| match stamp & 1 {
+            0 => it.dated.contains(&(key, stamp >> 1)),
+            _ => stamp >> 1 < it.undated_until_ms,
+        })
     }
 }
 
@@ -205,17 +214,17 @@ impl<N: Number> Rise<N> {
 }
 
 impl Face {
-    fn can_show<N: Number>(self, value: N) -> bool {
+    fn can_show<N: Number>(&self, value: N) -> bool {
         self.rollover.is_none_or(|rollover| (N::default()..N::from_int(rollover)).contains(&value))
     }
 
     /// The limit, or one such part of the dial if that is less.
-    fn capped<N: Number>(self, limit: Size, parts: u8) -> Size {
+    fn capped<N: Number>(&self, limit: Size, parts: u8) -> Size {
         self.rollover.map_or(limit, |rollover| limit.min(Size::of(N::from_int(rollover)).part(parts)))
     }
 
     /// How far the dial turns forward from one reading to another, through 0 if it has a rollover.
-    fn forward<N: Number>(self, from: Shown<N>, to: Shown<N>) -> Option<Turn<N>> {
+    fn forward<N: Number>(&self, from: Shown<N>, to: Shown<N>) -> Option<Turn<N>> {
         match to.value >= from.value {
             true => Some(from.up_to(to)),
             false => Some(Turn { from: N::from_int(-self.rollover?), to: to.value.minus(from.value)? }),
@@ -223,7 +232,7 @@ impl Face {
     }
 
     /// The same either way, whichever is shorter.
-    fn shortest<N: Number>(self, from: Shown<N>, to: Shown<N>) -> Turn<N> {
+    fn shortest<N: Number>(&self, from: Shown<N>, to: Shown<N>) -> Turn<N> {
         let back = self.forward(to, from).map(|Turn { from, to }| Turn { from: to, to: from });
         let ways = self.forward(from, to).into_iter().chain(back);
         ways.reduce(|on, back| if back.size().abs() < on.size() { back } else { on }).unwrap_or(from.up_to(to))
@@ -236,14 +245,19 @@ impl<N: Number> Dial<N> {
         self.high.is_none() && self.verdict == Verdict::Ignored
     }
 
+    /// Whether it had a doubt, and may have begun anew by the next state.
+    pub fn ends_in_doubt(&self, next: &Self) -> bool {
+        self.doubt.is_some() && next.pace.interval.is_none()
+    }
+
     /// Given its last reading: from when its rise is not known, if that reading is doubted or off the dial.
-    pub fn doubted_from_ms(&self, face: Face, last: &Sample) -> Option<u64> {
+    pub fn doubted_from_ms(&self, face: &Face, last: &Sample) -> Option<u64> {
         let is_off = Shown::<N>::of(last).is_none_or(|shown| !face.can_show(shown.value));
         self.high.filter(|_| is_off || self.doubt.is_some()).map(|high| high.at_ms)
     }
 
     /// What a removal that [confirms](NoMeter::confirms_at) adds: the doubted reading, if the dial can have got there.
-    fn last_rise(&self, face: Face) -> Option<Rise<N>> {
+    fn last_rise(&self, face: &Face) -> Option<Rise<N>> {
         let (high, [last, _]) = (self.high?, **self.doubt.as_ref()?);
         let is_possible = |turn: &Turn<N>| last.value > high.value || turn.size() <= face.capped::<N>(turn.size(), 2);
         let turn =
@@ -264,11 +278,11 @@ fn rises_within(from: i64, ints: &[i64], rise_max: i64) -> bool {
 impl<N: Number> Rule for Dial<N> {
     type Params = Face;
 
-    fn step(&mut self, face: Face, sample: &Sample, made: &mut Made) {
+    fn step(&mut self, face: &Face, sample: &Sample, made: &mut Made) {
         (made.own, made.own_ms) = (0, 0);
         if is_no_meter(face.no_meter.code(), &sample.value) {
             let removed = std::mem::replace(self, Self { verdict: Verdict::Ignored, ..Self::default() });
-            let rise = removed.last_rise(face).filter(|_| face.no_meter.confirms_at(sample.time_ms));
+            let rise = removed.last_rise(face).filter(|_| face.no_meter.confirms_at(sample.key, stamp(sample)));
             return made.pieces.extend(rise.into_iter().flat_map(|rise| rise.pieces(sample.key)));
         }
         self.verdict = match (Shown::of(sample).filter(|shown| face.can_show(shown.value)), self.high) {
@@ -295,7 +309,7 @@ impl<N: Number> Rule for Dial<N> {
         }
     }
 
-    fn steady_len(&self, face: Face, run: Run) -> Steady {
+    fn steady_len(&self, face: &Face, run: Run) -> Steady {
         let (Self { verdict: Verdict::Believed, high: Some(high), pace, doubt: None, former: None }, true) =
             (self, N::IS_EXACT)
         else {
@@ -360,7 +374,7 @@ impl<N: Number> Rule for Dial<N> {
 /// Judges one reading of a dial that has believed an earlier one.
 struct Judge<'a, N: Number> {
     dial: &'a mut Dial<N>,
-    face: Face,
+    face: &'a Face,
     high: Shown<N>,
     doubt: Option<[Shown<N>; 2]>,
     shown: Shown<N>,

@@ -68,10 +68,10 @@ impl Tracks {
     pub fn set(&mut self, wanted: &[Tracking], rule_set: RuleSet, series: &Series, standing: impl Fn() -> Vec<Sample>) {
         let (count, confirms) = (self.0.len(), rule_set < RuleSet::Five);
         for track in self.0.iter_mut().filter(|_| !confirms) {
-            if let Notes::IntDial(Landmarks { params, .. }) | Notes::FloatDial(Landmarks { params, .. }) =
-                &mut track.notes
-            {
-                params.no_meter.stop_confirming(|| series.end_ms());
+            match &mut track.notes {
+                Notes::IntDial(marks) => marks.stop_confirming(series),
+                Notes::FloatDial(marks) => marks.stop_confirming(series),
+                _ => {}
             }
         }
         for &of in wanted {
@@ -79,7 +79,7 @@ impl Tracks {
             let mut notes = match of {
                 Tracking::Dial { rollover, is_net, is_float, no_meter } => {
                     let form =
-                        |code| if confirms { NoMeter::Confirming(code) } else { NoMeter::ConfirmingBefore(code, 0) };
+                        |code| if confirms { NoMeter::Confirming(code) } else { NoMeter::ConfirmingOnly(code, None) };
                     let no_meter = no_meter.map_or(NoMeter::None, form);
                     match (Face { rollover, is_net, no_meter }) {
                         face if is_float => Notes::FloatDial(Landmarks::new(face)),

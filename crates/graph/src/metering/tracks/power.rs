@@ -35,7 +35,7 @@ impl Rule for Hold {
     /// For how long a sample holds at most, and the code for no meter.
     type Params = (u64, Option<i64>);
 
-    fn step(&mut self, (gap_ms, no_meter): Self::Params, sample: &Sample, made: &mut Made) {
+    fn step(&mut self, &(gap_ms, no_meter): &Self::Params, sample: &Sample, made: &mut Made) {
         let held = self.0.filter(|&(_, power)| !is_no_meter(no_meter, &Value::Float(power)));
         let held = held.and_then(|(since_ms, power)| {
             let ms = sample.at_ms().saturating_sub(since_ms).min(gap_ms);

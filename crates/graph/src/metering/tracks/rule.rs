@@ -9,16 +9,16 @@ use serde::{Deserialize, Serialize};
 
 /// What is known of a meter after some of its samples.
 pub(crate) trait Rule: Clone + Default + PartialEq + Serialize + DeserializeOwned {
-    type Params: Copy + Serialize + DeserializeOwned;
+    type Params: Clone + Serialize + DeserializeOwned;
 
-    fn step(&mut self, params: Self::Params, sample: &Sample, made: &mut Made);
+    fn step(&mut self, params: &Self::Params, sample: &Sample, made: &mut Made);
 
     /// Goes on over a run of samples of which each was taken like the one before it, given only the last. Coasting
     /// twice must end like coasting to the second sample at once.
     fn coast(&mut self, last: &Sample);
 
     /// How many of these readings it would coast over while each adds just its rise from the one before. It may say fewer.
-    fn steady_len(&self, _: Self::Params, _: Run) -> Steady {
+    fn steady_len(&self, _: &Self::Params, _: Run) -> Steady {
         Steady::default()
     }
 

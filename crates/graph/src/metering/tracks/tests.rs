@@ -159,7 +159,7 @@ struct CountedDial(Dial<i64>);
 impl Rule for CountedDial {
     type Params = Face;
 
-    fn step(&mut self, face: Face, sample: &Sample, made: &mut Made) {
+    fn step(&mut self, face: &Face, sample: &Sample, made: &mut Made) {
         STEPS.set(STEPS.get() + 1);
         self.0.step(face, sample, made);
     }

@@ -106,6 +106,11 @@ impl<R: Rule> Landmarks<R> {
         self.marks.at_or_before((key, stamp)).filter(|(at, _)| at.0 == key).map(|(at, state)| (at.1, state))
     }
 
+    /// Each mark, with its key and stamp.
+    pub fn all(&self) -> impl Iterator<Item = ((u64, u64), R)> {
+        self.marks.iter()
+    }
+
     /// The key's marks from this time on, each with its stamp.
     pub fn since(&self, key: u64, from_ms: u64) -> impl Iterator<Item = (u64, R)> {
         self.marks.range((key, from_ms.saturating_mul(2))..=(key, u64::MAX)).map(|(at, state)| (at.1, state))
@@ -124,14 +129,14 @@ impl<R: Rule> Landmarks<R> {
 
     /// Steps through a group, and leaves a mark there only if it needs one.
     fn pass(&mut self, state: &mut R, place: (u64, u64), group: &[Sample], made: &mut Made) {
-        match Self::steps_beyond_coasting(self.params, state, group, made) {
+        match Self::steps_beyond_coasting(&self.params, state, group, made) {
             true => self.marks.insert(place, state.clone()),
             false => self.marks.remove(place),
         };
     }
 
     /// Steps through a group, and tells whether that needs a mark.
-    fn steps_beyond_coasting(params: R::Params, state: &mut R, group: &[Sample], made: &mut Made) -> bool {
+    fn steps_beyond_coasting(params: &R::Params, state: &mut R, group: &[Sample], made: &mut Made) -> bool {
         let mut coasted = state.clone();
         group.last().into_iter().for_each(|last| coasted.coast(last));
         group.iter().for_each(|sample| state.step(params, sample, made));
@@ -164,9 +169,9 @@ impl<R: Rule> Landmarks<R> {
         let tip = self.tips.get(run.key).filter(|_| is_newest).and_then(|&tip| R::of_tip(tip));
         let mut state = tip.unwrap_or_else(|| self.state_before(series, run.key, run.start_ms << 1));
         let old = (!is_newest).then(|| state.clone());
-        Self::step_through(self.params, &mut state, run, out, |state, sample, made| {
+        Self::step_through(&self.params, &mut state, run, out, |state, sample, made| {
             let place = (run.key, stamp(&sample));
-            if Self::steps_beyond_coasting(self.params, state, &[sample], made) {
+            if Self::steps_beyond_coasting(&self.params, state, &[sample], made) {
                 self.marks.insert_new(place, state.to_mark());
             }
         });
@@ -193,7 +198,7 @@ impl<R: Rule> Landmarks<R> {
                 if old == new {
                     return;
                 }
-                let steady = |state: &R| run.map(|run| state.steady_len(self.params, run.steps(row..stretch.len())));
+                let steady = |state: &R| run.map(|run| state.steady_len(&self.params, run.steps(row..stretch.len())));
                 let alike = steady(&old).zip(steady(&new)).filter(|(a, b)| (a.from, a.step_ms) == (b.from, b.step_ms));
                 let len = alike.map_or(0, |(old, new)| old.len.min(new.len));
                 row += len.max(1);
@@ -202,7 +207,7 @@ impl<R: Rule> Landmarks<R> {
                     [&mut old, &mut new].into_iter().for_each(|state| state.coast(&sample));
                     continue;
                 }
-                old.step(self.params, &sample, &mut was);
+                old.step(&self.params, &sample, &mut was);
                 self.pass(&mut new, (sample.key, stamp(&sample)), &[sample], &mut is);
                 give_difference(&mut was, &mut is, out);
             }
@@ -211,7 +216,7 @@ impl<R: Rule> Landmarks<R> {
 
     /// Takes whole columns where the rule is steady, and else one sample with `step`.
     fn step_through(
-        params: R::Params,
+        params: &R::Params,
         state: &mut R,
         mut run: Run,
         out: &mut Amounts,
@@ -240,16 +245,16 @@ impl<R: Rule> Landmarks<R> {
         }
         let from_ms = series.whole_from_ms(key).max(times.start);
         let mut state = self.state_before(series, key, from_ms.saturating_mul(2));
-        let step = |state: &mut R, sample: Sample, made: &mut Made| state.step(self.params, &sample, made);
+        let step = |state: &mut R, sample: Sample, made: &mut Made| state.step(&self.params, &sample, made);
         for stretch in series.stretches(key, from_ms..=u64::MAX) {
             if stretch.first.time_ms.min(state.open_from_ms()) >= times.end {
                 break;
             }
             if let Some(run) = Run::of(&stretch) {
                 let (needed, len) = (stretch.count_before_ms(times.end) + 1, stretch.len());
-                Self::step_through(self.params, &mut state, run.steps(0..needed.min(len)), out, step);
+                Self::step_through(&self.params, &mut state, run.steps(0..needed.min(len)), out, step);
                 if needed < len && state.open_from_ms() < times.end {
-                    Self::step_through(self.params, &mut state, run.steps(needed..len), out, step);
+                    Self::step_through(&self.params, &mut state, run.steps(needed..len), out, step);
                 } else if needed < len {
                     break;
                 }
@@ -277,7 +282,7 @@ impl<R: Rule> Landmarks<R> {
             self.pass(&mut new, (key, at), &group, &mut is);
             let count = entries.iter().take_while(|entry| stamp(&entry.sample) == at).count();
             entries.split_off(..count).into_iter().flatten().rev().for_each(|entry| entry.undo(&mut group));
-            group.drain(..).for_each(|sample| old.step(self.params, &sample, &mut was));
+            group.drain(..).for_each(|sample| old.step(&self.params, &sample, &mut was));
             give_difference(&mut was, &mut is, &mut |piece| out.push(piece));
             steps = if count > 0 { 0 } else { steps + 1 };
             // Only a change of pace lasts long, and columns get over that quickly.
@@ -310,7 +315,7 @@ impl<R: Rule> Landmarks<R> {
             if sample.time_ms.saturating_sub(self.lag_ms).min(state.open_from_ms()) >= times.end {
                 break;
             }
-            state.step(self.params, &sample, &mut made);
+            state.step(&self.params, &sample, &mut made);
             for piece in made.pieces.drain(..) {
                 if !piece.is_taken_back {
                     standing.push(piece);
@@ -328,7 +333,7 @@ impl<R: Rule> Landmarks<R> {
             return None;
         }
         let (mut state, mut made) = (self.state_before(series, last.key, stamp(last)), Made::default());
-        since(series, last.key, stamp(last)).for_each(|sample| state.step(self.params, &sample, &mut made));
+        since(series, last.key, stamp(last)).for_each(|sample| state.step(&self.params, &sample, &mut made));
         Some(Gain { pieces: made.pieces.split_off(made.pieces.len() - made.own), span_ms: made.own_ms })
     }
 
