@@ -1,6 +1,6 @@
 //! The two times of a wave: the median of the nodes' clocks, and wave time, which follows it but never falls.
 
-use super::median::Median;
+use super::median::{Median, SLOW_PERCENT};
 use super::poll::Poll;
 use crate::context::Context;
 use crate::control::members::peers::Peers;
@@ -15,8 +15,6 @@ use wavefront_graph::WaveTime;
 
 /// A new leader whose voters' clocks leave the time open waits this long for the others', before it makes a wave.
 const MORE_CLOCKS: Timeout = Timeout::round_trip(300_000);
-/// The pace of wave time while it is ahead: a half, and a margin for the drift of the steady clock.
-pub(super) const SLOW_PERCENT: u64 = 51;
 
 pub struct Clock {
     /// The time of the last wave before this term.

@@ -4,7 +4,6 @@
 //! out of reach. What a step ahead closes and expires never comes back, so it takes one at once only to a time that it
 //! has had reason to expect.
 
-use super::clock::SLOW_PERCENT;
 use super::poll::{Poll, STEP_MS};
 use crate::context::Context;
 use crate::log::election::campaign::Clocks;
@@ -18,6 +17,8 @@ use wavefront_graph::WaveTime;
 const INSIST_US: Micros = 60_000_000;
 /// How far the leader's steady clock may take it beyond what a majority has reached.
 const LEAD_MS_MAX: i64 = STEP_MS / 2;
+/// The pace of wave time while it is ahead: a half, and a margin for the drift of the steady clock.
+pub(super) const SLOW_PERCENT: u64 = 51;
 
 /// How long wave time stays ahead of clocks that are so far behind it.
 fn catch_up_us(behind_ms: i64) -> Micros {
