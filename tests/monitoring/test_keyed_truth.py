@@ -89,3 +89,21 @@ def test_waiting_panels_leave_a_connection_for_the_status(page: Page, node: Node
         return most;
     }"""
     assert 0 < page.evaluate(most_at_once) < 6
+
+
+def test_the_filter_of_alarms_takes_keyed_ones_too(page: Page, node: Node) -> None:
+    send(node, "raise", "load", {7: 1000})
+    page.goto(node.url)
+    for words, rows in [("high", 1), ("other", 0), ("", 1)]:
+        page.locator("#sift").fill(words)
+        expect(page.locator(".alarm.keyed")).to_have_count(rows)
+        expect(page.locator("#active")).to_have_text("1of 2")
+
+
+def test_the_longest_key_and_value_are_shown_whole(page: Page, node: Node) -> None:
+    send(node, "long", "load", {2**64 - 1: 2**62})
+    page.set_viewport_size({"width": 1280, "height": 800})
+    page.goto(f"{node.url}/#signal=load")
+    parts = page.locator("#ranking .row").first.locator("*")
+    expect(parts).to_have_text([f"{2**64 - 1}", f"{2**62:,}"])
+    assert parts.evaluate_all("all => all.map(it => it.scrollWidth - it.clientWidth)") == [0, 0]

@@ -84,6 +84,7 @@ pub async fn alarms(State(handle): State<Handle>, query: Result<Query<AlarmsQuer
             matching.iter().enumerate().filter(|(place, (_, number, _))| *place < LISTED_MAX || also.contains(number));
         let listed =
             listed.map(|(_, (name, number, value))| json!({"name": name, "number": number, "value": value.as_json()}));
+        let keyed_names = keyed.iter().take(LISTED_MAX).map(|&id| program.graph().name(id));
         to_json(&json!({
             "wave": frame.as_ref().map(|frame| frame.wave),
             "graph": program.edition(),
@@ -92,7 +93,8 @@ pub async fn alarms(State(handle): State<Handle>, query: Result<Query<AlarmsQuer
             "failed": failed.count(),
             "matching": matching.len(),
             "keyed_count": keyed.len(),
-            "keyed": Vec::from_iter(keyed.iter().take(LISTED_MAX).map(|&id| program.graph().name(id))),
+            "keyed": Vec::from_iter(keyed_names.clone()),
+            "keyed_matching": Vec::from_iter(keyed_names.filter(|name| search.matches(name))),
             "alarms": listed.collect::<Vec<_>>(),
         }))
     });

@@ -41,7 +41,7 @@ function showAlarms(answer) {
   const whole = areAllCounted() ? `of ${number(total)}` : "so far";
   show(byId("active"), h(active ? "span.bad" : "span", {}, number(active)), h("small", {}, whole), unknown);
   update(answer);
-  show(byId("alarm-list"), keyed.map(keyedRow), [...rows].map(([name, { json, absence }]) =>
+  show(byId("alarm-list"), answer.keyed_matching.map(keyedRow), [...rows].map(([name, { json, absence }]) =>
     h(`a.alarm.${absence ? "over" : json === true ? "" : "failed"}`, { href: linkTo(name, null), "data-alarm": name, title: name },
       h("b", {}, name), json !== true && value(json), h("span.quiet", {}, absence ?? "why?"))));
   show(byId("alarm-note"), note(total, active + failed, answer.matching, [...rows.values()].filter((row) => !row.absence).length));
