@@ -7,4 +7,15 @@ Halvard's storm ran on 5 nodes on a quiet 32-core machine. The two programs took
 | 0.4.0 | 6.8, 7.3 and 7.3 | 3.9 to 4.1 |
 | `887647d2`, shortly before 0.5.0 | 6.8, 7.1 and 7.9 | 3.9 to 4.3 |
 
-These runs show no difference. Keyed loads, users' prices and series under writes were not measured. Each file in [`bugs`](bugs) has the other costs of its fix.
+These runs show no difference.
+
+`benchmarks/run.py national,meters=100000` loads 40 days in one pass of about 35 s. It also ran three times in turns.
+
+| Program | History, ns for a reading | One bill's series of 30 days: p99, ms |
+|---|---|---|
+| 0.4.0 | 677, 553 and 608 | 23, 18 and 11 |
+| `9458e9e4` | 632, 579 and 642 | 51, 38 and 58 |
+
+The series is slower, probably since it [left the wave's job](readers-apart.md), and saves and restores its part.
+
+Users' prices and series under writes were not measured. Each file in [`bugs`](bugs) has the other costs of its fix.
