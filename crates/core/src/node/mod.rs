@@ -1,6 +1,7 @@
 //! The node: its parts, and the order in which they act.
 
 mod audit;
+mod concealing;
 mod identity;
 pub(crate) mod invariant;
 mod jobs;

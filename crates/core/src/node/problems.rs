@@ -7,9 +7,9 @@ use crate::types::{Health, Memory, NodeStatus, Refusal, Status};
 const NAMED_MAX: usize = 8;
 
 /// Fills in `health` and `problems` from the rest. `is_in_touch` says that only outputs can keep it from being ready.
-pub fn judge(mut status: Status, is_in_touch: bool, refusal_of_writes: Option<Refusal>) -> Status {
+pub fn judge(mut status: Status, is_in_touch: bool) -> Status {
     let stoppage = status.waiting_for.as_ref().map(|cause| format!("{} waits for {cause}", status.name));
-    let refusal = refusal_of_writes.filter(|_| is_in_touch).and_then(|refusal| match refusal {
+    let refusal = status.refusal_of_writes.as_ref().filter(|_| is_in_touch).and_then(|refusal| match refusal {
         Refusal::OutOfDisk => Some("the disks are full".into()),
         Refusal::OutOfMemory => Some("the cluster is out of memory".into()),
         Refusal::SinkBehind(sink) => Some(format!("the disks are full of history for the named sink {sink}")),
@@ -81,7 +81,8 @@ mod tests {
 
     #[test]
     fn full_disks_are_a_problem() {
-        let health = |refusal| judge(Status { ready: true, ..Status::default() }, true, refusal).health;
+        let health =
+            |refusal_of_writes| judge(Status { ready: true, refusal_of_writes, ..Status::default() }, true).health;
         assert_eq!([None, Some(Refusal::OutOfDisk)].map(health), [Health::Healthy, Health::Degraded]);
     }
 }

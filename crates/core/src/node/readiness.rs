@@ -147,6 +147,7 @@ impl Node {
             id: self.cx.me.to_hex(),
             ready: waiting_for.is_none(),
             waiting_for,
+            refusal_of_writes: self.refusal_of_writes(),
             stall: self.store.roster().and_then(|roster| self.election.stall(&self.cx, roster)),
             saved_wave: marks.saved,
             output_wave: self.follower.output.map_or(0, |(wave, ..)| wave),
@@ -166,6 +167,6 @@ impl Node {
         status.settled = status.ready && is_listed && are_all_back && self.follower.are_twins_level;
         self.leader.iter().for_each(|leader| leader.add_gauges(&mut status));
         cluster_state.iter().for_each(|it| super::state_sizes::add(&mut status, &it.program, self.cells.sizes()));
-        problems::judge(status, is_in_touch, self.refusal_of_writes())
+        problems::judge(status, is_in_touch)
     }
 }

@@ -19,6 +19,9 @@ pub struct Status {
     pub problems: Vec<String>,
     /// Why it is not ready.
     pub waiting_for: Option<String>,
+    /// Why all writes are refused, which `problems` tells.
+    #[serde(skip)]
+    pub refusal_of_writes: Option<super::Refusal>,
     /// Who answered, if this node's last bid to lead found too few that count.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stall: Option<Stall>,

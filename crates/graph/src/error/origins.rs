@@ -5,6 +5,9 @@ use crate::{Graph, SignalId};
 /// What [`Error::without_dates`](crate::Error) puts around a level's name. No other cause names a second signal.
 const AROUND_LEVEL: (&str, &str) = ("since dated readings move ", ", and a level's changes have no dates");
 
+/// What a lookup says before its mapping's value.
+const BEFORE_MAPPED: &str = "its mapping names signal ";
+
 /// Without the keys by which it has reached groups.
 fn at_origin(mut cause: &str) -> &str {
     while let Some((key, rest)) = cause.strip_prefix("key ").and_then(|rest| rest.split_once(" of "))
@@ -31,6 +34,8 @@ impl Graph {
         // Only a keyed output's own errors name no origin.
         let has_origin = !origins.is_empty() || (own == cause && self.value_type(signal).is_keyed());
         let level = own.split_once(AROUND_LEVEL.0).and_then(|(_, rest)| Some(rest.rsplit_once(AROUND_LEVEL.1)?.0));
-        (has_origin && origins.into_iter().chain(level).all(is_shown)).then_some(own)
+        let lookups = origins.iter().filter(|_| own.contains(BEFORE_MAPPED)).filter_map(|name| self.find(name));
+        let mappings = lookups.filter_map(|lookup| self.inputs(lookup).first()).map(|&mapping| self.name(mapping));
+        (has_origin && origins.iter().copied().chain(level).chain(mappings).all(is_shown)).then_some(own)
     }
 }

@@ -1,11 +1,11 @@
-//! Keeps an error from telling a token of signals and keys that it may not read.
+//! Keeps errors and the status from telling a token of signals and keys that it may not read.
 //!
 //! An error spreads with its text, which names the signal in which it arose, and the keys by which it reached a group.
 
 use super::Caller;
 use serde_json::Value as Json;
 use std::sync::Arc;
-use wavefront_core::Frame;
+use wavefront_core::{Frame, Status};
 use wavefront_graph::{Graph, KeyDelta, RowPage, SignalId, Value};
 
 const WITHHELD: &str = "the cause lies in a signal that this token may not read";
@@ -67,6 +67,13 @@ impl Censor {
     }
 }
 
+pub fn status(status: Status, caller: &Caller) -> Status {
+    match caller.may_read("*") {
+        true => status,
+        false => status.naming_only(|signal| caller.may_read(signal), |sink| caller.owns(sink)),
+    }
+}
+
 /// It may also hold for a keyed output that has none.
 pub fn has_error(graph: &Graph, signal: SignalId, value: &Value) -> bool {
     match value {
@@ -100,6 +107,7 @@ mod tests {
             ("key 777 of key 778 of secret: no value", WITHHELD),
             ("public/a: b: no value", WITHHELD),
             (undated, WITHHELD),
+            ("public/keys: its mapping names signal 777, but the last is 1", WITHHELD),
             ("key 777 of public/a: no value", "public/a: no value"),
             ("public/a: overflow: too large", "public/a: overflow: too large"),
         ] {

@@ -122,6 +122,11 @@ impl Grant {
         if self.admin || name.is_empty() { name } else { format!("{}:{name}", self.holder) }
     }
 
+    /// Whether the cluster's name of a writer or a sink is one of this holder's.
+    pub fn owns(&self, name: &str) -> bool {
+        name.split_once(':').is_some_and(|(holder, _)| holder == self.holder)
+    }
+
     /// As [`own_name`](Self::own_name), but all who may write a source share its marks.
     pub fn writer_name(&self, name: String) -> String {
         let source = name.strip_prefix(crate::SHARED_MARK).and_then(|rest| Some(rest.split_once('/')?.1));

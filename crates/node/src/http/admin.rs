@@ -1,7 +1,7 @@
 //! The status, named sinks' positions, and the operator's commands.
 
 use super::{ApiResult, json_response, parse_body, read_body, to_json};
-use crate::access::Caller;
+use crate::access::{Caller, censor};
 use crate::serving::in_time;
 use crate::subscription::{commit, sink_name};
 use crate::{Handle, process};
@@ -55,8 +55,8 @@ struct RecoverJson {
     accept_loss: bool,
 }
 
-pub async fn status(State(handle): State<Handle>) -> ApiResult {
-    let status = super::monitor::status(&handle).await?;
+pub async fn status(State(handle): State<Handle>, Extension(caller): Extension<Caller>) -> ApiResult {
+    let status = censor::status(super::monitor::status(&handle).await?, &caller);
     let resident_bytes = process::resident_bytes().unwrap_or(0);
     let cluster_id = handle.cluster_id().map(|id| id.to_string());
     Ok(json_response(to_json(&NodeReport { status, cluster_id, cpu_s: process::cpu_seconds(), resident_bytes })))

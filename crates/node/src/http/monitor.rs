@@ -1,7 +1,9 @@
 //! What monitors and load balancers ask: `/healthz`, `/readyz` and `/metrics`.
 
 use super::{ApiError, ApiResult, json_response, to_json};
+use crate::access::{Caller, censor};
 use crate::{Handle, metrics};
+use axum::Extension;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -35,8 +37,9 @@ pub async fn readiness(State(handle): State<Handle>) -> ApiResult {
     }))
 }
 
-pub async fn metrics(State(handle): State<Handle>) -> ApiResult {
-    Ok(([(CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::report(&status(&handle).await?)).into_response())
+pub async fn metrics(State(handle): State<Handle>, Extension(caller): Extension<Caller>) -> ApiResult {
+    let status = censor::status(status(&handle).await?, &caller);
+    Ok(([(CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::report(&status)).into_response())
 }
 
 pub async fn status(handle: &Handle) -> Result<Status, ApiError> {

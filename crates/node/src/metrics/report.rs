@@ -101,12 +101,15 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
     let labelled = |name, help, label| enlist(&registry, GaugeVec::new(Opts::new(name, help), &[label]));
     let lag = labelled("wavefront_sink_lag_seconds", "The age of the last wave that a named sink committed.", "sink")?;
     let waves = labelled("wavefront_sink_lag_waves", "Saved waves that a named sink has not committed.", "sink")?;
-    for sink in &status.sinks {
+    // Hidden names share a label, which ends with the first and worst of them.
+    for sink in status.sinks.iter().rev() {
         lag.with_label_values(&[&sink.name]).set(sink.lag_ms as f64 / 1e3);
         waves.with_label_values(&[&sink.name]).set(status.saved_wave.saturating_sub(sink.wave) as f64);
     }
     let states = labelled("wavefront_signal_state_bytes", "The largest states on this node.", "signal")?;
-    status.largest_states.iter().for_each(|state| states.with_label_values(&[&state.signal]).set(state.bytes as f64));
+    for state in status.largest_states.iter().rev() {
+        states.with_label_values(&[&state.signal]).set(state.bytes as f64);
+    }
     let expiry = "wavefront_certificate_expiry_timestamp_seconds";
     let expiry = labelled(expiry, "When the first certificate in a file of the keys folder ends.", "file")?;
     for (file, end) in crate::access::expiry::ends() {

@@ -425,3 +425,19 @@ fn one_holder_leaves_named_sinks_for_the_others() {
     assert_eq!(closed.call(&billing, "POST /v1/sinks/daily/commit", r#"{"wave": 1}"#).0, 200);
     assert_eq!(closed.call(&kiosk, "POST /v1/sinks/0/commit", r#"{"wave": 1}"#).0, 200);
 }
+
+#[test]
+fn the_status_and_the_metrics_name_no_sink_of_another_holder() {
+    let closed = Closed::start(1);
+    let (kiosk, billing) = (closed.token("kiosk --read in/a"), closed.token("billing --read total"));
+    for token in [&kiosk, &billing] {
+        assert_eq!(closed.call(token, "POST /v1/sinks/daily/commit", r#"{"wave": 1}"#).0, 200);
+    }
+    for request in ["GET /v1/status", "GET /metrics"] {
+        let named = |token: &str| {
+            let text = std::io::read_to_string(closed.open(0, token, request, "").unwrap().1).unwrap();
+            ["kiosk:daily", "billing:daily"].map(|sink| text.contains(sink))
+        };
+        assert_eq!([named(&kiosk), named(&closed.first_token("reader"))], [[true, false], [true, true]], "{request}");
+    }
+}
