@@ -33,6 +33,7 @@ pub use context::{
     AnchorWrite, DiskError, DiskFault, DiskOp, DiskRange, DiskRead, Event, FileOp, Filed, Input, Level, Measure, Output,
 };
 pub use control::SavedStripes;
+pub use health::MemoryUse;
 pub use ingest::gateway::RULES_UNRAISED;
 pub use log::store::Stored;
 pub use node::Node;

@@ -87,7 +87,7 @@ extern "C" fn fit_arenas() {
     }
 }
 
-fn give_back() {
+pub fn give_back() {
     // SAFETY: it takes no pointer, and any thread may call it.
     unsafe { libmimalloc_sys::mi_collect(true) }
 }

@@ -4,11 +4,14 @@ use crate::mailbox::{Mailbox, Message};
 use crate::process;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
-use wavefront_core::{Input, Memory};
+use wavefront_core::{Input, Memory, MemoryUse, plan};
 
 const GAUGE_EVERY: Duration = Duration::from_millis(250);
+/// The leader hears of the use when it has changed by this part of the limit, and this often in case that was lost.
+const TOLD_PART: u64 = 128;
+const TELL_EVERY: Duration = Duration::from_secs(2);
 /// Each level begins when less than this part of the memory is free, or less than this many bytes if that is smaller.
 const RESERVES: [(Memory, u64, u64); 2] = [(Memory::Exhausted, 12, 2 << 30), (Memory::Low, 5, 8 << 30)];
 
@@ -20,10 +23,14 @@ struct Room {
 }
 
 impl Room {
+    fn reserve(self, (_, part, bytes_max): (Memory, u64, u64)) -> u64 {
+        (self.total / part).min(bytes_max)
+    }
+
     /// A level ends only with a quarter more than it began with, so that it does not flap.
     fn level(self, present: Memory) -> Memory {
-        let is_under = |&(level, part, bytes_max): &(Memory, u64, u64)| {
-            let reserve = (self.total / part).min(bytes_max);
+        let is_under = |&start @ (level, ..): &(Memory, u64, u64)| {
+            let reserve = self.reserve(start);
             self.free < reserve + if level <= present { reserve / 4 } else { 0 }
         };
         RESERVES.into_iter().find(is_under).map_or(Memory::Ample, |(level, ..)| level)
@@ -33,14 +40,28 @@ impl Room {
 /// Watches for as long as the node runs. `limit` is one on the process's own resident memory.
 pub fn watch(mailbox: &Arc<Mailbox>, limit: Option<u64>) -> io::Result<()> {
     let (mailbox, mut present, mut told_total) = (Arc::downgrade(mailbox), Memory::Ample, None);
+    let (idle, mut told) = (process::resident_bytes().unwrap_or(0), None::<(MemoryUse, Instant)>);
     let gauge = move || {
         while let Some(mailbox) = mailbox.upgrade() {
-            let own = || Some(Room { total: limit?, free: limit?.saturating_sub(process::resident_bytes()?) });
-            let rooms = Vec::from_iter(machine().into_iter().chain(control_groups()).chain(own()));
-            if let Some(total) = rooms.iter().map(|room| room.total).min()
-                && told_total.replace(total) != Some(total)
-            {
-                mailbox.send(Message::Input(Input::MemoryLimit(total)));
+            let rooms = rooms(limit);
+            // What the allocator keeps for later is no shortage.
+            #[cfg(feature = "mimalloc")]
+            let rooms = if rooms.iter().any(|room| room.level(Memory::Low) > Memory::Ample) {
+                crate::hoard::give_back();
+                self::rooms(limit)
+            } else {
+                rooms
+            };
+            if let Some(total) = rooms.iter().map(|room| room.total).min() {
+                if told_total.replace(total) != Some(total) {
+                    mailbox.send(Message::Input(Input::MemoryLimit(total)));
+                }
+                let taken = process::resident_bytes().unwrap_or(0).saturating_sub(idle);
+                let memory_use = memory_use(&rooms, taken, (total / TOLD_PART).max(1));
+                if told.is_none_or(|(known, when)| known.room != memory_use.room || when.elapsed() > TELL_EVERY) {
+                    told = Some((memory_use, Instant::now()));
+                    mailbox.send(Message::Input(Input::MemoryUse(memory_use)));
+                }
             }
             let level = rooms.iter().map(|room| room.level(present)).max().unwrap_or_default();
             if std::mem::replace(&mut present, level) != level {
@@ -51,6 +72,18 @@ pub fn watch(mailbox: &Arc<Mailbox>, limit: Option<u64>) -> io::Result<()> {
         }
     };
     process::named("memory").spawn(gauge).map(drop)
+}
+
+fn rooms(limit: Option<u64>) -> Vec<Room> {
+    let own = || Some(Room { total: limit?, free: limit?.saturating_sub(process::resident_bytes()?) });
+    machine().into_iter().chain(control_groups()).chain(own()).collect()
+}
+
+/// The room is rounded down to whole steps.
+fn memory_use(rooms: &[Room], taken: u64, step: u64) -> MemoryUse {
+    let before = |start| rooms.iter().map(|room| room.free.saturating_sub(room.reserve(start))).min().unwrap_or(0);
+    let [before_exhausted, before_low] = RESERVES.map(|start| before(start) / step * step);
+    MemoryUse { taken, room: plan::Room { before_low, before_exhausted } }
 }
 
 fn machine() -> Option<Room> {

@@ -269,7 +269,14 @@ impl BlobCache {
             let heard_us = search.awaited.iter().map(|node| self.heard_us.get(node).copied().unwrap_or(0));
             let busy_us =
                 if key.is_of_state() && search.step == Step::Keepers { heard_us.min().unwrap_or(0) } else { 0 };
-            let (waited_us, all_answered) = (now_us - search.asked_us.max(busy_us), search.awaited.is_empty());
+            let awaited_us = |node: &NodeId| bus.net.awaited_since(*node, search.asked_us);
+            // One silent keeper is reason to ask the others, but nothing is lost while any answer may be coming.
+            let since_us = match search.awaited.iter().map(awaited_us) {
+                all if search.step == Step::Keepers => all.min(),
+                all => all.max(),
+            };
+            let waited_us = now_us - since_us.unwrap_or(search.asked_us).max(busy_us);
+            let all_answered = search.awaited.is_empty();
             // All that are up have lacked it twice. Whoever waits may give up before a second is over, and begin anew elsewhere.
             if all_answered && view.awaits_absent && search.was_asked_again {
                 search.failure.get_or_insert(Lost { for_good: false });

@@ -46,6 +46,8 @@ pub enum Input {
     Memory(crate::types::Memory),
     /// The most bytes of memory that the node may use.
     MemoryLimit(u64),
+    /// It has changed, or has not been told for a while.
+    MemoryUse(crate::health::MemoryUse),
     Done(Done),
     /// A job waits for a page that the driver lacks. One [`Output::Pages`] answers it.
     PageWanted {

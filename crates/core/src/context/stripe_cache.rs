@@ -150,6 +150,8 @@ impl StripeCache {
             let patience_us = bus.net.slack.allow(ANSWER) + Micros::from(bytes / BYTES_PER_US_MIN);
             let mut awaited = BTreeSet::new();
             for (&node, asked_us) in search.asked.iter().filter_map(|(node, asked_us)| Some((node, (*asked_us)?))) {
+                // A single page overtakes bulk.
+                let asked_us = if wanted.page.is_some() { asked_us } else { bus.net.awaited_since(node, asked_us) };
                 match now_us - self.heard_us.get(&node).map_or(asked_us, |&us| us.max(asked_us)) < patience_us {
                     true => awaited.extend(view.is_up(node).then_some(node)),
                     false => _ = self.late_us.insert(node, now_us),

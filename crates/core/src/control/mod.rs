@@ -138,6 +138,9 @@ impl Leader {
             FollowerMessage::Audited(audited) => self.stripes.on_audited(from, audited),
             FollowerMessage::QuietSink(quiet) => self.on_quiet_sink(quiet),
             FollowerMessage::Cut(token, cut) => self.backfill.on_cut(cx, &self.membership.roster, token, cut),
+            FollowerMessage::MemoryUse(memory_use) => {
+                self.peers.get_mut(from).into_iter().for_each(|peer| peer.memory_use = Some(memory_use))
+            }
             FollowerMessage::WantProgram => _ = self.announced.lacking_program.insert(from),
             FollowerMessage::WantSeed(cell, process) => {
                 if self.seeding.on_want_seed(cx, overview!(self), from, cell, process) {
@@ -266,6 +269,8 @@ impl Leader {
         self.review_reserves(cx);
         self.review_room(cx);
         self.review_space(cx);
+        let footings = self.announced.view.iter().flat_map(|view| view.warnings.footings.keys());
+        self.retention.on_refilling(footings.copied());
         let (sinks, saved) = (&self.dedup_table.sinks, self.replicator.saved);
         self.retention.review(cx, &mut self.checkpoints, sinks, &self.sequencer, saved);
         self.review_credit(cx);

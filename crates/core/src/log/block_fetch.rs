@@ -19,6 +19,8 @@ pub struct BlockFetch {
     asked: BTreeSet<NodeId>,
     asked_all: bool,
     asked_us: Micros,
+    /// That, or when an answer last seemed to be arriving.
+    since_us: Micros,
     again: Timeout,
 }
 
@@ -36,9 +38,9 @@ impl BlockFetch {
     /// Asks one keeper first: its blocks are whole, and the rest are spared the reading.
     pub fn start(cx: &mut Context, view: &View, first: Wave, last: Wave) -> Self {
         let token = cx.token();
-        let (piles, awaited, asked) = Default::default();
+        let (piles, awaited, asked, asked_us, since_us) = Default::default();
         let mut block_fetch =
-            Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us: 0, again: RETRY };
+            Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us, since_us, again: RETRY };
         let keeper = match view.keepers.contains(&cx.me) {
             true => Some(cx.me),
             false => view.keepers.iter().copied().filter(|&keeper| keeper != view.leader).choose(&mut cx.rng),
@@ -94,8 +96,10 @@ impl BlockFetch {
             self.asked.remove(&gone);
         }
         let patience_us = if self.asked_all { GIVE_UP_US } else { ANSWER.base_us };
-        if !self.awaited.is_empty() && cx.since(self.asked_us) < patience_us {
-            if self.asked_all && cx.is_past(self.asked_us, self.again) {
+        let since_us = self.awaited.iter().map(|&node| cx.bus.net.awaited_since(node, self.asked_us)).max();
+        self.since_us = self.since_us.max(since_us.unwrap_or(self.asked_us));
+        if !self.awaited.is_empty() && cx.since(self.since_us) < patience_us {
+            if self.asked_all && cx.is_past(self.since_us, self.again) {
                 self.again = self.again.doubled(1);
                 // While most have yet to answer, the disks are busy.
                 self.send(cx, if self.awaits_stragglers() { &self.asked } else { &self.awaited });
@@ -103,7 +107,7 @@ impl BlockFetch {
             return FetchState::Waiting;
         }
         // A spared leader is asked once the others have too little.
-        if self.asked_all && cx.since(self.asked_us) < patience_us && self.asked.insert(view.leader) {
+        if self.asked_all && cx.since(self.since_us) < patience_us && self.asked.insert(view.leader) {
             self.awaited.insert(view.leader);
             self.send(cx, &self.awaited);
             return FetchState::Waiting;

@@ -6,12 +6,12 @@ use super::time::Timekeeper;
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::context::job::Task;
-use crate::health::Symptoms;
+use crate::health::{MemoryUse, Symptoms};
 use crate::program::{PackedProgram, Program};
 use crate::protocol::message::{FollowerMessage, Heartbeat, IDLE_WAVE_US, Message, Report, RunnerReport};
 use crate::protocol::view::{ClusterState, Marks, View};
 use crate::types::timeout::{ACK_DELAY_US, ANSWER, OVERDUE, PROMISE};
-use crate::types::{Micros, NodeId, Progress, Term, Wave};
+use crate::types::{Micros, NodeId, Progress, Term, Version, Wave};
 use std::sync::Arc;
 use wavefront_graph::Kinds;
 
@@ -51,6 +51,7 @@ pub struct Follower {
     report_us: Option<Micros>,
     reported_watching: bool,
     pub symptoms: Symptoms,
+    memory_use: Option<MemoryUse>,
 }
 
 impl Follower {
@@ -61,6 +62,7 @@ impl Follower {
             // If a loss was accepted, its waves are numbered again.
             self.marks.given_up = Default::default();
             self.report_us = Some(cx.mono_us());
+            self.memory_use.into_iter().for_each(|memory_use| self.on_memory_use(cx, memory_use));
         }
     }
 
@@ -157,6 +159,13 @@ impl Follower {
             self.tell_leader(cx, FollowerMessage::Fit(epoch, verdict.clone()));
         }
         if self.view.as_ref().is_some_and(|view| view.epoch == epoch) { verdict } else { Ok(()) }
+    }
+
+    pub fn on_memory_use(&mut self, cx: &mut Context, memory_use: MemoryUse) {
+        self.memory_use = Some(memory_use);
+        if cx.bus.version() >= Version::FIVE {
+            self.tell_leader(cx, FollowerMessage::MemoryUse(memory_use));
+        }
     }
 
     pub fn tell_leader(&self, cx: &mut Context, message: FollowerMessage) {

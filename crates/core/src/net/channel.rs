@@ -87,6 +87,11 @@ impl Sender {
         self.segments.front().map(|segment| segment.queued_us)
     }
 
+    /// When the oldest segment left that is on its way.
+    pub fn sent_us(&self) -> Option<Micros> {
+        self.segments.front().filter(|_| self.sent > 0)?.sent_us
+    }
+
     pub fn next_segment(&mut self, now_us: Micros) -> Option<(Place, Vec<Bytes>)> {
         let place = self.probe();
         let segment = self.segments.get_mut(self.sent).filter(|_| self.bytes_in_flight < IN_FLIGHT_BYTES_MAX)?;
@@ -102,7 +107,7 @@ impl Sender {
 
     /// If the last segments were lost, no later one shows it. So they are followed by a probe now and then.
     pub fn tail_probe(&mut self, now_us: Micros, patience_us: Micros) -> Option<Place> {
-        let sent_us = self.segments.front().filter(|_| self.sent > 0)?.sent_us?;
+        let sent_us = self.sent_us()?;
         let is_due = now_us > sent_us.max(self.probed_us) + patience_us;
         is_due.then(|| {
             self.probed_us = now_us;

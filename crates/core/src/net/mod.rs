@@ -3,6 +3,7 @@
 //! Nothing here knows what a message says. Safety rests on none of it: the layers above cope with any message that is
 //! lost, repeated or late.
 
+mod ceiling;
 mod channel;
 mod cost;
 mod directory;

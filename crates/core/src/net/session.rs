@@ -1,5 +1,6 @@
 //! All that passes between this node and one peer: a channel for each class, over one path.
 
+use super::ceiling::{Arrived, QUEUE_US_MAX};
 use super::channel::{Receiver, Sender};
 use super::packet::{Ack, Place};
 use super::path::{Path, Via};
@@ -24,6 +25,10 @@ pub struct Session {
     /// When a message was last queued, and when a packet last came.
     pub queued_us: Micros,
     pub heard_us: Option<Micros>,
+    /// When a segment of a long bulk message last came.
+    pub streamed_us: Micros,
+    /// The path's round trip before the bulk that is on its way, whose queue draws it out.
+    idle_round_trip_us: Option<Micros>,
 }
 
 /// An acknowledgement. It rides with the next segment, or else goes alone at a tick.
@@ -49,12 +54,17 @@ impl Session {
             seekers: BTreeMap::new(),
             queued_us: now_us,
             heard_us: None,
+            streamed_us: 0,
+            idle_round_trip_us: None,
         }
     }
 
     /// Returns how many segments it made.
     pub fn push(&mut self, class: Class, message: Vec<Bytes>, key: Option<u64>, now_us: Micros) -> usize {
         self.queued_us = now_us;
+        if class == Class::Bulk && self.bulk().is_empty() {
+            self.idle_round_trip_us = self.path.round_trip_us;
+        }
         self.senders[class as usize].push(message, key, self.acknowledged.bytes_in(now_us, BURST_US), now_us)
     }
 
@@ -79,6 +89,9 @@ impl Session {
     }
 
     pub fn on_segment(&mut self, place: Place, bytes: Bytes, via: Via, now_us: Micros) -> Option<Bytes> {
+        if place.class == Class::Bulk && bytes.len() < place.total as usize {
+            self.streamed_us = now_us;
+        }
         let receiver = &mut self.receivers[place.class as usize];
         let is_doubted = place.total == 0 || receiver.is_reset_by(place);
         let message = receiver.on_segment(place, bytes);
@@ -97,8 +110,7 @@ impl Session {
         message
     }
 
-    /// Returns the bytes of bulk that have arrived.
-    pub fn on_ack(&mut self, ack: Ack, now_us: Micros) -> usize {
+    pub fn on_ack(&mut self, ack: Ack, now_us: Micros) -> Arrived {
         let freed = Class::ALL.map(|class| {
             let (next, gap) = ack.channels[class as usize];
             self.senders[class as usize].on_ack(next, gap)
@@ -107,7 +119,9 @@ impl Session {
         let sent_us = freed.iter().filter_map(|freed| freed.sent_us).max();
         let sample_us = sent_us.and_then(|sent_us| now_us.checked_sub(sent_us + Micros::from(ack.held_us)));
         self.path.on_ack(now_us, sample_us, self.senders.iter().any(|sender| sender.bytes_in_flight > 0));
-        freed[Class::Bulk as usize].bytes
+        self.idle_round_trip_us = self.idle_round_trip_us.into_iter().chain(self.path.round_trip_us).min();
+        let due_us = self.bulk().sent_us().zip(self.idle_round_trip_us).map(|(at, us)| at + 2 * us + QUEUE_US_MAX);
+        Arrived { bytes: freed[Class::Bulk as usize].bytes, leaves_queue: due_us.is_some_and(|us| now_us > us) }
     }
 
     pub fn owes_urgent_ack(&self) -> bool {
@@ -133,6 +147,7 @@ impl Session {
     }
 
     pub fn rewind(&mut self) {
+        self.idle_round_trip_us = None;
         self.senders.iter_mut().for_each(Sender::rewind);
     }
 

@@ -23,6 +23,8 @@ struct Network {
     /// By the last node.
     received: Vec<(Class, Bytes)>,
     random: Random,
+    /// What each byte of the first node takes, and until when its link is busy.
+    uplink: (Micros, Micros),
 }
 
 fn id(node: usize) -> NodeId {
@@ -41,7 +43,8 @@ impl Network {
             transport
         };
         let (nodes, random) = ((0..count).map(node).collect(), Random::seed_from_u64(1));
-        Self { nodes, links, now_us: 0, under_way: vec![], bytes_sent: 0, packets_to_last: 0, received: vec![], random }
+        let (under_way, received, uplink) = Default::default();
+        Self { nodes, links, now_us: 0, under_way, bytes_sent: 0, packets_to_last: 0, received, random, uplink }
     }
 
     /// From the first node to the last.
@@ -68,8 +71,12 @@ impl Network {
                     let (to, packet) = ((0..count).find(|&node| id(node) == to).unwrap(), Bytes::from(parts.concat()));
                     self.bytes_sent += packet.len();
                     self.packets_to_last += usize::from(to == count - 1);
+                    if from == 0 {
+                        self.uplink.1 = self.uplink.1.max(now_us) + self.uplink.0 * packet.len() as Micros;
+                    }
+                    let left_us = if from == 0 { self.uplink.1 } else { now_us };
                     self.under_way
-                        .extend((self.links)(from, to).into_iter().map(|us| (now_us + us, to, packet.clone())));
+                        .extend((self.links)(from, to).into_iter().map(|us| (left_us + us, to, packet.clone())));
                 }
             }
         }
@@ -228,6 +235,24 @@ fn bulk_waits_for_credit_is_passed_by_the_rest_and_is_not_queued_twice() {
     network.send(Class::Control, "beat", None);
     network.run_ms(1_000);
     assert_eq!(network.received.iter().map(|(_, bytes)| bytes.len()).collect::<Vec<_>>(), [4, 8 << 20]);
+}
+
+#[test]
+fn bulk_fills_a_slow_link_but_no_queue_and_is_known_to_be_coming() {
+    let mut network = Network::new(2, broken_between(|_, _| false));
+    network.uplink.0 = 1;
+    network.send(Class::Control, "beat", None);
+    network.run_ms(200);
+    network.send(Class::Bulk, vec![0; 9_000_000], None);
+    for beats in 2..6 {
+        network.run_ms(2_000);
+        network.send(Class::Control, "beat", None);
+        network.run_ms(200);
+        assert_eq!(network.received.len(), beats);
+        assert!(network.nodes[1].awaited_since(id(0), 0) + TICK_US > network.now_us);
+    }
+    network.run_ms(700);
+    assert_eq!(network.received.len(), 6);
 }
 
 #[test]

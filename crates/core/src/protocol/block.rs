@@ -83,6 +83,8 @@ pub enum LogCommand {
     Homes(Vec<(crate::program::plan::CellId, Vec<crate::types::NodeId>)>),
     /// The history now begins with the checkpoint of this wave. From version 5 on.
     Expire(Wave),
+    /// The members that were drained while they were away, so that nobody waits for them. From version 5 on.
+    Forsake(std::collections::BTreeSet<crate::types::NodeId>),
 }
 
 /// A named sink, as one reader follows it.

@@ -16,7 +16,7 @@ use super::stream::{Course, Flow, Pull, Stream};
 use super::stripe::{Audited, CodeOrder, Digest, Listing, Sealing, Verdict};
 use super::stripe_fragment::StripeMessage;
 use super::view::{DiskGrant, Footing, Marks, View};
-use crate::health::Symptoms;
+use crate::health::{MemoryUse, Symptoms};
 use crate::program::moves::Transfer;
 use crate::program::plan::CellId;
 use crate::program::regions::Regions;
@@ -212,6 +212,8 @@ pub enum FollowerMessage {
     Audited(Audited),
     /// With the order's token. Since version 5.
     Cut(u64, Cut),
+    /// Since version 5.
+    MemoryUse(MemoryUse),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

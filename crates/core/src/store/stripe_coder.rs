@@ -7,7 +7,7 @@ use crate::context::job::Task;
 use crate::protocol::message::Message;
 use crate::protocol::stripe::{CodeOrder, Digest, StripeId, Wanted};
 use crate::protocol::stripe_fragment::{StripeFragment, StripeMessage};
-use crate::types::timeout::{LASTING_US, PROMISE};
+use crate::types::timeout::{LASTING_US, PROMISE, RETRY, US_PER_BYTE_MAX};
 use crate::types::{Class, Micros, NodeId, Progress};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -20,6 +20,8 @@ const BYTES_MAX: u64 = 64 << 20;
 pub struct StripeCoder {
     /// By the coding's name: when each came, its size, and the order until a job has it.
     orders: BTreeMap<StripeId, (Micros, u64, Option<CodeOrder>)>,
+    /// The fragments that may be on their way: when each was queued, and when it was last seen there.
+    sent: BTreeMap<(StripeId, NodeId), [Micros; 2]>,
 }
 
 /// A job: makes the fragments.
@@ -54,8 +56,9 @@ impl Task for CutStripe {
 }
 
 impl StripeCoder {
-    pub fn on_order(&mut self, cx: &Context, order: CodeOrder) {
-        if self.orders.values().map(|(_, bytes, _)| bytes).sum::<u64>() < BYTES_MAX {
+    pub fn on_order(&mut self, cx: &Context, mut order: CodeOrder) {
+        order.to.retain(|&(node, _)| !self.sent.contains_key(&(order.coding.name, node)));
+        if !order.to.is_empty() && self.orders.values().map(|(_, bytes, _)| bytes).sum::<u64>() < BYTES_MAX {
             let (name, bytes) = (order.coding.name, order.coding.len.into());
             self.orders.entry(name).or_insert((cx.mono_us(), bytes, Some(order)));
         }
@@ -63,9 +66,17 @@ impl StripeCoder {
 
     /// `planned` gives the pages of a stripe that a runner here has asked for.
     pub fn flush(&mut self, cx: &mut Context, cluster: u64, planned: impl Fn(Digest) -> Option<Vec<Chunk>>) {
-        self.orders.retain(|_, (since_us, _, waiting)| {
+        self.sent.retain(|&(_, node), [queued_us, seen_us]| {
+            // The transport gets it at the end of this flush.
+            *queued_us = cx.mono_us().min(*queued_us);
+            if cx.bus.net.is_sending(node, Class::Bulk, *queued_us) {
+                *seen_us = cx.mono_us();
+            }
+            !cx.is_past(*seen_us, RETRY)
+        });
+        self.orders.retain(|_, (since_us, bytes, waiting)| {
             let source = match waiting {
-                _ if cx.since(*since_us) > LASTING_US => return false,
+                _ if cx.since(*since_us) > LASTING_US + *bytes * US_PER_BYTE_MAX => return false,
                 None => return true,
                 Some(CodeOrder { pages: Some(digest), .. }) => planned(*digest).map(Source::Pages),
                 Some(CodeOrder { coding, is_urgent, .. }) => match cx.stripe_cache.poll_as(
@@ -83,10 +94,12 @@ impl StripeCoder {
 
     pub fn on_cut(&mut self, cx: &mut Context, (name, files): (StripeId, Vec<(NodeId, Bytes)>)) {
         self.orders.remove(&name);
-        let stale_us = cx.mono_us().saturating_sub(cx.allow(PROMISE));
         for (node, file) in files {
+            let stale_us = cx.mono_us().saturating_sub(cx.allow(PROMISE));
+            let has_few = !cx.bus.net.is_stalled(node) && self.sent.keys().filter(|it| it.1 == node).count() < 2;
             // Else all would pile up for a member that is hard to reach.
-            if !cx.bus.net.is_sending(node, Class::Bulk, stale_us) {
+            if has_few || !cx.bus.net.is_sending(node, Class::Bulk, stale_us) {
+                self.sent.insert((name, node), [Micros::MAX, cx.mono_us()]);
                 cx.send(node, Message::Stripe(StripeMessage::Keep(file)));
             }
         }

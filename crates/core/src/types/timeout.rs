@@ -36,6 +36,9 @@ pub const LASTING_US: Micros = 10_000_000;
 /// For what an operator has asked, and for work on a whole graph.
 pub const OPERATION_US: Micros = 60_000_000;
 
+/// The pace of one transfer among several on a link of a few Mbit/s. Work that is no slower is not begun anew.
+pub const US_PER_BYTE_MAX: Micros = 8;
+
 const SLACK_US_PER_NODE: Micros = 400;
 /// Anything longer is taken for a queue, and not for distance.
 pub const ROUND_TRIP_US_MAX: Micros = 400_000;

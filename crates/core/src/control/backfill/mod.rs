@@ -16,6 +16,7 @@ use crate::context::job::JobId;
 use crate::control::members::peers::{Peer, Peers};
 use crate::control::sequencing::replicator::{Audience, Replicator};
 use crate::protocol::backfill::{Cut, Plan, Taker};
+use crate::protocol::block::{Block, LogCommand};
 use crate::protocol::cuts::{self, Cuts};
 use crate::protocol::erasure::Code;
 use crate::protocol::fragment::Fragment;
@@ -86,6 +87,23 @@ pub fn history_k(roster: &Roster, peers: &Peers) -> Option<usize> {
 }
 
 impl Backfill {
+    /// Takes the blocks after a checkpoint.
+    pub fn new(blocks: &[Block]) -> Self {
+        let forsaken = |it: &LogCommand| if let LogCommand::Forsake(nodes) = it { Some(nodes.clone()) } else { None };
+        let forsaken = blocks.iter().flat_map(|block| &block.log_commands).rev().find_map(forsaken);
+        Self { forsaken: forsaken.unwrap_or_default(), ..Self::default() }
+    }
+
+    /// For the block that completes a checkpoint.
+    pub fn forsaken_to_log(&mut self, cx: &Context, peers: &Peers) -> Option<LogCommand> {
+        self.forsaken.retain(|&id| peers.get(id).is_some());
+        self.log_command(cx).filter(|_| !self.forsaken.is_empty())
+    }
+
+    fn log_command(&self, cx: &Context) -> Option<LogCommand> {
+        (cx.bus.version() >= Version::FIVE).then(|| LogCommand::Forsake(self.forsaken.clone()))
+    }
+
     pub fn is_fetching(&self, token: u64) -> bool {
         self.stretch.as_ref().is_some_and(|stretch| stretch.is_fetching(token))
     }
@@ -134,9 +152,9 @@ impl Backfill {
         split.is_some()
     }
 
-    pub fn on_drained(&mut self, peers: &Peers, leaver: NodeId) {
-        self.forsaken.retain(|&id| id != leaver && peers.get(id).is_some());
-        self.forsaken.extend((!peers.is_up(leaver)).then_some(leaver));
+    pub fn on_drained(&mut self, cx: &Context, peers: &Peers, leaver: NodeId) -> Option<LogCommand> {
+        let is_news = if peers.is_up(leaver) { self.forsaken.remove(&leaver) } else { self.forsaken.insert(leaver) };
+        self.log_command(cx).filter(|_| is_news)
     }
 
     /// A silent member may return with its share, so it counts until the operator or `evict_after_s` gives it up.
@@ -184,7 +202,7 @@ impl Backfill {
         if std::mem::replace(&mut self.nodes_up, view.up.len()) < view.up.len() {
             (self.failures, self.resume_us) = (0, self.resume_us.min(cx.mono_us() + RETRY.base_us));
         }
-        if let Some(first) = self.errands.call_off(cx, audience.peers, audience.roster.version) {
+        if let Some(first) = self.errands.call_off(cx, audience.peers, audience.roster.positions_since) {
             (self.cursor, self.delegates) = (self.cursor.min(first), false);
         }
         if let Some(stretch) = &mut self.stretch {
@@ -232,7 +250,7 @@ impl Backfill {
                 let last = last.min(first + waves - 1);
                 let is_in_doubt = self.unreadable.is_some_and(|wave| (first..=last).contains(&wave));
                 if self.delegates && self.waves_max.is_none() && !is_in_doubt {
-                    self.errands.push(first, last, plan(cx, audience, &self.gaps, self.split), audience.roster.version);
+                    self.errands.push(first, last, plan(cx, audience, &self.gaps, self.split));
                     self.cursor = last + 1;
                 } else if self.errands.is_empty() {
                     self.unreadable.take_if(|wave| (first..=last).contains(wave));
@@ -248,7 +266,6 @@ impl Backfill {
                 }
                 self.failures = if std::mem::take(&mut self.has_failed) { self.failures + 1 } else { 0 };
                 (self.cursor, self.stretch_waves, self.has_timed_out) = (0, 0, [false, self.has_timed_out[0]]);
-                self.delegates = false;
                 self.resume_us = cx.mono_us() + (RETRY.base_us << self.failures.min(DOUBLINGS_MAX));
             }
             None => {}
@@ -277,7 +294,7 @@ impl Backfill {
     }
 
     pub fn on_cut(&mut self, cx: &mut Context, roster: &Roster, token: u64, cut: Cut) {
-        if self.errands.on_cut(token, cut.waves, roster.version) {
+        if self.errands.on_cut(token, cut.waves, roster.positions_since) {
             cx.debug("history_cut_by_member", String::new());
             self.pass_on(cx, cut);
         }
@@ -322,10 +339,22 @@ mod tests {
         let (mut cx, mut backfill) = (Context::for_tests(), Backfill::default());
         let (leaver, peers) = leaver(&cx, false);
         assert!(backfill.can_help(&cx, &peers, &leaver));
-        backfill.on_drained(&peers, leaver.id);
+        backfill.on_drained(&cx, &peers, leaver.id);
         assert!(!backfill.can_help(&cx, &peers, &leaver));
         cx.now.mono_us += 2_000_000 * cx.settings.evict_after_s;
         assert!(!Backfill::default().can_help(&cx, &peers, &leaver));
+    }
+
+    #[test]
+    fn the_next_leader_does_not_wait_for_one_that_was_drained_while_it_was_away() {
+        let (mut cx, mut backfill) = (Context::for_tests(), Backfill::default());
+        cx.bus.set_version(Version::FIVE);
+        let (leaver, peers) = leaver(&cx, false);
+        for logged in [backfill.on_drained(&cx, &peers, leaver.id), backfill.forsaken_to_log(&cx, &peers)] {
+            let block =
+                Block { log_commands: vec![logged.unwrap()], ..crate::protocol::block::samples::block(9, 1, 1) };
+            assert!(!Backfill::new(&[block]).can_help(&cx, &peers, &leaver));
+        }
     }
 
     #[test]

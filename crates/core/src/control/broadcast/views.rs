@@ -101,10 +101,7 @@ impl Leader {
                 failing_disks: self.retention.failing_disks.clone(),
                 has_full_disk: self.retention.has_full_disk || self.reserves.are_in_use(),
                 short_of_memory: crate::control::runners::memory::shortages(&self.peers),
-                refuses_writes: crate::control::runners::memory::refuses_writes(
-                    &self.peers,
-                    &self.placement.assignments,
-                ),
+                refuses_writes: self.placement.refuses_writes(cx, &self.peers),
                 holds_waves: self.reserves.are_low(),
                 lacks_room: self.room.refuses_writes || self.credit.is_full,
                 blocking_sink: self.retention.sink_backlog.blocker().or_else(|| self.credit.blocking_sink.clone()),

@@ -198,7 +198,8 @@ impl Leader {
 
     fn prepare(&mut self, cx: &mut Context, goal: Goal) {
         let (old, nodes, leader) = (self.program.clone(), self.membership.cluster_size(), cx.profile.name.clone());
-        let may_cut_anew = self.checkpoints.latest.bytes() <= cx.settings.cell_state_bytes / 2;
+        let may_cut_anew = self.checkpoints.latest.bytes() <= cx.settings.cell_state_bytes / 2
+            && self.placement.has_room_for_a_new_cut(&self.peers);
         let entropy = cx.rng.random();
         let job = cx.work(Prepare { old, goal, nodes, may_cut_anew, entropy, leader });
         self.changes.enter(cx, Stage::Preparing(job));
@@ -518,7 +519,8 @@ impl Leader {
         self.changes.writers_turn = (shards > 0).then(|| WritersTurn::new(cx, &self.peers, self.replicator.latency_us));
         self.dedup_table.lift_quarantines(&bridge, self.sequencer.last);
         (self.sequencer.tail, self.sequencer.shares) = (Default::default(), Outlet::new(self.sequencer.last, true));
-        self.placement = Placement::new(cx, &program, shards, assignments, take(&mut self.placement.keepers));
+        let placement = Placement::new(cx, &program, shards, assignments, take(&mut self.placement.keepers));
+        self.placement = placement.weighed_like(&self.placement, &bridge);
         self.inspector = Inspector::new(&program, &[]);
         self.seeding.is_lone = std::mem::replace(&mut self.seeding, Seeding::new(cx, &program, &[])).is_lone;
         self.pace.restart(cells + shards, self.sequencer.last);
@@ -540,6 +542,7 @@ impl Leader {
             self.changes.size = (size, cx.mono_us() + PROMISE.base_us);
         }
         let is_misfit = size >= 2 * self.changes.cut_for || 2 * size <= self.changes.cut_for;
+        let wants_resize = is_misfit && self.placement.has_room_for_a_new_cut(&self.peers);
         // A new runner is not started beside one that hangs, so only those that exist count.
         let hangs = |(cell, nodes): (_, &Vec<NodeId>)| {
             let runners = nodes.iter().filter_map(|&node| self.peers.runner(node, cell));
@@ -572,7 +575,7 @@ impl Leader {
             Stage::Idle if lacks_a_shard && cx.mono_us() >= self.changes.size.1 => {
                 self.prepare(cx, Goal::Split([].into(), 1))
             }
-            Stage::Idle if is_misfit && cx.mono_us() >= self.changes.size.1 => {
+            Stage::Idle if wants_resize && cx.mono_us() >= self.changes.size.1 => {
                 self.changes.size.1 = cx.mono_us() + OPERATION_US / 2;
                 self.prepare(cx, Goal::Resize);
             }

@@ -29,6 +29,8 @@ pub struct Retention {
     blocked: (Wave, Wave),
     /// The same for the waves that exceed `history_disk_bytes`, and so go even if a named sink needs them.
     exceeded_through: Wave,
+    /// The waves up to here are in the way of some member's refill.
+    unfilled_through: Wave,
     pub sink_backlog: SinkBacklog,
     /// By sink, for the next wave to log.
     pub quiet: BTreeMap<String, Quiet>,
@@ -97,6 +99,12 @@ impl Retention {
         self.failing_disks = self.disks.iter().filter(|(_, disk)| disk.is_failing).map(|(&id, _)| id).collect();
     }
 
+    /// Takes the members that lack some of their share.
+    pub fn on_refilling(&mut self, nodes: impl Iterator<Item = NodeId>) {
+        let tight = nodes.filter_map(|node| self.disk(node)).filter(|disk| disk.is_tight);
+        self.unfilled_through = tight.map(|disk| disk.tight_through).max().unwrap_or(0);
+    }
+
     pub fn review(
         &mut self,
         cx: &mut Context,
@@ -133,6 +141,11 @@ impl Retention {
         let crowded = if self.sink_backlog.has_any() { crowded.max(self.blocked.0) } else { crowded };
         let safe =
             if crowded > checkpoints.kept() { checkpoints.first_from(crowded).unwrap_or(latest) } else { history };
+        // One small disk stops no writes, but is no replica until those sinks have committed.
+        let safe = match self.unfilled_through > checkpoints.kept() {
+            true => safe.max(checkpoints.first_from(self.unfilled_through).unwrap_or(latest)),
+            false => safe,
+        };
         let named = |waves: std::ops::Range<Wave>| {
             let within = sinks.iter().filter(move |(_, wave)| waves.contains(wave));
             within.take(NAMED_MAX).map(|(name, &wave)| (name.clone(), wave))

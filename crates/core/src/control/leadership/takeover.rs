@@ -213,7 +213,7 @@ impl Leader {
             placement: Placement::new(cx, &program, shards, assignments, keepers),
             seeding: Seeding::new(cx, &program, &blocks),
             inspector: Inspector::new(&program, &blocks),
-            backfill: Default::default(),
+            backfill: crate::control::backfill::Backfill::new(&blocks),
             stripes,
             resignation: Default::default(),
             timeline: None,

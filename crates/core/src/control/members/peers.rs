@@ -1,7 +1,7 @@
 //! What the leader knows of each member, itself included.
 
 use crate::context::Context;
-use crate::health::{Detector, Symptoms, Verdict};
+use crate::health::{Detector, MemoryUse, Symptoms, Verdict};
 use crate::net::{LINKS_MAX, least_of_late};
 use crate::program::plan::CellId;
 use crate::protocol::message::{Report, RunnerReport};
@@ -38,6 +38,7 @@ pub struct Peer {
     /// When the latest heartbeat was sent that it has answered.
     pub echo_us: Micros,
     pub symptoms: Symptoms,
+    pub memory_use: Option<MemoryUse>,
     pub clock_offset_ms: Option<i64>,
     /// The latest attempt that it has synced. Attempts are numbered by the time at which they were made.
     pub synced_attempt: u64,

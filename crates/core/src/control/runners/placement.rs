@@ -1,7 +1,7 @@
 //! Decides who runs each cell and who keeps whole blocks.
 
 use super::homes::{self, Homes};
-use super::memory;
+use super::memory::{self, Occupancy};
 use super::moving::{self, Moving, Need};
 use super::retirement::Retirements;
 use crate::context::Context;
@@ -17,7 +17,7 @@ use crate::protocol::checkpoint::Checkpoint;
 use crate::types::roster::{Member, Role, Roster, Standing};
 use crate::types::rules::AGREEING;
 use crate::types::timeout::{BEHIND, LAG, REVIEW_US};
-use crate::types::{Micros, NodeId, Wave};
+use crate::types::{Micros, NodeId, Refusal, Wave};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub const KEEPERS_MAX: usize = 5;
@@ -66,6 +66,7 @@ pub struct Placement {
     pub homes: Homes,
     pub retirements: Retirements,
     moving: Moving,
+    occupancy: Occupancy,
     shapes: Vec<CellShape>,
     rebalanced_us: Micros,
 }
@@ -145,8 +146,58 @@ impl Placement {
         for cell in compared_cells(cx, program).into_iter().filter(|_| cx.settings.runners > 1) {
             shapes[cell as usize].jurors = Some(cx.settings.compared_runners);
         }
-        let (homes, retirements) = Default::default();
-        Self { assignments, keepers, homes, retirements, moving: Moving::new(cx), shapes, rebalanced_us: cx.mono_us() }
+        let ((homes, retirements, occupancy), moving) = (Default::default(), Moving::new(cx));
+        Self { assignments, keepers, homes, retirements, moving, occupancy, shapes, rebalanced_us: cx.mono_us() }
+    }
+
+    /// Until their own checkpoint, the cells of a new program share the memory of those that they continue.
+    pub fn weighed_like(mut self, old: &Self, bridge: &Bridge) -> Self {
+        let mut heirs = vec![0; old.shapes.len()];
+        bridge.origins.iter().flatten().for_each(|&origin| heirs[origin as usize] += 1);
+        for (shape, origin) in self.shapes.iter_mut().zip(&bridge.origins) {
+            shape.memory_bytes = origin.map_or(0, |it| old.shapes[it as usize].memory_bytes / heirs[it as usize]);
+        }
+        self
+    }
+
+    pub fn refuses_writes(&self, cx: &Context, peers: &Peers) -> bool {
+        self.occupancy.refuses_writes(cx, peers, &self.shapes, &self.assignments)
+    }
+
+    /// While state moves between cells, a node has both the old cells and the new.
+    pub fn has_room_for_a_new_cut(&self, peers: &Peers) -> bool {
+        let held = memory::held(&self.shapes, &self.assignments, |shape| shape.memory_bytes);
+        let room = |node| self.occupancy.room(peers, &self.shapes, node);
+        held.into_iter().all(|(node, bytes)| room(node).is_none_or(|room| bytes <= room.before_low))
+    }
+
+    /// A drain would never end if those that stay had no room for the leaver's cells.
+    pub fn check_drain(
+        &self,
+        cx: &Context,
+        (roster, peers): (&Roster, &Peers),
+        (name, id): (&str, Option<NodeId>),
+    ) -> Result<(), Refusal> {
+        let is_meant = |member: &&Member| member.profile.name == name && id.is_none_or(|id| id == member.id);
+        let leaver = roster.members.iter().filter(is_meant).min_by_key(|member| peers.is_up(member.id));
+        let Some(leaver) = leaver.filter(|member| !member.draining) else { return Ok(()) };
+        let stays = |member: &&Member| !member.draining && member.id != leaver.id && peers.is_up(member.id);
+        let staying = BTreeSet::from_iter(roster.members.iter().filter(stays).map(|member| member.id));
+        let moved = |(shape, nodes): (&CellShape, &Vec<NodeId>)| {
+            let kept = nodes.iter().filter(|node| staying.contains(node)).count();
+            let lacking = shape.runners(cx.settings.runners).min(staying.len()).min(nodes.len()).saturating_sub(kept);
+            shape.memory_bytes * lacking as u64
+        };
+        let needed: u64 = self.shapes.iter().zip(&self.assignments).map(moved).sum();
+        let room = |&node: &NodeId| Some(self.occupancy.room(peers, &self.shapes, node)?.before_exhausted);
+        match staying.iter().map(room).sum::<Option<u64>>() {
+            Some(room) if room < needed && self.is_assigned(leaver.id) => Err(Refusal::Invalid(format!(
+                "the cells of {name} need about {} MB of memory, and the others have {} MB left: add a node first",
+                needed.div_ceil(1_000_000),
+                room / 1_000_000
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// The assignments with which the next program starts: each cell's runners stay where its state is.
@@ -184,7 +235,7 @@ impl Placement {
 
     pub fn review(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         roster: &Roster,
         peers: &Peers,
         pace: &Pace,
@@ -238,13 +289,13 @@ impl Placement {
         let is_slow =
             |node| peers.get(node).is_some_and(|it| it.health.is_slow() && (!is_loaded || it.symptoms.are_stark()));
         let crawls = |node| is_slow(node) && peers.get(node).is_some_and(|peer| peer.symptoms.is_sluggish());
-        let relieved = if memory::can_relieve(peers) { memory::shortages(peers) } else { BTreeMap::new() };
+        self.occupancy.review(cx, peers, (&mut self.shapes, &self.assignments), is_replaying);
         let reluctance = |member: &Member| match member.id {
             node if replay.overran.contains_key(&node) => Reluctance::Overran(replay.overran[&node]),
             node if crawls(node) => Reluctance::Crawling,
             node if shuns_suspects && is_suspect(node) => Reluctance::Suspect,
             node if is_new(node) => Reluctance::New,
-            node if relieved.contains_key(&node) => Reluctance::OutOfMemory,
+            node if self.occupancy.is_relieved(node) => Reluctance::OutOfMemory,
             _ if member.draining || member.role == Role::Leaving => Reluctance::Leaving,
             node if is_slow(node) && !self.homes.has_just_returned(cx, node) => Reluctance::Flaky,
             _ => Reluctance::None,
@@ -264,6 +315,8 @@ impl Placement {
                 draining: Some(reluctance(member)) > borne,
                 memory_bytes: peers.get(member.id).map_or(0, |peer| u64::from(peer.symptoms.memory_mib) << 20),
                 disk_bytes: disk_bytes(member.id),
+                room: self.occupancy.room(peers, &self.shapes, member.id),
+                is_leaving: member.draining,
             })
             .collect();
         let unwanted = up.iter().map(|member| (member.id, reluctance(member))).filter(|&(_, it)| Some(it) > borne);
@@ -290,7 +343,8 @@ impl Placement {
             .collect();
         if !(crate::types::planted!(cx, NoRepair) && self.assignments.iter().all(|assignments| !assignments.is_empty()))
         {
-            let mut next = plan::place(&self.shapes, &hosts, &current, cx.settings.runners.max(1), rebalance);
+            let (mut next, unplaced) =
+                plan::place_what_fits(&self.shapes, &hosts, &current, cx.settings.runners.max(1), rebalance);
             let is_sound = |node, cell: CellId| {
                 current[cell as usize].contains(&Assignment { node, caught_up: true })
                     && !replay.overran.contains_key(&node)
@@ -298,6 +352,8 @@ impl Placement {
             self.retirements.review(peers, replay.latest, (&self.assignments, &mut next), is_sound);
             self.moving.on_placed(cx, &mut self.shapes, &hosts, (&self.assignments, &next));
             self.assignments = next;
+            self.occupancy.on_placed(&self.assignments, is_replaying);
+            self.occupancy.on_unplaced(cx, unplaced);
         }
     }
 

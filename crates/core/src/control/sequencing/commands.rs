@@ -37,9 +37,9 @@ impl Leader {
             Command::DropSink { sink } => Ok(Some(LogCommand::DropSink { sink })),
             Command::Drain { node, id } => {
                 self.check_drain(cx, &node)?;
+                self.placement.check_drain(cx, (&self.membership.roster, &self.peers), (&node, id))?;
                 let leaver = self.membership.drain(&self.peers, (&node, id), wave).map_err(Refusal::Invalid)?;
-                leaver.into_iter().for_each(|leaver| self.backfill.on_drained(&self.peers, leaver));
-                Ok(None)
+                Ok(leaver.and_then(|leaver| self.backfill.on_drained(cx, &self.peers, leaver)))
             }
             Command::ConfirmLeft { node } if self.membership.is_draining(&node) => {
                 Err(format!("{node} has yet to leave"))

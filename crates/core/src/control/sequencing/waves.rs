@@ -175,6 +175,7 @@ impl Leader {
         if chunk.as_ref().is_some_and(|chunk| chunk.is_last) {
             self.placement.weigh(self.checkpoints.last_written());
             draft.log_commands.extend(self.placement.homes_to_log(cx));
+            draft.log_commands.extend(self.backfill.forsaken_to_log(cx, &self.peers));
         }
         let block = Block {
             wave,

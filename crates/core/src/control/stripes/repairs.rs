@@ -6,7 +6,7 @@ use super::census::{Roll, Row};
 use crate::context::Context;
 use crate::protocol::message::{LeaderMessage, Message};
 use crate::protocol::stripe::{CodeOrder, Coding, StripeId};
-use crate::types::timeout::PROMISE;
+use crate::types::timeout::{PROMISE, US_PER_BYTE_MAX};
 use crate::types::{Micros, NodeId, Term};
 use std::collections::BTreeMap;
 
@@ -25,8 +25,9 @@ pub struct Repairs {
 
 struct Repair {
     worker: NodeId,
-    len: usize,
-    to: Vec<NodeId>,
+    order: CodeOrder,
+    /// A late worker is only reminded while a slow link could explain it, as another would fetch it all again.
+    reminder_us: Micros,
     due_us: Micros,
 }
 
@@ -36,16 +37,23 @@ impl Repairs {
     }
 
     /// Ends those that are done or late. Returns whether any was late.
-    pub fn review(&mut self, cx: &Context, roll: &Roll) -> bool {
+    pub fn review(&mut self, cx: &mut Context, term: Term, roll: &Roll) -> bool {
         let lacks = |node, name| roll.get(node).is_some_and(|row| row.takes_fragments() && !row.holds(name));
-        self.under_way.retain(|&name, repair| repair.to.iter().any(|&node| lacks(node, name)));
+        self.under_way.retain(|&name, Repair { order, .. }| {
+            order.to.retain(|&(node, _)| lacks(node, name));
+            !order.to.is_empty()
+        });
         let is_late =
             |repair: &Repair| cx.mono_us() > repair.due_us || !roll.get(repair.worker).is_some_and(Row::is_up);
         let late = self.under_way.extract_if(.., |_, repair| is_late(repair)).count();
         self.loads.clear();
-        for repair in self.under_way.values() {
+        for repair in self.under_way.values_mut() {
             let (bytes, count) = self.loads.entry(repair.worker).or_default();
-            (*bytes, *count) = (*bytes + repair.len, *count + 1);
+            (*bytes, *count) = (*bytes + repair.order.coding.len as usize, *count + 1);
+            if cx.mono_us() > repair.reminder_us && cx.mono_us() + cx.allow(PROMISE) < repair.due_us {
+                repair.reminder_us = cx.mono_us() + cx.allow(PROMISE);
+                cx.send(repair.worker, Message::FromLeader(term, LeaderMessage::Code(repair.order.clone())));
+            }
         }
         late > 0
     }
@@ -77,15 +85,13 @@ impl Repairs {
         }
         let (bytes, count) = self.loads.entry(worker).or_default();
         (*bytes, *count) = (*bytes + len, *count + 1);
-        let due_us = cx.mono_us() + cx.allow(PROMISE) + (*bytes / BYTES_PER_US_MIN) as Micros;
-        self.under_way
-            .insert(coding.name, Repair { worker, len, to: to.iter().map(|&(node, _)| node).collect(), due_us });
+        let [reminder_us, due_us] = [(*bytes / BYTES_PER_US_MIN) as Micros, *bytes as Micros * US_PER_BYTE_MAX]
+            .map(|us| cx.mono_us() + cx.allow(PROMISE) + us);
         let is_changing = roll.0.iter().any(|row| row.sides != [row.is_next; 2]);
         let is_urgent = is_changing || (!is_new && !roll.covers(coding));
         cx.debug("stripe_repaired", format!("{} for {} members", coding.name, to.len()));
-        cx.send(
-            worker,
-            Message::FromLeader(term, LeaderMessage::Code(CodeOrder { coding, pages: None, to, is_urgent })),
-        );
+        let order = CodeOrder { coding, pages: None, to, is_urgent };
+        cx.send(worker, Message::FromLeader(term, LeaderMessage::Code(order.clone())));
+        self.under_way.insert(coding.name, Repair { worker, order, reminder_us, due_us });
     }
 }

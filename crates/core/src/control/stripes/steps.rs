@@ -100,7 +100,7 @@ impl Leader {
         let roll = self.roll(cx);
         self.stripes.census.remind(cx, self.term, &roll, self.stripes.verdict.as_ref(), needs_all);
         self.advance_seals(cx, &roll);
-        if self.stripes.repairs.review(cx, &roll) {
+        if self.stripes.repairs.review(cx, self.term, &roll) {
             self.stripes.judged = None;
         }
         let stays = |member: &Member| member.role == Role::Full && !member.draining;

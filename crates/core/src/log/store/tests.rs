@@ -336,6 +336,58 @@ fn a_damaged_segment_goes_once_a_refill_has_replaced_it_and_no_sooner() {
 }
 
 #[test]
+fn the_stretches_of_a_refill_may_come_in_any_order() {
+    let mut machine = Machine::with_history();
+    let (mut cx, mut store) = machine.start(2);
+    machine.write(&mut cx, &mut store, 5001);
+    machine.harm(20, 2000, 1);
+    machine.pass(&mut cx, &mut store, SECOND);
+    let (first, last) = store.gap(0).unwrap();
+    for (attempt, waves) in [(0, first + 5..=first + 9), (1, first..=first + 4), (2, first + 10..=last)] {
+        store.accept_refill(&cx, waves.map(fragment).collect(), vec![], (Term::default(), attempt));
+    }
+    machine.pass(&mut cx, &mut store, 2 * SECOND);
+    assert_eq!(store.gap(0), None);
+}
+
+#[test]
+fn rot_upon_rot_leaves_no_history_twice() {
+    let mut machine = Machine::with_history();
+    let ((mut cx, mut store), before) = (machine.start(2), machine.bytes());
+    for round in 0..12 {
+        machine.write(&mut cx, &mut store, 5001 + round);
+        machine.harm(3 + 4 * round, 0, 2);
+        machine.pass(&mut cx, &mut store, 3 * SECOND);
+        let (first, last) = store.gap(0).unwrap();
+        store.accept_refill(&cx, (first..=last).map(fragment).collect(), vec![], (Term::default(), round));
+        machine.pass(&mut cx, &mut store, 2 * SECOND);
+    }
+    assert!(machine.bytes() < before + before / 16, "{} after {before}", machine.bytes());
+    machine.write(&mut cx, &mut store, 5013);
+    let (mut cx, mut store) = machine.start(3);
+    machine.pass(&mut cx, &mut store, SECOND);
+    assert_eq!(store.gap(0), None);
+    assert!((1..5000).step_by(7).all(|wave| machine.fetch(&mut cx, &mut store, wave) == Some(1)));
+}
+
+#[test]
+fn a_refilled_neighbour_stays_while_a_later_block_names_its_blob() {
+    let (mut machine, key) = (Machine::with_history(), Key { until: 5900, id: 1 });
+    let (mut cx, mut store) = machine.start(2);
+    machine.write(&mut cx, &mut store, 5001);
+    machine.keep_blob(&mut cx, &mut store, key);
+    let of_blob = *machine.segments.keys().last().unwrap();
+    (5002..6500).for_each(|wave| machine.write(&mut cx, &mut store, wave));
+    machine.harm(of_blob + 1, 0, 2);
+    machine.pass(&mut cx, &mut store, 3 * SECOND);
+    let (first, last) = store.gap(0).unwrap();
+    assert!(first <= 5001 && last < 5900);
+    store.accept_refill(&cx, (first..=last).map(fragment).collect(), vec![], (Term::default(), 0));
+    machine.pass(&mut cx, &mut store, 2 * SECOND);
+    assert_eq!((store.gap(0), machine.fetch_blob(&mut cx, &mut store, key)), (None, Some(1)));
+}
+
+#[test]
 fn fetches_of_blobs_do_not_keep_a_scrub_from_ending() {
     let (mut machine, key) = (Machine::with_history(), Key { until: 5001, id: 1 });
     let (mut cx, mut store) = machine.start(2);

@@ -10,6 +10,7 @@ use crate::protocol::fragment::Fragment;
 use crate::types::timeout::BEHIND;
 use crate::types::{Micros, Term, Wave};
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use std::mem::take;
 
 /// So much is written at a time, while new waves wait. Less than a quarter of it is not worth a segment.
@@ -61,9 +62,8 @@ impl Store {
         blob_fragments: Vec<BlobFragment>,
         ack: (Term, u64),
     ) {
-        let Some((first, last)) = fragments.first().zip(fragments.last()).map(|(a, b)| (a.wave, b.wave)) else {
-            return;
-        };
+        let waves = BTreeSet::from_iter(fragments.iter().map(|fragment| fragment.wave));
+        let Some(&last) = waves.last() else { return };
         let payloads = fragments.iter().map(|it| &it.bytes).chain(blob_fragments.iter().map(|it| &it.bytes));
         let (bytes, queued) = (payloads.map(Bytes::len).sum::<usize>(), self.queue_bytes + self.refills.bytes);
         let unsynced = queued + self.appending.as_ref().map_or(0, |append| append.at.len as usize);
@@ -75,8 +75,9 @@ impl Store {
             return;
         }
         self.queued_acks.push(ack);
-        // The leader has begun again, by a report that knew nothing of what is gathered.
-        let is_repeated = self.refills.fragments.last().is_some_and(|gathered| gathered.wave >= first);
+        // The leader has begun again, by a report that knew nothing of what is gathered. Earlier waves alone do not
+        // show that, since the members that cut them finish in any order.
+        let is_repeated = self.refills.fragments.iter().any(|gathered| waves.contains(&gathered.wave));
         let awaits_more = !is_repeated && self.gap(last).is_some_and(|(next, _)| next == last + 1);
         self.refills.due_us = if awaits_more { cx.mono_us() + BEHIND.base_us } else { 0 };
         if !is_repeated {

@@ -5,12 +5,13 @@
 
 mod search;
 
+use super::ceiling::Ceiling;
 use super::cost::Load;
 use super::directory::Directory;
 use super::packet::{Head, Kind, Place};
 use super::path::{Step, Via};
 use super::session::Session;
-use crate::types::timeout::{BEHIND, BURST_US, MEMORY_US, PROMISE, Slack};
+use crate::types::timeout::{BEHIND, BURST_US, MEMORY_US, OPERATION_US, PROMISE, Slack};
 use crate::types::window::Window;
 use crate::types::{Class, Invariant, Micros, NodeId, holds};
 use bytes::Bytes;
@@ -39,6 +40,7 @@ pub struct Transport {
     ready: BTreeSet<NodeId>,
     bulky: BTreeSet<NodeId>,
     bulk_window: Window,
+    ceiling: Ceiling,
     may_send_bulk: bool,
     load: Load,
     /// What leaves at the next flush, by the first node on its way.
@@ -77,6 +79,7 @@ impl Transport {
             ready: BTreeSet::new(),
             bulky: BTreeSet::new(),
             bulk_window: Window::default(),
+            ceiling: Ceiling::default(),
             may_send_bulk: false,
             load: Load::default(),
             wire: BTreeMap::new(),
@@ -145,13 +148,14 @@ impl Transport {
                     self.doubted.extend(segment.filter(|it| it.total == 0).map(|_| *via.first().unwrap_or(&from)));
                     let session = self.session(from, now_us);
                     session.on_packet(run, now_us);
-                    let bulk_bytes = ack.map_or(0, |ack| session.on_ack(ack, now_us));
+                    let arrived = ack.map(|ack| session.on_ack(ack, now_us)).unwrap_or_default();
                     let message = segment.and_then(|place| session.on_segment(place, body, via, now_us));
                     // As much bulk may be on its way as has arrived in this span.
                     let span_us = BURST_US + 2 * session.path.round_trip_us.unwrap_or(0);
-                    self.may_send_bulk |= session.bulk().has_unsent() || bulk_bytes > 0;
-                    if bulk_bytes > 0 {
-                        self.bulk_window.count(now_us, bulk_bytes, span_us);
+                    self.may_send_bulk |= session.bulk().has_unsent() || arrived.bytes > 0;
+                    if arrived.bytes > 0 {
+                        self.bulk_window.count(now_us, arrived.bytes, span_us);
+                        self.ceiling.on_arrived(arrived, self.usual_bulk_window(now_us));
                     }
                     ack.into_iter().for_each(|_| self.offer(from));
                     self.ready.insert(from);
@@ -294,12 +298,16 @@ impl Transport {
         }
     }
 
+    fn usual_bulk_window(&self, now_us: Micros) -> usize {
+        self.bulk_window.bytes(now_us).max(BULK_BYTES_MIN)
+    }
+
     /// Peers take turns, and one that is slow or gone cannot use up the window.
     fn send_bulk(&mut self, now_us: Micros) {
         self.bulky.retain(|peer| self.sessions.get(peer).is_some_and(|session| !session.bulk().is_empty()));
         let flowing = self.bulky.iter().filter(|&&peer| !self.is_stalled(peer));
         let mut turns: BTreeSet<_> = flowing.map(|&peer| (self.sessions[&peer].bulk().bytes_in_flight, peer)).collect();
-        let window = self.bulk_window.bytes(now_us).max(BULK_BYTES_MIN);
+        let window = self.ceiling.limit(self.usual_bulk_window(now_us));
         let mut in_flight: usize = turns.iter().map(|(bytes, _)| bytes).sum();
         while let Some((own, peer)) = turns.pop_first().filter(|&(own, _)| in_flight < window && own < window / 4 * 3) {
             if let Some(bytes) = self.send_segment(peer, Class::Bulk, now_us) {
@@ -365,6 +373,12 @@ impl Transport {
     pub fn is_sending(&self, peer: NodeId, class: Class, then_us: Micros) -> bool {
         let queued_us = self.sessions.get(&peer).and_then(|session| session.senders[class as usize].queued_us());
         queued_us.is_some_and(|queued_us| queued_us <= then_us)
+    }
+
+    /// From when to count the wait for bulk that the peer was asked for. While long messages come from it, the answer
+    /// is among them or behind them, and to ask again or elsewhere would only fill the links.
+    pub fn awaited_since(&self, peer: NodeId, asked_us: Micros) -> Micros {
+        self.sessions.get(&peer).map_or(asked_us, |it| it.streamed_us.clamp(asked_us, asked_us + OPERATION_US / 2))
     }
 
     /// Whether so much bulk waits for the peer that it would ask again before a further answer came.

@@ -6,12 +6,16 @@
 
 mod placer;
 mod quota;
+mod room;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod tests_of_room;
 
 use super::CellId;
 use crate::types::NodeId;
 use placer::Placer;
+pub use room::Room;
 use std::cmp::Reverse;
 
 /// The leader of more nodes than these has enough to do without cells.
@@ -35,6 +39,8 @@ pub struct CellShape {
     /// What a runner holds in memory, and in pages on its disk.
     pub state_bytes: u64,
     pub cold_bytes: u64,
+    /// What a runner is expected to take of a node's [`Room`], or 0 if it fits anywhere.
+    pub memory_bytes: u64,
     /// What a new runner would replay, as the bytes of state that cost as much to load.
     pub replay_bytes: u64,
     /// The batches that a new runner of a deduplicator would fetch.
@@ -75,6 +81,10 @@ pub struct Host<'a> {
     /// The size of each, or 0 if that is not known.
     pub memory_bytes: u64,
     pub disk_bytes: u64,
+    /// `None` if no limit is known.
+    pub room: Option<Room>,
+    /// Whether an operator waits for its cells to go.
+    pub is_leaving: bool,
 }
 
 /// One runner of a cell.
@@ -88,7 +98,7 @@ pub struct Assignment {
 ///
 /// Every cell gets `runners` assignments, or as many as its jurors, on different nodes, and in different zones where there are enough. An
 /// assignment on a node that is up is dropped only once another has caught up in its place. Without `rebalance`, only
-/// draining moves a cell.
+/// draining moves a cell. A node without the memory gets only what a cell needs to give any output.
 pub fn place(
     cells: &[CellShape],
     hosts: &[Host],
@@ -96,6 +106,17 @@ pub fn place(
     runners: usize,
     rebalance: bool,
 ) -> Vec<Vec<NodeId>> {
+    place_what_fits(cells, hosts, current, runners, rebalance).0
+}
+
+/// As [`place`], with the number of runners that were left out for lack of memory.
+pub fn place_what_fits(
+    cells: &[CellShape],
+    hosts: &[Host],
+    current: &[Vec<Assignment>],
+    runners: usize,
+    rebalance: bool,
+) -> (Vec<Vec<NodeId>>, usize) {
     let mut placer = Placer::new(cells, hosts, current, runners);
     for cell in 0..cells.len() {
         placer.finish_move(cell);
@@ -116,7 +137,8 @@ pub fn place(
             }
         }
     }
-    placer.into_nodes()
+    let unplaced = placer.unplaced();
+    (placer.into_nodes(), unplaced)
 }
 
 /// Fills every empty lane, the deduplicators and then the heaviest cells first.
@@ -128,6 +150,10 @@ fn fill(placer: &mut Placer) {
         let is_later = lane > 0 && has_far_hosts;
         (if placer.is_deduplicator(cell) { lane } else { usize::MAX }, is_later, Reverse(placer.weight(cell)))
     });
+    // No twin takes the room of a cell that stands still.
+    if placer.lacks_room_for(empty.iter().map(|&(cell, _)| cell)) {
+        empty.sort_by_key(|&(cell, lane)| placer.runners_before(cell, lane));
+    }
     for &(cell, lane) in &empty {
         placer.assign(cell, lane);
     }

@@ -1,6 +1,7 @@
 //! The assignments of all cells and the load that they put on each node, during one call of [`place`](super::place).
 
 use super::quota::Quotas;
+use super::room::Rooms;
 use super::{Assignment, CellShape, Host, SMALL_CLUSTER_MAX};
 use crate::program::plan::CROWD_REACTORS;
 use crate::types::NodeId;
@@ -71,6 +72,7 @@ pub(super) struct Placer<'a> {
     leader: Option<usize>,
     reactors_max: u64,
     quotas: Quotas,
+    rooms: Rooms,
 }
 
 impl<'a> Placer<'a> {
@@ -113,7 +115,9 @@ impl<'a> Placer<'a> {
 
         let leader = hosts.iter().position(|host| host.is_leader);
         let quotas = Quotas::new(shapes, &hosts, &lanes);
-        let mut placer = Self { shapes, rows, hosts: slots, open_zones, leader, reactors_max, quotas };
+        let held = rows.iter().zip(shapes).flat_map(|(row, shape)| row.runners().map(move |it| (it.host, shape)));
+        let rooms = Rooms::new(&hosts, held);
+        let mut placer = Self { shapes, rows, hosts: slots, open_zones, leader, reactors_max, quotas, rooms };
         for (slot, _) in placer.hosts.iter_mut().zip(&hosts).filter(|(_, host)| host.is_leader || host.is_root) {
             slot.load = leader_ns;
         }
@@ -172,12 +176,33 @@ impl<'a> Placer<'a> {
         self.rows.iter().map(|row| row.arriving.len()).sum()
     }
 
+    /// How many runners it takes to release a wave.
+    fn needed(&self, cell: usize) -> usize {
+        if self.shapes[cell].jurors.is_some() { AGREEING } else { 1 }
+    }
+
+    /// How many the cell has by the time that this empty lane is filled.
+    pub fn runners_before(&self, cell: usize, lane: usize) -> usize {
+        lane + self.rows[cell].lanes[lane..].iter().flatten().count()
+    }
+
+    pub fn lacks_room_for(&self, cells: impl Iterator<Item = usize>) -> bool {
+        let open = (0..self.hosts.len()).filter(|&host| !self.hosts[host].draining);
+        self.rooms.spare(open) < cells.map(|cell| self.shapes[cell].memory_bytes).sum()
+    }
+
+    /// The lanes that are still empty or on a draining node, of cells that do not fit anywhere.
+    pub fn unplaced(&self) -> usize {
+        let stranded = (0..self.cells()).filter(|&cell| self.draining_lane(cell).is_some());
+        let cells = stranded.chain(self.empty_lanes().into_iter().map(|(cell, _)| cell));
+        cells.filter(|&cell| self.shapes[cell].memory_bytes > 0).count()
+    }
+
     /// As (cell, lane).
     pub fn empty_lanes(&self) -> Vec<(usize, usize)> {
         let empty = |cell: usize| {
             let lanes = &self.rows[cell].lanes;
-            let needed = if self.shapes[cell].jurors.is_some() { crate::types::rules::AGREEING } else { 1 };
-            let awaited = self.shapes[cell].awaited.min(lanes.len().saturating_sub(needed));
+            let awaited = self.shapes[cell].awaited.min(lanes.len().saturating_sub(self.needed(cell)));
             let count = lanes.iter().filter(|lane| lane.is_none()).count().saturating_sub(awaited);
             (0..lanes.len()).filter(|&lane| lanes[lane].is_none()).take(count).map(move |lane| (cell, lane))
         };
@@ -209,7 +234,7 @@ impl<'a> Placer<'a> {
     /// Whether the cell's other lanes have enough runners near the leader to release a wave.
     pub fn is_near_without(&self, cell: usize, lane: usize) -> bool {
         let near = self.rows[cell].assigned().filter(|&(other, runner)| other != lane && self.is_near(runner.host));
-        near.count() >= if self.shapes[cell].jurors.is_some() { AGREEING } else { 1 }
+        near.count() >= self.needed(cell)
     }
 
     /// The load that a juror's distance from the leader is worth. It is coarse, so that noise moves nothing. Jurors crowd the
@@ -282,9 +307,15 @@ impl<'a> Placer<'a> {
         self.quotas.would_even_out(&self.shapes[cell], giver, taker)
     }
 
+    /// The best of those that have the memory.
+    pub fn best_host(&self, cell: usize, lane: usize, suits: impl Fn(usize) -> bool) -> Option<usize> {
+        let giver = self.rows[cell].lanes[lane].map(|runner| runner.host);
+        self.best_of(cell, lane, |host| self.rooms.fits(&self.shapes[cell], giver, host) && suits(host))
+    }
+
     /// The node that should get a new assignment for this lane: by zone, then by room, then by load, then by distance from the
     /// leader. A deduplicator goes first of all to a zone whose network has little to carry.
-    pub fn best_host(&self, cell: usize, lane: usize, suits: impl Fn(usize) -> bool) -> Option<usize> {
+    fn best_of(&self, cell: usize, lane: usize, suits: impl Fn(usize) -> bool) -> Option<usize> {
         let row = &self.rows[cell];
         let mut feeds = vec![false; self.hosts.len()];
         for &upstream in &self.shapes[cell].upstream {
@@ -336,22 +367,29 @@ impl<'a> Placer<'a> {
         lagging.iter().position(|&nodes| nodes > 1 && 2 * nodes >= total)
     }
 
-    /// Fills an empty lane.
+    /// Fills an empty lane. A cell that would stand still goes where there is most room, even if that is too little.
     pub fn assign(&mut self, cell: usize, lane: usize) {
-        if let Some(host) = self.best_host(cell, lane, |_| true) {
+        let row = &self.rows[cell];
+        let free = (0..self.hosts.len()).filter(|&host| !self.hosts[host].draining && !row.uses(host));
+        let is_needed = row.assigned().count() < self.needed(cell);
+        let roomiest = || free.max_by_key(|&host| self.rooms.left(host)).filter(|_| is_needed);
+        if let Some(host) = self.best_host(cell, lane, |_| true).or_else(roomiest) {
             self.rows[cell].lanes[lane] = Some(Placed { host, caught_up: false });
+            self.rooms.take(&self.shapes[cell], host);
             self.charge(cell, host);
         }
     }
 
     pub fn unassign(&mut self, cell: usize, lane: usize) {
         if let Some(runner) = self.rows[cell].lanes[lane].take() {
+            self.rooms.give_back(&self.shapes[cell], runner.host);
             self.refund(cell, runner.host);
         }
     }
 
     pub fn start_move(&mut self, cell: usize, lane: usize, taker: usize) {
         self.rows[cell].arriving.push(Placed { host: taker, caught_up: false });
+        self.rooms.take(&self.shapes[cell], taker);
         self.shift_load(cell, lane, taker);
     }
 

@@ -1,0 +1,11 @@
+//! What a node has measured of its memory.
+
+use crate::program::plan::Room;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MemoryUse {
+    /// The bytes that its process has gained since it started.
+    pub taken: u64,
+    pub room: Room,
+}
