@@ -16,4 +16,9 @@ Only the last of these options was built.
 A sum or a bill keeps no amounts. It works them out from its inputs' facts and its dated wirings. So a successor with the same wirings makes the same amounts for the past, and its readers need not learn of the change.
 A `lookup` in such a bill's price goes to floats with it, and must hand on its plans too. The first attempt missed that, and the bill became unknown.
 
-It does not work for a group or a division of ints, whose past amounts are in their state, nor from floats to ints, nor between unrelated kinds. Those remain removals: the successor is wired to the old readers from the edit on, and late readings for the time before reach nobody.
+It does not work for a group or a division of ints, whose past amounts are in their state, nor from floats to ints, nor between unrelated kinds. Those were removals at first, and late readings for the time before reached nobody.
+They are now refused, since only the old reactor can make those amounts, and users can keep it by giving the new one another name. The refusal is narrow: the total has had updates, a source behind it stays, and a reader that stays holds its amounts.
+A user's kind is exempt, since replacing it is how a quarantine ends.
+
+One state does matter: the sum of all amounts, by which a later divisor rounds. A `sum` keeps none, and keeping one would cost 24 bytes a key. Pulling it from the readings fails once they have expired.
+So the successor takes it from its inputs' values where those are just its amounts. The graph records where they were not, and refuses a first divisor there.

@@ -237,6 +237,8 @@ pub struct Live {
     /// In this wave, a dated reading has reached it, and it has passed on amounts.
     pub is_moved: bool,
     pub has_passed: bool,
+    /// Only this wave's edit has changed it.
+    pub has_jumped: bool,
     passed: Wants,
     pub value: Value,
     /// Valid while `has_changed`.
@@ -254,6 +256,7 @@ impl Live {
             has_changed: false,
             is_moved: false,
             has_passed: false,
+            has_jumped: false,
             passed: Wants::default(),
             value,
             previous,
@@ -312,7 +315,7 @@ impl Live {
     #[inline]
     pub fn end_wave(&mut self) {
         (self.update_count, self.has_changed, self.first_logged, self.last_logged) = (0, false, NONE, NONE);
-        (self.is_moved, self.has_passed, self.passed) = (false, false, Wants::default());
+        (self.is_moved, self.has_passed, self.has_jumped, self.passed) = (false, false, false, Wants::default());
     }
 }
 

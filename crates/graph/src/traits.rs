@@ -16,6 +16,8 @@ pub struct Traits {
     pub has_places: bool,
     /// Whether it goes by the updates that its inputs have in a wave, though it takes no amounts.
     pub counts_updates: bool,
+    /// Whether it passes over a value that only an edit has changed.
+    pub skips_jumps: bool,
     /// Whether it tells apart the amounts of different inputs. Their sources then share no tally.
     pub goes_by_meter: bool,
     /// Whether it has a value though an input has none for lack of readings.
@@ -138,6 +140,7 @@ impl Traits {
             dated_params: &[],
             has_places: false,
             counts_updates: false,
+            skips_jumps: false,
             goes_by_meter: false,
             skips_missing: false,
             of_combined: OfCombined::Allowed,

@@ -1,5 +1,5 @@
 """A late reading gives the same result as a timely one, or an error. 0.4.0 makes `used` a `total` in place of a `register`.
-After `upgrade finish`, a late plan moves nothing. --control makes the edit after the upgrade.
+After `upgrade finish`, a late plan moves nothing. --control sends the edit after the upgrade, which refuses it.
 """
 
 from lib import *
@@ -36,7 +36,7 @@ def test(program: str, control: bool) -> tuple[bool, object, object]:
     assert control or cluster.ask("POST", "/v1/graph", REPLACE)[0] == 200
     upgrade(cluster, program)
     finish(cluster)
-    assert not control or cluster.ask("POST", "/v1/graph", REPLACE)[0] == 200
+    assert not control or cluster.ask("POST", "/v1/graph", REPLACE)[0] == 400
     cluster.write("w", 2, reading("plan_of", 7, NOVEMBER + 10 * DAY, 1))
     row = november(cluster, 7)
     return "lines" in row and row["lines"]["plan 1"]["quantity"] != 20_000, "20,000 on plan 1, or an error", row

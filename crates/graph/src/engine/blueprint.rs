@@ -52,6 +52,7 @@ impl Blueprint {
         forerunner: Option<Forerunner>,
     ) -> Result<Engine, GraphError> {
         let Self { graph, owned, layout } = self;
+        crate::IntSum::go_by(graph.rule_set());
         set_chunk_bytes(graph.kinds().chunk_bytes());
         Ok(Engine(match layout {
             None => ByRules::Past(past::engine::Engine::new(graph, &owned, saved)?.into()),

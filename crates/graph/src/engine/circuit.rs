@@ -205,6 +205,9 @@ impl Circuit {
             let Owned { id, end_edge, duties, .. } = self.reactors[place];
             self.changed_edges.clear();
             self.marked.drain_below(edge, end_edge, |edge| self.changed_edges.push(edge));
+            if self.held.is_edit_wave {
+                self.skip_jumps(place);
+            }
             if !duties.gathers || self.gather(place) {
                 watch.set_signal(Some(id));
                 self.run_reactor(place, changed);

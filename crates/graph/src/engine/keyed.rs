@@ -33,6 +33,7 @@ impl Circuit {
         ran.delta.into_iter().for_each(|delta| changed(id, &Value::Keys(delta)));
         self.passed_on.extend(ran.told.into_iter().map(|told| (id, Passed(Tidings::Keyed(told.into())))));
         self.passed_on.extend(ran.starts.into_iter().map(|(part, starts)| (id, Passed(Tidings::Starts(part, starts)))));
+        self.passed_on.extend(ran.jumps.into_iter().map(|(part, keys)| (id, Passed(Tidings::JumpedKeys(part, keys)))));
         if ran.has_stopped {
             self.passed_on.push((id, Passed(Tidings::Stopped)));
             self.stop_gathering(id);

@@ -8,6 +8,7 @@ mod facts;
 mod faults;
 mod gather;
 mod ids;
+mod jumps;
 mod keyed;
 mod layout;
 mod marks;
@@ -137,6 +138,7 @@ impl Engine {
 
     /// Runs the open wave, and reports each owned signal that changed, in rising order.
     pub fn run(&mut self, changed: &mut dyn FnMut(SignalId, &Value)) {
+        crate::IntSum::go_by(self.graph().rule_set());
         either!(&mut self.0, run(changed))
     }
 

@@ -8,6 +8,17 @@ use crate::metering::quotient::Divisions;
 use crate::{Data, ExactSum, IntSum, Value};
 
 impl Circuit {
+    /// Of a reactor that has no saved state.
+    pub(super) fn start_numerator(&mut self, slot: u32) {
+        let (graph, id) = (&self.held.graph, self.held.ids[slot as usize]);
+        let value = |input| i64::from_value(&self.board.signals[self.held.slot(input)? as usize].value).ok();
+        let sum = graph.sum_of_forebear(id, value).filter(|_| !graph.relays_own_kind(id));
+        if sum != Some(IntSum::default()) {
+            let facts = self.held.facts.entry(slot).or_default();
+            (facts.undivided, facts.lacks_start) = (sum.unwrap_or_default(), sum.is_none());
+        }
+    }
+
     pub(super) fn add_undivided(&mut self, slot: u32, pieces: &[Piece]) {
         let sum = &mut self.held.facts.entry(slot).or_default().undivided;
         pieces.iter().for_each(|piece| piece.add_to::<i64>(sum));

@@ -40,6 +40,9 @@ pub(crate) enum Tidings {
     Undivided(IntSum),
     /// What one of its parts begins with. From version 5 on.
     Starts(u32, Starts),
+    /// It has [jumped](super::jumps), or these keys of a part have. Likewise.
+    Jumped,
+    JumpedKeys(u32, Vec<u64>),
 }
 
 impl Passed {
@@ -94,6 +97,11 @@ impl Circuit {
             Tidings::Gathered(gathered) => return self.hear_gathered(id, gathered),
             Tidings::Starts(part, starts) => return self.keyed.hear_starts(id, part, starts),
             Tidings::Stopped => return self.stop_gathering(id),
+            Tidings::JumpedKeys(part, keys) => return self.keyed.hear_jumps(id, part, keys),
+            Tidings::Jumped => {
+                signal.has_jumped = true;
+                return self.touched.push(slot);
+            }
             Tidings::Moved => signal.is_moved = true,
             Tidings::Rebased(value) => _ = self.held.rebased.insert(slot, value),
         }
@@ -160,7 +168,8 @@ impl Circuit {
             duties.marks && edges.chain(self.board.intake.hidden.iter().copied()).any(|it| self.is_moved(it));
         let marks =
             is_moved.then_some(Tidings::Moved).into_iter().chain(self.board.new_base.take().map(Tidings::Rebased));
-        let tidings = self.shorten(id, pieces).chain(marks).map(Passed);
+        let jump = (self.held.is_edit_wave && self.has_jumped(place)).then_some(Tidings::Jumped);
+        let tidings = self.shorten(id, pieces).chain(marks).chain(jump).map(Passed);
         for passed in std::mem::take(&mut self.changes).into_iter().map(Passed::from).chain(tidings) {
             self.import_passed(Slot(slot), passed.clone());
             self.passed_on.push((id, passed));

@@ -33,6 +33,7 @@ impl Circuit {
     /// One page of a plain signal or a part, from this key on. Also gives the key with which the next begins.
     pub fn rows(&self, query: &SeriesQuery, holder: SignalId, first_key: u64) -> Result<(RowPage, Option<u64>)> {
         let (graph, facts) = (&self.held.graph, Facts::of(&self.held, &self.board).for_reactor(query.signal));
+        crate::IntSum::go_by(graph.rule_set());
         let (mut sheet, mut next_key) = (Sheet::new(query, graph), None);
         match graph.part(holder) {
             Some(part) => next_key = self.keyed.write_rows(part, facts, first_key, &mut sheet),

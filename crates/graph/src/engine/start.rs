@@ -120,8 +120,8 @@ impl Circuit {
             self.evaluate(place, Moment::START);
             let value = self.board.signals[slot as usize].value.clone();
             self.reactors[place].duties.has_facts = self.start_facts(slot, facts, &value, 0);
-            if graph.relays_own_kind(id) && graph.keeps_numerator(id) {
-                self.held.facts.entry(slot).or_default().lacks_start = true;
+            if graph.keeps_numerator(id) {
+                self.start_numerator(slot);
             }
             return Ok(value);
         }

@@ -214,6 +214,7 @@ impl Circuit {
 
     #[cold]
     fn mark_value_readers(&mut self, slot: u32) {
+        self.board.signals[slot as usize].has_jumped = true;
         let edges = self.readers.get(slot as usize).iter().filter(|&&edge| self.edge_hears[edge as usize].value);
         edges.for_each(|&edge| self.marked.insert(edge));
     }

@@ -31,7 +31,7 @@ impl IntSum {
     /// Digits of π, made odd.
     const CARRY: Self = Self { low: 0x243f_6a88_85a3_08d3_1319_8a2e_0370_7345, wraps: 0xa4_0938_2229 };
 
-    /// For the waves that this thread is about to run. Version 4 counts modulo 2^192.
+    /// For what this thread is about to do with an engine. Version 4 counts modulo 2^192.
     pub(crate) fn go_by(rule_set: RuleSet) {
         CARRIES_AROUND.set(rule_set >= RuleSet::Five);
     }

@@ -72,6 +72,8 @@ enum Extra {
     Handovers(Handovers),
     TypedByAmounts(Vec<u32>),
     UpgradedTo(RuleSet),
+    /// Follows the dates.
+    Successors(std::collections::BTreeMap<SignalId, bool>),
 }
 
 impl Default for Extras {
@@ -113,6 +115,8 @@ impl Extras {
         let dates = (!self.annals.is_blank()).then(|| Extra::Dates(self.annals.clone(), self.settlement.clone()));
         let spaces = (!self.spaces.is_empty()).then(|| Extra::Spaces(self.spaces.clone()));
         let handovers = (!self.annals.handovers.is_empty()).then(|| Extra::Handovers(self.annals.handovers.clone()));
+        let successors =
+            (!self.annals.successors.is_empty()).then(|| Extra::Successors(self.annals.successors.clone()));
         let typed = (!self.typed_by_amounts.is_empty()).then(|| Extra::TypedByAmounts(self.typed_by_amounts.clone()));
         let all = [
             zones,
@@ -120,6 +124,7 @@ impl Extras {
             spaces,
             dates,
             handovers,
+            successors,
             tenures,
             formers,
             prices,
@@ -150,6 +155,7 @@ impl Extras {
                 Extra::Untraced(untraced) => extras.past.untraced = Some(untraced),
                 Extra::Dates(annals, settlement) => (extras.annals, extras.settlement) = (annals, settlement),
                 Extra::Handovers(all) => Arc::get_mut(&mut extras.annals).expect("they are new").handovers = all,
+                Extra::Successors(all) => Arc::get_mut(&mut extras.annals).expect("they are new").successors = all,
                 Extra::TypedByAmounts(setups) => extras.typed_by_amounts = setups,
                 Extra::UpgradedTo(rule_set) => extras.lineage.upgraded_to = Some(rule_set),
                 Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),

@@ -64,7 +64,7 @@ impl Graph {
         self.demand(id).wants_pieces
     }
 
-    /// Whether some reader prices its amounts, also through others that pass them on.
+    /// Whether some reader prices its amounts or takes each as an update, also through others that pass them on.
     #[doc(hidden)]
     pub fn is_priced(&self, id: SignalId) -> bool {
         self.demand(id).is_priced
@@ -288,6 +288,7 @@ impl Demands {
         let (own, sort, natures) = (self.by_signal[id.index()], setup.kind.traits.sort, graph.natures());
         let keeps_amounts = graph.divides_by(id, setup) || (graph.gathers(id) && natures[id.index()].is_total);
         let (mut pulls, mut is_priced) = (own.is_pulled && !keeps_amounts, own.is_priced);
+        is_priced |= sort == Sort::Counting && graph.rule_set() >= crate::RuleSet::Five;
         // Edits, reads and new keys all work a keyed total's amounts out again.
         let is_keyed = graph.has_parts(id) && !setup.has_own_kind() && sort != Sort::Counting;
         pulls |= is_keyed;

@@ -1,8 +1,9 @@
 //! The inputs that a reactor's params name, each for a purpose of its own.
 
 use crate::error::excerpt;
+use crate::standard::InvoiceParams;
 use crate::traits::{Named, Purpose};
-use crate::{Data, Graph, GraphError, Merge, SignalId, Sort};
+use crate::{Data, Graph, GraphError, Merge, RuleSet, SignalId, Sort};
 
 impl Graph {
     /// By all params that it has or has had.
@@ -23,12 +24,27 @@ impl Graph {
         self.purposes(reactor).filter(move |&(id, purpose)| !purpose.takes_amounts() && fits(id))
     }
 
-    pub(super) fn check_namings(&self) -> Result<(), GraphError> {
+    pub(super) fn check_namings(&self, old: Option<&Graph>) -> Result<(), GraphError> {
         let has_any = self.setups.iter().any(|setup| setup.kind.traits.names_inputs);
         let reactors = if has_any { self.reactors_of(Sort::Following) } else { Vec::new() };
         reactors.into_iter().filter(|&id| self.setup(id).kind.traits.names_inputs).try_for_each(|id| {
-            self.check_naming(id).map_err(|problem| GraphError::about("reactor", self.name(id), problem))
+            self.check_naming(id)
+                .and_then(|()| self.check_brackets(id, old))
+                .map_err(|problem| GraphError::about("reactor", self.name(id), problem))
         })
+    }
+
+    /// Version 4 took such a line, so a running invoice may keep it.
+    fn check_brackets(&self, id: SignalId, old: Option<&Graph>) -> Result<(), String> {
+        let check = |graph: &Graph, id| {
+            graph.read_params::<InvoiceParams<f64>>(graph.params(id)).map_or(Ok(()), |it| it.check_brackets())
+        };
+        let had = |old: &Graph| self.predecessor(id, old).is_some_and(|was| check(old, was).is_err());
+        if self.rule_set() < RuleSet::Five || !self.params(id).contains("flat") || old.is_some_and(had) {
+            Ok(())
+        } else {
+            check(self, id)
+        }
     }
 
     fn check_naming(&self, reactor: SignalId) -> Result<(), String> {

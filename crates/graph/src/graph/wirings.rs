@@ -84,7 +84,7 @@ impl Graph {
                 }
             }
         }
-        self.check_namings()?;
+        self.check_namings(old)?;
         self.check_dials()?;
         self.check_paths(old)?;
         self.check_keyed_wirings()

@@ -68,6 +68,7 @@ pub(crate) struct Ran {
     pub told: Vec<Told>,
     /// By part.
     pub starts: Vec<(u32, Starts)>,
+    pub jumps: Vec<(u32, Vec<u64>)>,
     /// By a partial side.
     pub gathered: Option<Bytes>,
     /// It is a partial side, and one of its parts has stopped.
@@ -338,6 +339,12 @@ impl KeyedCircuit {
         }
     }
 
+    pub fn hear_jumps(&mut self, id: SignalId, index: u32, keys: Vec<u64>) {
+        if let Some(part) = self.signal_mut(id).and_then(|signal| signal.touch(index)) {
+            part.news.jumped = keys;
+        }
+    }
+
     /// Does nothing if the part is not owned. It runs in the open wave, or else in the next.
     pub fn quarantine(&mut self, part: Part, name: &str, key: Option<u64>, cause: &str) {
         let Some(place) = KeyedSignal::place(&self.signals, part.signal, part.is_partial) else { return };
@@ -392,6 +399,11 @@ impl KeyedCircuit {
             part.settle(&mut self.given, self.wave, &mut delta);
             ran.told.extend((part.is_told && part.news.has_dated()).then(|| part.news.told(index)));
             ran.starts.extend(part.news.starts.iter().filter(|_| part.is_told).map(|starts| (index, starts.clone())));
+            if facts.is_edit_wave() && facts.graph().can_jump(facts.reactor()) {
+                part.news.jumped = jumped(KeyedWave { facts, signals: before, plain: &[] }.part(index), &part.news);
+                ran.jumps
+                    .extend((part.is_told && !part.news.jumped.is_empty()).then(|| (index, part.news.jumped.clone())));
+            }
         }
         signal.keep_ledgers(facts);
         match &mut signal.role {
@@ -446,4 +458,15 @@ impl KeyedSignal {
     pub fn owned_parts(&self) -> impl Iterator<Item = (u32, &HeldPart)> {
         self.owned.iter().filter_map(|&index| Some((index, self.parts[index as usize].as_deref()?)))
     }
+}
+
+/// The keys that the part which has run has changed, though none of their inputs has moved.
+fn jumped(part: PartView, news: &News) -> Vec<u64> {
+    let (facts, graph) = (part.wave.facts, part.wave.graph());
+    let has_moved = |input, key| match graph.space(input) {
+        Some(_) => part.has_moved(input, key),
+        None => facts.signal(input).has_changed() && !facts.signal(input).has_jumped,
+    };
+    let keys = news.changed.iter().map(|&(key, _)| key);
+    keys.filter(|&key| !graph.inputs(facts.reactor()).iter().any(|&input| has_moved(input, key))).collect()
 }

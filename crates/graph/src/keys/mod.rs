@@ -28,6 +28,7 @@ pub use crate::metering::amounts::{Run, Shape};
 pub(crate) use circuit::KeyedCircuit;
 pub use delta::{KeyDelta, KeyIndex};
 pub(crate) use generic::{KeyView, PerKey, absent_value};
+pub(crate) use groups::have_moved_keys;
 pub use key_map::KeyMap;
 pub(crate) use ledger::Ledger;
 pub(crate) use operator::{Operator, Output, Reach};

@@ -49,6 +49,8 @@ pub(crate) struct News {
     pub unsound: Vec<u32>,
     /// In the wave of the edit that adds the reactor.
     pub(super) starts: Option<Starts>,
+    /// The keys that only an edit has changed, rising.
+    pub(super) jumped: Vec<u64>,
     /// By how much the others have grown together, unless some have no ints.
     int_growth: i128,
     has_other_values: bool,

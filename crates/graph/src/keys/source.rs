@@ -207,6 +207,8 @@ impl SourcePart {
 
     pub(super) fn release(&mut self, mut writing: Writing) {
         self.must_note_horizon = false;
+        self.retuned.sort_unstable();
+        writing.news.jumped.clone_from(&self.retuned);
         for key in std::mem::take(&mut self.retuned) {
             self.given.push((key, Some(self.total(key, writing.source))));
         }
@@ -307,6 +309,10 @@ impl SourcePart {
         self.follow(&news.changes, Arrival::new(wave, time));
         for (of, amounts) in &mut self.tracked {
             self.tracks.pieces(*of).iter().for_each(|piece| amounts.push_piece(piece.clone()));
+        }
+        if !news.jumped.is_empty() {
+            let written = std::collections::BTreeSet::from_iter(news.changes.iter().map(|change| change.key));
+            news.jumped.retain(|key| !written.contains(key));
         }
         given.append(&mut self.given);
         empty_for_next_wave(&mut self.given);

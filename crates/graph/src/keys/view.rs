@@ -96,6 +96,16 @@ impl<'a> PartView<'a> {
         }
     }
 
+    /// Whether only an edit has changed the key.
+    pub fn has_jumped(self, id: SignalId, key: u64) -> bool {
+        self.news(id).jumped.binary_search(&key).is_ok()
+    }
+
+    /// Whether anything else has.
+    pub fn has_moved(self, id: SignalId, key: u64) -> bool {
+        self.before(id, key) != self.values(id).get(key) && !self.has_jumped(id, key)
+    }
+
     pub fn is_added(self) -> bool {
         self.starts.is_some()
     }

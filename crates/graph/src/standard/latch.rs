@@ -16,7 +16,7 @@ impl Reactor for Latch {
     type Inputs = (Level<bool>, Updates<f64>);
     type Output = bool;
     type Params = ();
-    const TRAITS: Traits = Traits { counts_updates: true, ..Traits::NONE };
+    const TRAITS: Traits = Traits { counts_updates: true, skips_jumps: true, ..Traits::NONE };
 
     fn react(&mut self, (alarm, acknowledgements): View<Self::Inputs>, wave: &mut Wave) -> Result<bool> {
         // Nobody can have seen an alarm that comes on in this wave, or after an acknowledgement's date.

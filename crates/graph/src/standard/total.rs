@@ -91,7 +91,7 @@ impl<T: Data> Reactor for Count<T> {
     type Inputs = Tally<T>;
     type Output = i64;
     type Params = ();
-    const TRAITS: Traits = Traits::of(Sort::Counting);
+    const TRAITS: Traits = Traits { skips_jumps: true, ..Traits::of(Sort::Counting) };
 
     #[inline]
     fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {

@@ -81,7 +81,7 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
     type Output = N;
     type Params = P;
     const VERSION: u32 = 2;
-    const TRAITS: Traits = Traits::of(Sort::Counting);
+    const TRAITS: Traits = Traits { skips_jumps: true, ..Traits::of(Sort::Counting) };
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<P>) -> Result<N> {
         let (extent, recency) = (wave.params(), Recency::new(wave.params().ms(), wave));

@@ -50,7 +50,7 @@ impl Meter {
     }
 
     /// Each of its signals gets the meter's `per`.
-    fn edit(&mut self, mut edit: Json, from_ms: Option<u64>) -> &mut Self {
+    pub fn edit(&mut self, mut edit: Json, from_ms: Option<u64>) -> &mut Self {
         for list in ["sources", "reactors"] {
             let signals = edit.get_mut(list).and_then(Json::as_array_mut).into_iter().flatten();
             signals.for_each(|signal| signal["per"] = json!(self.per));
@@ -339,7 +339,7 @@ fn a_meter_of_floats_leaves_the_amounts_whole_unless_the_invoice_was_in_floats()
 fn a_replaced_total_is_not_taken_for_one_that_had_nothing() {
     for mut meter in Meter::both(&by_plans()) {
         meter.send("plan", &[(day(0), 0)]).send("dial", &[(day(0), 1000), (day(31), 1310)]);
-        meter.edit(json!({"reactors": [reactor("used", "total", &["volume"], Json::Null)]}), None);
+        meter.edit(json!({"reactors": [reactor("used", "total", &["volume"], Json::Null)], "remove": ["dial"]}), None);
         assert_eq!(meter.january(), json!([10_000_000, null]));
         let amount = meter.send("plan", &[(day(11), 1)]).january()[0].take();
         assert!(if meter.per.is_some() {
@@ -348,6 +348,43 @@ fn a_replaced_total_is_not_taken_for_one_that_had_nothing() {
             amount == 10_000_200
         });
     }
+}
+
+#[test]
+fn a_total_that_version_4_has_replaced_is_not_taken_for_one_that_had_nothing() {
+    for per in [None, Some("meter")] {
+        let mut meter = Meter::new(&by_plans(), per, RuleSet::Four);
+        meter.send("plan", &[(day(0), 0)]).send("dial", &[(day(0), 1000), (day(31), 1310)]);
+        meter.edit(json!({"reactors": [reactor("used", "total", &["volume"], Json::Null)]}), None).upgrade();
+        assert_eq!(meter.january(), json!([10_000_000, null]));
+        let amount = meter.send("plan", &[(day(11), 1)]).january()[0].take();
+        let is_unknown = amount.as_str().is_some_and(|error| error.contains("forgotten"));
+        assert!(if per.is_some() { is_unknown } else { amount == 10_000_200 }, "{amount}");
+    }
+}
+
+#[test]
+fn a_flat_bracket_around_0_needs_a_source_that_tells_since_when_it_is_charged() {
+    let lines = json!([{"name": "fee", "of": "used", "flat": true, "above": -1, "up_to": 100, "price": 5}]);
+    let signals = [source("used", "sum"), invoice(&["used"], &json!({"lines": lines}))];
+    let refusal = graph(&Kinds::standard(), &signals).expect_err("it is refused");
+    assert!(refusal.to_string().contains("give one of those"), "{refusal}");
+    let mut meter = Meter::new(&signals[..1], None, RuleSet::Four);
+    meter.edit(json!({"reactors": [signals[1]]}), None).upgrade();
+    meter.edit(json!({"sources": [source("other", "last")]}), None);
+}
+
+#[test]
+fn a_series_adds_up_by_its_own_rules_whatever_its_thread_has_run() {
+    let scaled =
+        |nth| reactor(&format!("x{}", nth + 1), "linear", &[&format!("x{nth}")], json!({"weights": [1_i64 << 48]}));
+    let mut signals = Vec::from_iter((0..4).map(scaled).chain(["x0", "fee"].map(|it| source(it, "sum"))));
+    signals.push(reactor("it", "sum", &["x4", "fee"], Json::Null));
+    let [mut replay, mut meter] = [RuleSet::Four, RuleSet::NEWEST].map(|it| Meter::new(&signals, Some("meter"), it));
+    meter.send("fee", &[(day(1), 5)]).send("x0", &[(day(1), 1)]);
+    replay.settle();
+    let rows = meter.rows("it");
+    assert!(rows[0][1]["error"].is_string(), "{rows:?}");
 }
 
 #[test]

@@ -112,6 +112,9 @@ impl Oracle {
                 self.models.push(model);
             }
         }
+        if let Memory::Facts(books) = &mut self.state.memory {
+            books.facts.before_edit = (now.wave, self.state.values.clone());
+        }
         self.mark_timed();
     }
 }

@@ -7,6 +7,10 @@ use super::rules::time::{Moment, NEVER};
 use ethnum::I256;
 use serde_json::Value as Json;
 use std::collections::BTreeMap;
+use wavefront_graph::{RuleSet, SignalId};
+
+/// The kinds that show a function of their inputs' values.
+const FUNCTIONS: [&str; 8] = ["sum", "linear", "min", "max", "sum_known", "count_known", "group_sum", "pick"];
 
 pub struct Recent {
     kind: Summary,
@@ -18,6 +22,8 @@ pub struct Recent {
     open_until_ms: u64,
     /// Until then it may say that it is unknown, since the clocks were set back.
     set_back_until_ms: u64,
+    /// The new values that were no updates to it, each with its wave's time.
+    jumps: Vec<(u64, Number)>,
 }
 
 enum Summary {
@@ -44,6 +50,32 @@ fn rank(value: Number) -> I256 {
     }
 }
 
+/// The inputs' new values that only this wave's edit has made. That is so for a source that nobody has written to, and
+/// for a function of values if it is so for all of those that have changed.
+fn jumps(view: &View) -> Vec<Number> {
+    let (graph, facts) = (view.graph, &view.books().facts);
+    if facts.before_edit.0 != view.now.wave || graph.rule_set() < RuleSet::Five {
+        return Vec::new();
+    }
+    let has_changed = |id: SignalId| view.values[id.index()] != facts.before_edit.1[id.index()];
+    let mut is_moved = Vec::new();
+    for id in graph.ids().take(view.id.index()) {
+        let has_moved_input = graph.inputs(id).iter().any(|input| is_moved[input.index()]);
+        is_moved.push(match graph.is_source(id) {
+            true => has_changed(id) && !facts.written[id.index()].touched.is_empty(),
+
+            false => has_changed(id) && (has_moved_input || !FUNCTIONS.contains(&super::standard_kind(graph, id))),
+        });
+    }
+    let levels = view
+        .inputs()
+        .iter()
+        .copied()
+        .filter(|&it| !graph.is_source(it) && !facts.definitions[it.index()].has_increments);
+    let jumped = levels.filter(|&it| has_changed(it) && !is_moved[it.index()]);
+    jumped.map(|it| Number::of(&view.values[it.index()]).unwrap_or(Number::NONE)).collect()
+}
+
 impl Recent {
     pub fn new(kind: &str, params: &Json) -> Self {
         let kind = match kind {
@@ -52,7 +84,7 @@ impl Recent {
             _ => Summary::Greatest { empty: Number::of_json(&params["empty"]).unwrap_or_default() },
         };
         let (ms, step_ms) = (params["ms"].as_u64().unwrap_or(NEVER), params["step_ms"].as_u64().unwrap_or(1));
-        Self { kind, ms, step_ms, axes: Default::default(), open_until_ms: 0, set_back_until_ms: 0 }
+        Self { kind, ms, step_ms, axes: Default::default(), open_until_ms: 0, set_back_until_ms: 0, jumps: Vec::new() }
     }
 
     pub fn inherit(&mut self, earlier: Self, now: Moment) {
@@ -64,7 +96,7 @@ impl Recent {
             .saturating_add(self.step_ms + earlier.step_ms);
         let may_lack = self.ms > earlier.ms || self.step_ms != earlier.step_ms;
         self.open_until_ms = earlier.open_until_ms.max(if may_lack { refilled_ms } else { 0 });
-        (self.axes, self.set_back_until_ms) = (earlier.axes, earlier.set_back_until_ms);
+        (self.axes, self.set_back_until_ms, self.jumps) = (earlier.axes, earlier.set_back_until_ms, earlier.jumps);
     }
 
     pub fn judge(&mut self, view: &View, scope: Scope) -> Verdict {
@@ -97,6 +129,13 @@ impl Recent {
                     is_gone,
                 );
             });
+            let first = if scope == Scope::All { 0 } else { self.jumps.len() };
+            if !matches!(self.kind, Summary::Greatest { .. }) {
+                self.jumps.extend(jumps(view).into_iter().map(|value| (view.now.time_ms, value)));
+            }
+            for &(ms, value) in &self.jumps[first..] {
+                self.axes[0].take(&self.kind, ms, value.to_float_if(is_float), true);
+            }
         }
         self.axes.iter_mut().for_each(Axis::expire);
         let is_doubted = view.witnessed.is_some_and(|shown| says(shown, "before the clocks were set back"));

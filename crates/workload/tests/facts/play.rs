@@ -208,7 +208,15 @@ impl Players {
             let may_have_other_inputs =
                 self.figures.edits > 0 || drops_signals || plan.rewired.len() + plan.added.len() > 0;
             let splits_a_period = may_have_other_inputs && refusal.contains("a period keeps its inputs");
-            return require(is_fair || splits_a_period, || {
+            // A replaced total may take no late readings from its readers, and leaves a divisor no numerator.
+            let is_about = |name: &String| {
+                refusal.starts_with(&format!("reactor {name:?}: "))
+                    || refusal.starts_with(&format!("source {name:?}: "))
+            };
+            let cuts_off = plan.replaced.iter().any(is_about) && refusal.contains("late readings would not reach");
+            let lacks_a_sum =
+                plan.replaced.iter().chain(&plan.retuned).any(is_about) && refusal.contains("a divisor needs");
+            return require(is_fair || splits_a_period || cuts_off || lacks_a_sum, || {
                 ("refusal".into(), format!("nothing is forgotten, but in wave {wave}: {refusal}"))
             });
         }

@@ -47,6 +47,7 @@ impl Graph {
         let (mut amending, unnamed) = (Amending::new(old, &self, namesakes, from_ms), Naming::default());
         amending.note_losses();
         amending.carry_inherited_prices();
+        amending.note_successors();
         for id in self.ids() {
             let naming = namings.get(&id).filter(|_| from_ms.is_some());
             if naming.is_some() || !amending.is_untouched(id) {
@@ -105,6 +106,15 @@ impl<'a> Amending<'a> {
         let all = self.old.dates.annals.inherited_prices.iter().filter(|_| self.new.rule_set() >= RuleSet::Five);
         let carry = |&(reader, source): &(_, _)| self.heir(reader).zip(self.heir(source));
         self.annals.inherited_prices = all.filter_map(carry).collect();
+    }
+
+    fn note_successors(&mut self) {
+        let Self { old, new, .. } = *self;
+        let earlier =
+            old.dates.annals.successors.iter().filter_map(|(&was, &is_told)| Some((self.heir(was)?, is_told)));
+        let sums = self.forebears.iter().filter(|&(&id, _)| new.is_total(id) && new.value_type(id) == i64::TYPE);
+        self.annals.successors =
+            earlier.chain(sums.map(|(&id, &was)| (id, new.shows_amounts_of(id, old, was)))).collect();
     }
 
     fn has_the_same_inputs(&self, id: SignalId, was: SignalId) -> bool {

@@ -2,8 +2,10 @@
 //!
 //! A reader that keeps its state keeps what a replaced input gave. Late readings and prices for those times can reach it
 //! only through the successor. So that takes over the past wirings, though it starts without a state.
+//! Where it cannot, the edit is refused.
 
-use crate::{Data, Graph, RuleSet, SignalId, Sort};
+use crate::error::excerpt;
+use crate::{Data, ExactSum, Feed, Graph, GraphError, IntSum, RuleSet, SignalId, Sort};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Graph {
@@ -38,7 +40,7 @@ impl Graph {
         let sort = |graph: &Graph, id| {
             let passes_on = !graph.is_source(id) && graph.is_total(id) && !graph.has_own_kind(id);
             let is_bill = || from_ms.is_none() && graph.read_over_time(id).next().is_some();
-            let sort = passes_on.then(|| graph.setup(id).kind.traits.sort).filter(|_| !graph.has_own_amounts(id))?;
+            let sort = passes_on.then(|| graph.setup(id).kind.traits.sort).filter(|_| !graph.gathers(id))?;
             (sort == Sort::Relaying || is_bill()).then(|| (sort, graph.has_increments(id)))
         };
         // Only a kind with weights rounds products of floats.
@@ -49,7 +51,106 @@ impl Graph {
             && [old.value_type(was), f64::TYPE].contains(&self.value_type(id))
             && (sort(self, id).is_some_and(|own| Some(own) == sort(old, was))
                 || (self.looks_up(id) && old.looks_up(was)))
+            && !old.divides(was)
             && !old.shares_plain_amounts(was)
             && (self.value_type(id) != f64::TYPE || weighs(self, id) || !weighs(old, was))
     }
+}
+
+/// A divisor rounds by the sum of all earlier amounts. A successor can have that only from its inputs' values.
+impl Graph {
+    /// Whether the inputs of a successor show just what they gave its forebear.
+    pub(super) fn shows_amounts_of(&self, id: SignalId, old: &Graph, was: SignalId) -> bool {
+        let inputs = self.inputs(id).iter().filter(|&&it| !self.has_start(it));
+        let stay = BTreeSet::from_iter(inputs.filter_map(|&it| self.predecessor(it, old)));
+        old.has_always_relayed(was) && old.inputs(was).iter().all(|it| stay.contains(it) && !old.has_start(*it))
+    }
+
+    /// For a sum of ints that the latest edit starts: all that its forebear had passed on. `None` if a value is lacking.
+    pub(crate) fn sum_of_forebear(&self, id: SignalId, value: impl Fn(SignalId) -> Option<i64>) -> Option<IntSum> {
+        let (mut sum, is_told) = (IntSum::default(), self.dates.annals.successors.get(&id) == Some(&true));
+        for wire in is_told.then(|| self.dated_before().wires_by_one_time(id)).into_iter().flatten() {
+            sum.add_product(i64::from_value(&wire.weight).ok()?, value(wire.input)?);
+        }
+        Some(sum)
+    }
+
+    /// The successors that get their first divisor and never had that sum, each with its namesake in the `old` graph.
+    pub(super) fn unsummed_dividers(&self, old: &Graph) -> impl Iterator<Item = (SignalId, SignalId)> {
+        let unsummed = self.new_dividers().filter(|id| self.dates.annals.successors.get(id) == Some(&false));
+        unsummed.filter_map(|id| Some((id, old.find(self.name(id))?)))
+    }
+}
+
+/// The replacements after which a result would depend on when its readings came.
+impl Graph {
+    /// `unused` has the signals of the `old` graph that have had no update, rising.
+    pub(super) fn check_replacements(&self, old: &Graph, unused: &[SignalId]) -> Result<(), GraphError> {
+        let (mut without_sources, mut without_keepers) = <(BTreeSet<_>, BTreeSet<_>)>::default();
+        let is_used = |was: &SignalId| unused.binary_search(was).is_err() && self.rule_set() >= RuleSet::Five;
+        let refuse = |id, problem: &str| {
+            let problem = format!("{problem}: keep it, and rewire its readers to a new signal under another name");
+            Err(GraphError::about(self.role(id), self.name(id), problem))
+        };
+        for (&reader, amendment) in &self.dates.annals.amendments {
+            for was in amendment.removed.iter().map(|it| it.0).filter(is_used).filter(|&was| old.is_fed(was)) {
+                if let Some(id) = self.find(old.name(was))
+                    && old.find(self.name(reader)).is_some_and(|reader| old.feed(reader, was) == Feed::Amounts)
+                    && self.keeps_a_source_of(old, was, &mut without_sources)
+                    && let Some(keeper) = self.keeper(reader, &mut without_keepers)
+                {
+                    let keeper = excerpt(self.name(keeper));
+                    return refuse(id, &format!("once it is replaced, late readings would not reach {keeper:?}"));
+                }
+            }
+        }
+        let unsummed = self.unsummed_dividers(old).find(|(_, was)| is_used(was));
+        unsummed.map_or(Ok(()), |(id, _)| refuse(id, "a divisor needs the sum of its amounts, which no `sum` keeps"))
+    }
+
+    /// Whether some source stays on which the amounts of an `old` signal rest.
+    fn keeps_a_source_of(&self, old: &Graph, was: SignalId, without: &mut BTreeSet<SignalId>) -> bool {
+        let behind = |id| {
+            let prices = (!old.is_source(id)).then(|| old.price_uses(id)).into_iter().flatten();
+            let parts = prices.flat_map(|(_, price)| price.sources.iter().chain(&price.lookups));
+            Vec::from_iter(old.inputs(id).iter().chain(parts).copied().chain(old.reseated(id)))
+        };
+        search(was, behind, |id| old.is_source(id) && self.has_heir_of(old, id), without).is_some()
+    }
+
+    fn has_heir_of(&self, old: &Graph, was: SignalId) -> bool {
+        self.find(old.name(was)).is_some_and(|id| self.inherits(id, old, was))
+    }
+
+    /// The reactor, or one to which it has relayed, whose state has the amounts that it got before the latest edit.
+    fn keeper(&self, reactor: SignalId, without: &mut BTreeSet<SignalId>) -> Option<SignalId> {
+        let readers = |id| {
+            let was_wired = |&reader: &SignalId| self.dated_before().wires(reader).iter().any(|wire| wire.input == id);
+            let fed = self.readers(id).iter().copied().filter(|&reader| self.feed(reader, id) == Feed::Amounts);
+            Vec::from_iter(fed.filter(was_wired))
+        };
+        let keeps =
+            |id| self.setup(id).kind.traits.sort != Sort::Relaying || (self.gathers(id) && self.space(id).is_some());
+        search(reactor, readers, keeps, without)
+    }
+}
+
+/// `without` has the signals from which earlier searches have found none.
+fn search(
+    first: SignalId,
+    next: impl Fn(SignalId) -> Vec<SignalId>,
+    is_sought: impl Fn(SignalId) -> bool,
+    without: &mut BTreeSet<SignalId>,
+) -> Option<SignalId> {
+    let (mut seen, mut unvisited) = (BTreeSet::new(), vec![first]);
+    while let Some(id) = unvisited.pop() {
+        if !without.contains(&id) && seen.insert(id) {
+            if is_sought(id) {
+                return Some(id);
+            }
+            unvisited.extend(next(id));
+        }
+    }
+    without.extend(seen);
+    None
 }

@@ -94,9 +94,12 @@ pub(crate) struct Annals {
     inherited_prices: BTreeSet<(SignalId, SignalId)>,
     /// Whether an earlier edit was made while wave time and the clocks were apart.
     has_two_times: bool,
-    /// Stored apart, since version 4 had none.
+    /// These are stored apart, since version 4 had none.
     #[serde(skip)]
     pub(super) handovers: Handovers,
+    /// The sums of ints that have had a [forebear](Graph::forebears), each with whether it began with that one's sum.
+    #[serde(skip)]
+    pub(super) successors: BTreeMap<SignalId, bool>,
 }
 
 /// What led to a graph.

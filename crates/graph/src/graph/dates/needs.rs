@@ -89,7 +89,7 @@ impl Graph {
     /// The signals of the `old` graph whose [`Kept`] it takes to [judge](Self::judge) the latest edit, rising.
     #[doc(hidden)]
     pub fn asked(&self, old: &Graph) -> Vec<SignalId> {
-        let mut asked = self.maybe_unused();
+        let mut asked = self.maybe_unused(old);
         let keyed = Vec::from_iter(asked.iter().flat_map(|&was| old.keyed_origins(was)));
         let feeding = Vec::from_iter(old.feeding(asked.iter().copied()));
         asked.extend([old.origins(asked.iter().copied()), keyed, feeding].concat());
@@ -160,6 +160,7 @@ impl Graph {
         let bits = self.dates.annals.leaving.values().map(|&(was, _)| (was, kept(was).bits)).collect();
         refusal.map_or(Ok(()), Err)?;
         let judgement = Judgement { unused: self.unused(old, &kept), removed_until_ms, errors, bits };
+        self.check_replacements(old, &judgement.unused)?;
         let settlement = Settlement { wave: 0, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement };
         self.check_whole_periods(&settlement).map(|()| settlement.judgement)
     }
@@ -182,7 +183,7 @@ impl Graph {
     fn unused(&self, old: &Graph, kept: &impl Fn(SignalId) -> Kept) -> Vec<SignalId> {
         // A mapping or a price may give a total a key, or end its error, before it has had any amount. And a sum that
         // an edit with a date has added has amounts before its value changes.
-        let (asked, mut idle) = (self.maybe_unused(), BTreeSet::new());
+        let (asked, mut idle) = (self.maybe_unused(old), BTreeSet::new());
         for was in old.feeding(asked.iter().copied()) {
             let is_unfed =
                 || old.dated().removed_until_ms(was) == 0 && old.ever_metered(was).all(|it| idle.contains(&it));
@@ -224,7 +225,7 @@ impl Graph {
     }
 
     /// Whether it is a running total that has no amount unless a meter of its own has had an update.
-    fn is_fed(&self, id: SignalId) -> bool {
+    pub(super) fn is_fed(&self, id: SignalId) -> bool {
         !self.is_source(id) && self.is_total(id) && !self.has_own_kind(id) && self.rule_set() >= RuleSet::Five
     }
 
@@ -314,8 +315,8 @@ impl Graph {
     }
 
     /// The old signals for which it matters whether they have had an update.
-    fn maybe_unused(&self) -> BTreeSet<SignalId> {
-        let mut signals = BTreeSet::new();
+    fn maybe_unused(&self, old: &Graph) -> BTreeSet<SignalId> {
+        let mut signals = BTreeSet::from_iter(self.unsummed_dividers(old).map(|(_, was)| was));
         for amendment in self.dates.annals.amendments.values() {
             signals.extend(amendment.removed.iter().map(|&(was, _)| was));
             signals.extend(amendment.added_prices.values().filter_map(|timeless| timeless.condition()));

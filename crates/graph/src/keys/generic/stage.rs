@@ -107,6 +107,7 @@ impl Stage {
             }
             changes.into_iter().for_each(|change| board.log(slot, change));
             board.signals[slot as usize].update_count = live.update_count;
+            board.signals[slot as usize].has_jumped = live.has_jumped;
             let has_updates = signal.role.is_source() && (live.update_count > 0 || live.is_moved);
             self.has_amounts[slot as usize] = has_updates || (signal.is_heard && live.has_passed);
         }
@@ -146,6 +147,7 @@ impl Stage {
                 updates = changes.iter().filter(|change| change.is_new()).count() as u32;
             }
             let mut live = Live::moving(previous, value, signal.role);
+            live.has_jumped = facts.is_edit_wave() && key.is_some_and(|key| part.has_jumped(signal.id, key));
             if signal.role != Role::Values {
                 live.update_count = updates;
             }
@@ -164,6 +166,12 @@ impl Stage {
         }
     }
 
+    /// Whether the reactor passes over the edge's news, which only an edit has made.
+    fn skips(&self, edge: usize) -> bool {
+        let live = &self.board.signals[self.wiring.slots[edge] as usize];
+        live.has_jumped && live.role == Role::Values && self.wiring.skips_jumps
+    }
+
     /// Makes all ready for a key's [run](Self::run).
     pub fn load(&mut self, part: PartView, key: Option<u64>, items: &[Item]) -> Cue {
         self.show_key(part, key, items);
@@ -174,7 +182,10 @@ impl Stage {
         (self.board.intake, self.board.amends) = (intake, amends);
         let mut changed = std::mem::take(&mut self.changed);
         changed.clear();
-        changed.extend((0..self.wiring.input_count as u32).filter(|&edge| self.has_news(edge as usize)));
+        changed.extend(
+            (0..self.wiring.input_count as u32)
+                .filter(|&edge| self.has_news(edge as usize) && !self.skips(edge as usize)),
+        );
         self.changed = changed;
         cue
     }
@@ -206,6 +217,7 @@ impl Stage {
             }
             let had = taken(gatherer.intake, amends);
             match feeding {
+                _ if self.skips(nth) => {}
                 None | Some(Feeding { form: Form::Nothing, .. }) => {}
                 Some(&Feeding { form: Form::Amends { listed }, ref taps, .. }) => {
                     supplies.amend(slot, taps, listed, amends);

@@ -19,6 +19,7 @@ pub(super) struct Wiring {
     pub is_users: bool,
     /// It takes whole updates, as pieces.
     pub counts: bool,
+    pub skips_jumps: bool,
     /// It goes by when its meters last reported.
     pub watches_ages: bool,
     pub passes_on: bool,
@@ -102,6 +103,7 @@ impl Wiring {
             feedings,
             is_users,
             counts,
+            skips_jumps: traits.skips_jumps,
             watches_ages,
             passes_on,
             tells_all_growth: passes_on && !graph.has_increments(id),

@@ -19,6 +19,8 @@ pub(crate) struct PartialSum<N: Number> {
     /// Of a running total.
     grouping: Option<Grouping>,
     report: Report<N>,
+    /// In an edit's wave: whether anything else has changed one of its keys.
+    has_moved: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -74,7 +76,7 @@ impl<'a> Inputs<'a> {
 
 impl<N: Number> PartialSum<N> {
     pub fn new(picked: Option<u64>) -> Self {
-        Self { picked, grouping: None, report: Report::default() }
+        Self { picked, grouping: None, report: Report::default(), has_moved: false }
     }
 
     fn add_value(&mut self, inputs: Inputs, key: u64, value: Option<&Value>) {
@@ -126,6 +128,9 @@ impl<N: Number> Operator for PartialSum<N> {
         // A group of a running total is the sum of its amounts.
         let is_by_amounts = grouping.is_some() && inputs.mapping.is_some();
         if inputs.is_edit_wave {
+            let mut changed = part.news(inputs.summed).changed.iter().map(|&(key, _)| key);
+            self.has_moved |=
+                changed.any(|key| self.picked.is_none_or(|it| it == key) && part.has_moved(inputs.summed, key));
             *errors = KeyMap::default();
             if !is_by_amounts {
                 *doubts = KeyMap::default();
@@ -173,6 +178,8 @@ impl<N: Number> Operator for PartialSum<N> {
 
     /// The final side begins anew with an edit, so it must run then.
     fn finish(&mut self, wave: KeyedWave) -> Option<Bytes> {
-        (!self.report.is_empty() || wave.facts.is_edit_wave()).then(|| self.report.drain())
+        let tells_moves = wave.facts.is_edit_wave() && wave.graph().can_jump(wave.facts.reactor());
+        let has_moved = Some(std::mem::take(&mut self.has_moved)).filter(|_| tells_moves);
+        (!self.report.is_empty() || wave.facts.is_edit_wave()).then(|| self.report.drain(has_moved))
     }
 }

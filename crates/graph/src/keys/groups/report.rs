@@ -63,10 +63,11 @@ impl<N: Number> Report<N> {
     }
 
     /// Gives it encoded, and keeps its room for the next wave.
-    pub fn drain(&mut self) -> Bytes {
+    pub fn drain(&mut self, has_moved: Option<bool>) -> Bytes {
         let encoded: Encoded<_> = (drain_sorted(&mut self.shares), drain_sorted(&mut self.ints));
         let mut bytes = Vec::with_capacity(16 * encoded.1.len());
         append(&mut bytes, &encoded).expect("numbers and values encode");
+        bytes.extend(has_moved.map(u8::from));
         bytes.into()
     }
 }
@@ -87,4 +88,9 @@ pub(super) fn joined<N: Number>(reports: &[Bytes]) -> Vec<(u64, Box<Share<N>>)> 
         ints.into_iter().for_each(|((group, at_ms), int)| all.entry(group).or_default().amounts.add_int(at_ms, int));
     }
     drain_sorted(&mut all)
+}
+
+/// For the reports of an edit's wave, if the reactor [can jump](crate::Graph::can_jump). Each then ends with that flag.
+pub(crate) fn have_moved_keys(reports: &[Bytes]) -> bool {
+    reports.iter().any(|report| report.last() == Some(&1))
 }

@@ -10,7 +10,7 @@ use crate::metering::piece::Piece;
 use crate::metering::prices::Version;
 use crate::metering::quotient::{placed, replace};
 use crate::standard::LinearParams;
-use crate::{ExactSum, IntSum, Number, SignalId, Value};
+use crate::{Data, ExactSum, IntSum, Number, SignalId, Value};
 use std::borrow::Cow;
 
 pub(crate) struct KeyedLinear<N> {
@@ -72,6 +72,9 @@ impl<N: Number> Operator for KeyedLinear<N> {
                     }
                     if *keeps_numerators {
                         let numerator = numerators.entry(key);
+                        if intake.succeeds(part) {
+                            *numerator = sum_of_forebear(intake, part, key, &news);
+                        }
                         let before = *numerator;
                         news.amounts.runs().for_each(|run| run.add_to::<i64>(numerator));
                         news.amounts.pieces.iter().for_each(|piece| piece.add_to::<i64>(numerator));
@@ -113,4 +116,17 @@ fn divide(intake: &Intake, part: PartView, [before, after]: [IntSum; 2], KeyNews
     amounts.clear();
     amounts.doubts = doubts;
     replace(old.collect(), puller.divided(*id, Version::Present, &sought, terms, after), &mut amounts.pieces);
+}
+
+/// All that a key had had before this wave, by the wirings that it takes over.
+fn sum_of_forebear(intake: &Intake, part: PartView, key: u64, news: &KeyNews) -> IntSum {
+    let value = |input| i64::from_value(&value_before(part, input, key)).ok();
+    part.wave.graph().sum_of_forebear(intake.id, value).unwrap_or_else(|| {
+        let (mut amounts, mut sum) = (news.amounts.clone(), IntSum::default());
+        amounts.undo();
+        intake.pull(&Sought { part, key, times: 0..u64::MAX, bounds: None }, &mut amounts);
+        amounts.runs().for_each(|run| run.add_to::<i64>(&mut sum));
+        amounts.pieces.iter().for_each(|piece| piece.add_to::<i64>(&mut sum));
+        sum
+    })
 }

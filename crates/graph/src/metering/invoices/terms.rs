@@ -130,7 +130,14 @@ impl<N: Number> Terms<N> {
             Some(from_ms) if from_ms > calendar.first_ms => Some(calendar.around(from_ms - 1)?.end),
             from_ms => from_ms.map(|_| 0),
         };
-        let (inputs, grids) = (inputs.iter().map(input).collect(), RefCell::default());
+        let (names, removed_ms) = (inputs, dated.removed_until_ms(id));
+        let (mut inputs, grids) = (Vec::from_iter(names.iter().map(input)), RefCell::default());
+        let gone =
+            names.iter().zip(&inputs).filter(|(_, it)| !it.removed.is_empty()).map(|it| times_of(it.0, &all).end);
+        // Version 4 wired the namesake of a replaced total for all times, and left no record of which that was.
+        if gone.chain(sources.iter().filter(|it| it.id.is_none()).map(|it| it.times.end)).all(|it| it < removed_ms) {
+            inputs.iter_mut().for_each(|input| input.removed = 0..removed_ms);
+        }
         let grid_bytes_max = GRID_BYTES_MAX[usize::from(graph.space(id).is_some())];
         Ok(Self { calendar, inputs, sources, edited_ms, is_replanned, rule_set, editions, grids, grid_bytes_max })
     }

@@ -7,7 +7,7 @@ use super::{Price, Prices, Quote, Schedule, Stamp, UnitCost, Version, When};
 use crate::metering::piece::Scalar;
 use crate::row_map::RowMap;
 use crate::store::Series;
-use crate::{Change, Error, Graph, Merge, SignalId, Value};
+use crate::{Change, Error, Graph, Merge, RuleSet, SignalId, Value};
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
@@ -199,6 +199,27 @@ impl<'a> Price<'a> {
                 until_ms = times.start;
             }
         });
+    }
+
+    /// The times in which this wave takes the key from one forgotten plan to another, whose costs nobody can compare.
+    pub(super) fn between_forgotten(&self, lookup: SignalId, mapping: &Price) -> Vec<Range<u64>> {
+        let mut found = Vec::new();
+        for mut times in mapping.remapped().into_iter().take_while(|_| self.facts.graph().rule_set() >= RuleSet::Five) {
+            while !times.is_empty() {
+                let [old, new] = [Version::Former, Version::Present].map(|it| mapping.mapped(times.start, it));
+                let mut until_ms = times.end.min(old.times.end).min(new.times.end);
+                let quote = |plan: Price| {
+                    plan.schedule.is_ever_forgotten().then(|| plan.quote(When::dated(times.start), Version::Present))
+                };
+                let quotes = [&old, &new].map(|it| self.with_plan(lookup, it.to.filter(|_| old.to != new.to)?, quote));
+                if let [Some(old), Some(new)] = quotes {
+                    until_ms = until_ms.min(old.until_ms()).min(new.until_ms());
+                    found.extend((old.value.is_none() && new.value.is_none()).then_some(times.start..until_ms));
+                }
+                times.start = until_ms.max(times.start + 1);
+            }
+        }
+        found
     }
 
     /// Of a mapping: what it says of an amount of this time. An undated reading holds from its wave's millisecond.

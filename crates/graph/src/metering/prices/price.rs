@@ -387,7 +387,12 @@ impl<'a> Price<'a> {
         for (basis, times) in self.schedule.stretches() {
             for &lookup in &basis.lookups {
                 let note = |it: Range<u64>| doubted.push(it.start.max(times.start)..it.end.min(times.end));
-                self.each_time_behind(lookup, |_| Vec::new(), |plan| plan.doubted(), note);
+                self.each_time_behind(
+                    lookup,
+                    |mapping| self.between_forgotten(lookup, mapping),
+                    |plan| plan.doubted(),
+                    note,
+                );
             }
         }
         doubted.retain(|times| !times.is_empty());

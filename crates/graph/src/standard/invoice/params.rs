@@ -166,3 +166,13 @@ impl<N: Number> InvoiceParams<N> {
         self.lines.iter().enumerate().map(of_line).chain(sources).flatten().collect()
     }
 }
+
+impl<N: Number> InvoiceParams<N> {
+    /// Refuses a line that would be charged from a key's first wave on, and so depend on when its readings came.
+    pub(crate) fn check_brackets(&self) -> Result<(), String> {
+        let line = self.lines.iter().find(|line| line.brackets_zero() && self.meter.is_none() && self.plan.is_none());
+        let fault =
+            "a `flat` bracket around 0 is charged from the first reading of `meter` or `plan`, so give one of those";
+        line.map_or(Ok(()), |line| Err(format!("line {:?}: {fault}", excerpt(&line.name))))
+    }
+}

@@ -122,7 +122,10 @@ fn a_period_keeps_its_growth_when_its_input_is_replaced() {
     let mut site = Site::new(&["meter"], &signals);
     site.reading("meter", 150, NOW - 2 * HOUR).put(&[reactor("site", "linear", &["used"], json!({"weights": [1]}))]);
     assert_eq!(site.numbers(["site", "year", "hour"]), [150.0, 150.0, 0.0]);
-    site.put(&[plain("site", "sum_known", &["used", "silent"])]);
+    let refusal = site.try_edit(json!({"reactors": [plain("site", "sum_known", &["used", "silent"])]}), None).err();
+    assert!(refusal.is_some_and(|it| it.contains("late readings would not reach")));
+    let rewire = ["year", "hour"].map(|name| json!({"name": name, "replace": {"site": "known"}}));
+    site.edit(json!({"reactors": [plain("known", "sum_known", &["used", "silent"])], "rewire": rewire}), None);
     assert_eq!(site.numbers(["site", "year", "hour"]), [150.0, 150.0, 0.0]);
     let error = site.reading("meter", 1, NOW - HOUR).0.error("year");
     assert!(error.contains("give it a running total"), "{error}");

@@ -5,65 +5,65 @@ use crate::rig::{Rig, reactor};
 use serde_json::{Value as Json, json};
 use wavefront_graph::{Edit, Engine, Graph, Kinds, RuleSet, SeriesQuery};
 
-const HOUR: u64 = 3_600_000;
-const DAY: u64 = 24 * HOUR;
-const THEN: u64 = 20_000 * DAY;
-const NOW: u64 = THEN + 2 * DAY + HOUR;
+pub const HOUR: u64 = 3_600_000;
+pub const DAY: u64 = 24 * HOUR;
+pub const THEN: u64 = 20_000 * DAY;
+pub const NOW: u64 = THEN + 2 * DAY + HOUR;
 /// By then all of those days have expired.
-const LATER: u64 = NOW + 70 * DAY;
+pub const LATER: u64 = NOW + 70 * DAY;
 
-fn source(name: &str) -> Json {
+pub fn source(name: &str) -> Json {
     per("meter", json!({"name": name}))
 }
 
-fn each(name: &str, kind: &str, inputs: &[&str]) -> Json {
+pub fn each(name: &str, kind: &str, inputs: &[&str]) -> Json {
     let params = if kind == "linear" { json!({"weights": vec![1; inputs.len()]}) } else { Json::Null };
     per("meter", reactor(name, kind, inputs, params))
 }
 
-fn daily(name: &str, total: &str) -> Json {
+pub fn daily(name: &str, total: &str) -> Json {
     reactor(name, "close", &[total], json!({"zone": "UTC", "period": "day"}))
 }
 
 /// Its types do not depend on that of the total.
-fn invoice(total: &str) -> Json {
+pub fn invoice(total: &str) -> Json {
     let params = json!({"zone": "UTC", "period": "day", "lines": [{"name": "energy", "of": total, "price": 0.5}]});
     per("meter", reactor("invoice", "invoice", &[total], params))
 }
 
 /// Meter 7 of group 1 has used 100 on the first day. The reading that ends the second has yet to come.
-fn meters_under(rule_set: RuleSet, more: &[Json]) -> KeyedRig {
+pub fn meters_under(rule_set: RuleSet, more: &[Json]) -> KeyedRig {
     let own = [source("dial"), source("group_of"), each("used", "register", &["dial"]), each("net", "sum", &["used"])];
     let mut rig = KeyedRig::of(graph(&Kinds::standard(), &[&own, more].concat()).unwrap().under(rule_set));
     rig.write("group_of", 7, 1, Some(THEN)).series("dial", 7, THEN, DAY, &[1000, 1100]).wave(NOW);
     rig
 }
 
-fn meters(more: &[Json]) -> KeyedRig {
+pub fn meters(more: &[Json]) -> KeyedRig {
     meters_under(RuleSet::NEWEST, more)
 }
 
-fn groups(total: &str) -> Json {
+pub fn groups(total: &str) -> Json {
     per("group", reactor("groups", "group_sum", &["group_of", total], Json::Null))
 }
 
-fn price(initial: impl Into<Json>) -> Json {
+pub fn price(initial: impl Into<Json>) -> Json {
     json!({"name": "price", "initial": initial.into()})
 }
 
-fn edit(rig: &mut KeyedRig, edit: Json, now_ms: u64) -> &mut KeyedRig {
+pub fn edit(rig: &mut KeyedRig, edit: Json, now_ms: u64) -> &mut KeyedRig {
     rig.edit(edit, None, now_ms).unwrap().wave(now_ms)
 }
 
 /// The statements of the first two days.
-fn days(rig: &KeyedRig, name: &str, key: Option<u64>) -> Json {
+pub fn days(rig: &KeyedRig, name: &str, key: Option<u64>) -> Json {
     let query = SeriesQuery::new(rig.whole.graph(), rig.id(name), key, THEN..THEN + 2 * DAY, None).unwrap();
     let (page, _) = rig.whole.extract(&query).page(Default::default()).unwrap();
     page.keys[0].1.iter().map(|row| serde_json::to_value(row.value.as_json()).unwrap()).collect()
 }
 
 /// As `upgrade finish` does.
-fn raised(rig: KeyedRig) -> KeyedRig {
+pub fn raised(rig: KeyedRig) -> KeyedRig {
     let (mut saved, old) = (std::collections::BTreeMap::from_iter(rig.whole.save()), rig.whole.graph().clone());
     let graph = Graph::decode(&old.encode(), old.kinds()).unwrap().under(RuleSet::Five);
     let (all, mut rig) = (Vec::from_iter(graph.ids().chain(graph.part_ids())), rig.uncut());
@@ -83,11 +83,16 @@ fn a_second_input_needs_no_expired_reading() {
     }
 }
 
+/// With the dial, all goes that a late reading for the former `net` could come from.
+fn another_net() -> Json {
+    json!({"sources": [source("smart")], "reactors": [each("net", "register", &["smart"])], "remove": ["dial", "used"]})
+}
+
 #[test]
 fn a_total_of_another_kind_has_only_the_times_after_its_namesake() {
     let mut rig = meters(&[groups("net")]);
-    edit(&mut rig, json!({"reactors": [each("net", "register", &["dial"])]}), NOW + 1);
-    rig.edit(json!({"rewire": [{"name": "net", "add": ["dial"]}]}), Some(THEN), NOW + 2).unwrap().wave(NOW + 2);
+    edit(&mut rig, another_net(), NOW + 1).series("smart", 7, THEN, DAY, &[1000, 1100]).wave(NOW + 1);
+    rig.edit(json!({"rewire": [{"name": "net", "add": ["smart"]}]}), Some(THEN), NOW + 2).unwrap().wave(NOW + 2);
     assert_eq!([rig.json("net"), rig.json("groups")], [json!({"7": 100}), json!({"1": 100})]);
 }
 
@@ -157,7 +162,7 @@ fn a_price_has_no_past_with_other_keys() {
 #[test]
 fn a_name_that_an_invoice_has_used_tells_its_bearers_apart() {
     let mut rig = meters(&[invoice("net")]);
-    edit(&mut rig, json!({"reactors": [each("net", "register", &["dial"])]}), NOW + 1);
+    edit(&mut rig, another_net(), NOW + 1);
     let later = rig.whole.graph().edited(&Edit::default()).unwrap().graph;
     let [first, second] = later.bearers("net")[..] else { panic!("there are two") };
     assert_eq!([(first.from_ms, first.id), (second.from_ms, second.id)], [(0, None), (NOW + 1, later.find("net"))]);
@@ -270,17 +275,15 @@ fn an_event_before_an_edit_is_fresh_to_added_reactors_and_no_update() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn the_first_value_of_an_added_sum_of_all_keys_is_no_update() {
     let [window, _] = added_after_an_event(RuleSet::NEWEST, reactor("seen", "group_sum", &["desk"], Json::Null));
-    assert_eq!(window, 0, "an open bug");
+    assert_eq!(window, 0);
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_late_reading_passes_a_sum_that_has_become_a_division() {
     let mut rig = meters(&[groups("net")]);
     let half = per("meter", reactor("net", "linear", &["used"], json!({"weights": [1], "divisor": 2})));
     edit(&mut rig, json!({"reactors": [half]}), NOW + 1).write("dial", 7, 1140, Some(THEN + 2 * DAY)).wave(NOW + 2);
-    assert_eq!(rig.json("groups"), json!({"1": 140}), "an open bug");
+    assert_eq!(rig.json("groups"), json!({"1": 140}));
 }

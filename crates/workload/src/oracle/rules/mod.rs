@@ -31,6 +31,8 @@ pub struct Facts {
     /// The values that a signal has had in the waves, and the one that it started with.
     pub shown: Vec<Updates>,
     pub first_values: Vec<wavefront_graph::Value>,
+    /// The wave of the latest edit, and each signal's value before that.
+    pub before_edit: (u64, Vec<wavefront_graph::Value>),
     pub news: News,
 }
 

@@ -88,9 +88,9 @@ pub fn signal(random: &mut Random, name: &str) -> Json {
         "seen" => reactor(name, "max", &["desk"], none),
         "high" => reactor(name, "threshold", &["load"], json!({"on_above": pick(random, &[60, 70]), "off_below": 50})),
         "alarm" => reactor(name, "latch", &["high", pick(random, &["desk", "seen"])], none),
-        // A plain quotient tells its amounts by quarter hours, which these would see.
+
         "both" if is_usual => reactor(name, "sum", &some(random, &["used", "used2"]), none),
-        "both" => reactor(name, "linear", &["used"], json!({"weights": [2]})),
+        "both" => reactor(name, "linear", &["used"], json!({"weights": [2], "divisor": pick(random, &[1, 7])})),
         "window" | "peak" => reactor(name, name, &some(random, &["seen", "events", "both", "used"]), recent),
         // Only a source knows when it had updates before it was watched.
         "fresh" => reactor(name, name, &some(random, &["events", "desk", "dial"]), recent),

@@ -120,8 +120,8 @@ impl Run {
         let from_ms = is_dated.then(|| (self.now_ms + DAY - self.random.random_range(0..6 * DAY)) / unit_ms * unit_ms);
         let edits = self.worlds.each_ref().map(|world| world.edit(&self.signals, &new, &rewire));
         let Ok(plan) = self.worlds[0].judge(&edits[0], from_ms, self.now_ms).map(|it| it.plan) else { return };
-        // Late readings no longer pass through a signal that is gone.
-        if !plan.removed.is_empty() || !plan.replaced.is_empty() {
+        // Late readings do not pass a signal that is removed, nor reach a source that is replaced.
+        if !plan.removed.is_empty() || plan.replaced.iter().any(|name| SOURCES.contains(&&**name)) {
             self.catch_up();
             self.wave();
         }
@@ -152,10 +152,8 @@ impl Run {
             let is_new = |name: &str| plan.added.iter().chain(&plan.replaced).any(|it| it == name);
             assert_same("the edit changes the past", [before, &world.results()], |name, key, end_ms| {
                 let is_on = |name: &str| before.get(&(name.into(), key, None)).is_some_and(|it| it == true);
-                // The new value of a reactor that goes on is an update.
-                let is_seen = plan.retuned.iter().chain(&plan.replaced).any(|it| it == "desk")
-                    || plan.retuned.contains(&"seen".into());
-                let is_held = name == "alarm" && is_on("alarm") && !is_on("high") && !is_seen;
+
+                let is_held = name == "alarm" && is_on("alarm") && !is_on("high");
                 self.signals.contains_key(name) && !is_new(name) && end_ms.map_or(is_held, |it| it <= date_ms)
             });
         }

@@ -1,0 +1,71 @@
+//! A value that only an edit has changed acknowledges no alarm, and is not counted.
+
+use super::replaced::{HOUR, NOW, edit};
+use super::rig::{KeyedRig, per};
+use crate::mended_invoices::with;
+use crate::rig::{reactor, source};
+use serde_json::{Value as Json, json};
+
+fn readers(input: &str) -> [Json; 4] {
+    [
+        reactor("alarm", "latch", &["high", input], Json::Null),
+        reactor("window", "window", &[input], json!({"ms": HOUR})),
+        reactor("count", "count", &[input], Json::Null),
+        reactor("peak", "peak", &[input], json!({"ms": HOUR})),
+    ]
+}
+
+/// The desk has had an event, and then an alarm has come and gone.
+fn alarmed(signals: &[Json]) -> KeyedRig {
+    let mut rig = KeyedRig::new(signals);
+    rig.write("desk", 7, 5, None)
+        .wave(NOW)
+        .write("high", 7, true, None)
+        .wave(NOW)
+        .write("high", 7, false, None)
+        .wave(NOW);
+    rig
+}
+
+#[test]
+fn the_jump_of_a_retuned_or_rewired_level_is_an_update_only_to_a_peak() {
+    for (space, is_written, nth) in itertools::iproduct!([None, Some("meter")], [false, true], 0..3) {
+        let own = |signal| with(signal, &json!({"per": space}));
+        let signals = [
+            source("desk", "sum"),
+            json!({"name": "high", "type": "bool"}),
+            reactor("scaled", "linear", &["desk"], json!({"weights": [1]})),
+            reactor("all", "sum", &["scaled"], Json::Null),
+            reactor("seen", "max", &["all"], Json::Null),
+        ];
+        let mut rig = alarmed(&Vec::from_iter(signals.into_iter().chain(readers("seen")).map(own)));
+        let edits = [
+            json!({"retune": [{"name": "scaled", "params": {"offset": 5}}]}),
+            json!({"sources": [own(json!({"name": "desk", "merge": "sum", "initial": 5}))]}),
+            json!({"sources": [{"name": "five", "initial": 5}], "rewire": [{"name": "all", "add": ["five"]}]}),
+        ];
+        is_written.then(|| rig.write("desk", 7, 1, None));
+        edit(&mut rig, edits[nth].clone(), NOW + 1);
+        let shown = ["alarm", "window", "count", "peak"]
+            .map(|name| space.map_or(rig.json(name), |_| rig.json(name)["7"].take()));
+        let right = if is_written { json!([false, 16, 2, 11]) } else { json!([true, 5, 1, 10]) };
+        assert_eq!(json!(shown), right, "{space:?} {}", edits[nth]);
+    }
+}
+
+#[test]
+fn the_first_value_of_a_pick_or_a_sum_of_all_keys_acknowledges_nothing() {
+    for ((kind, params), written) in
+        itertools::iproduct!([("group_sum", Json::Null), ("pick", json!({"key": 7}))], [None, Some(7), Some(9)])
+    {
+        let [alarm, ..] = readers("other");
+        let high = json!({"name": "high", "type": "bool"});
+        let mut rig = alarmed(&[per("meter", source("desk", "sum")), source("other", "sum"), high, alarm]);
+        let added =
+            [per("meter", reactor("each", "max", &["desk"], Json::Null)), reactor("seen", kind, &["each"], params)];
+        written.map(|key| rig.write("desk", key, 1, None));
+        edit(&mut rig, json!({"reactors": added, "rewire": [{"name": "alarm", "add": ["seen"]}]}), NOW + 1);
+        let is_seen = written.is_some_and(|key| key == 7 || kind == "group_sum");
+        assert_eq!(rig.json("alarm"), !is_seen, "{kind} {written:?}");
+    }
+}

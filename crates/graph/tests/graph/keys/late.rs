@@ -1,0 +1,143 @@
+//! What comes late for a time before an edit counts as if it had come in time, or the edit is refused.
+
+use super::replaced::{DAY, HOUR, LATER, NOW, THEN, daily, days, each, edit, groups, invoice, meters, price, source};
+use super::rig::{KeyedRig, per};
+use crate::mended_invoices::{Meter, day};
+use crate::rig::reactor;
+use serde_json::{Value as Json, json};
+
+fn divided(inputs: &[&str], divisor: i64) -> Json {
+    per("meter", reactor("net", "linear", inputs, json!({"weights": vec![1; inputs.len()], "divisor": divisor})))
+}
+
+#[track_caller]
+fn assert_refused(rig: &mut KeyedRig, edit: Json) {
+    let refusal = rig.edit(edit, None, NOW + 5).err().expect("it is refused").to_string();
+    assert!(refusal.ends_with("under another name"), "{refusal}");
+}
+
+#[test]
+fn no_replacement_cuts_a_reader_off_from_late_readings() {
+    let floats = per("meter", reactor("net", "linear", &["used"], json!({"weights": [0.5]})));
+    let cases = [
+        [each("net", "sum", &["used"]), each("net", "register", &["dial"])],
+        [each("net", "register", &["dial"]), each("net", "sum", &["used"])],
+        [divided(&["used"], 3), each("net", "sum", &["used"])],
+        [floats, each("net", "sum", &["used"])],
+    ];
+    for ([old, new], is_used, is_read) in itertools::iproduct!(cases, [true, false], [true, false]) {
+        let mut signals = vec![source("dial"), each("used", "register", &["dial"]), old, each("all", "sum", &["net"])];
+        signals.extend(is_read.then(|| invoice("all")));
+        let mut rig = KeyedRig::new(&signals);
+        rig.series("dial", 7, THEN, DAY, if is_used { &[1000, 1100] } else { &[] }).wave(NOW);
+        match is_used && is_read {
+            true => assert_refused(&mut rig, json!({"reactors": [new]})),
+            false => _ = edit(&mut rig, json!({"reactors": [new]}), NOW + 1),
+        }
+    }
+}
+
+#[test]
+fn a_group_does_not_go_to_floats_under_a_reader_that_stays() {
+    let bill = each("bill", "bill", &["price", "used"]);
+    let mut rig = meters(&[price(3), bill, groups("bill"), per("group", invoice("groups"))]);
+    assert_refused(&mut rig, json!({"sources": [{"name": "price", "type": "float", "initial": 3.5}]}));
+}
+
+#[test]
+fn a_division_rounds_by_all_that_the_sum_had_whose_place_it_has_taken() {
+    let shown = |kind, edits: &[Json], now_ms: u64| {
+        let signals =
+            [source("dial"), each("used", "register", &["dial"]), each("net", kind, &["used"]), daily("it", "net")];
+        Meter::both(&signals).map(|mut meter| {
+            meter.send("dial", &[(day(38), 1000), (day(39), 1100)]).now_ms = now_ms;
+            meter.send("dial", &[(now_ms - HOUR, 1100)]);
+            edits.iter().for_each(|net| _ = meter.edit(json!({"reactors": [net]}), None));
+            meter.now_ms = now_ms + DAY;
+            meter.send("dial", &[(now_ms, 1103), (now_ms + HOUR, 1103), (now_ms + DAY, 1105)]);
+            Vec::from_iter(meter.rows("it").into_iter().map(|row| row["amount"].clone()).filter(|it| *it != 0))
+        })
+    };
+    for now_ms in [day(40), day(120)] {
+        let edits = [each("net", "linear", &["used"]), divided(&["used"], 7)];
+        for (kind, first) in [("linear", 1), ("sum", 0), ("sum", 1)] {
+            assert_eq!(shown(kind, &edits[first..], now_ms), [[100, 3, 1]; 2], "{kind} {first}");
+        }
+    }
+}
+
+#[test]
+fn a_sum_that_was_rewired_leaves_no_numerator_to_a_division() {
+    let mut rig = meters(&[groups("net"), source("dial2"), each("heat", "register", &["dial2"])]);
+    rig.series("dial2", 7, THEN, DAY, &[0, 5]).wave(NOW);
+    edit(&mut rig, json!({"rewire": [{"name": "net", "add": ["heat"]}]}), NOW + 1);
+    let division = json!({"reactors": [divided(&["used", "heat"], 7)]});
+    assert_refused(&mut rig, division.clone());
+    edit(&mut rig, json!({"reactors": [divided(&["used", "heat"], 1)]}), NOW + 2);
+    assert_refused(edit(&mut rig, json!({"sources": [source("other")]}), NOW + 3), division);
+}
+
+#[test]
+fn a_late_mapping_between_two_forgotten_prices_makes_a_bill_unknown() {
+    let rates = |value_type| per("group", json!({"name": "rates", "type": value_type, "initial": 1}));
+    let billing = [
+        per("group", reactor("gross", "sum", &["rates", "price"], Json::Null)),
+        each("rate", "lookup", &["group_of", "gross"]),
+        each("bill", "bill", &["rate", "used"]),
+    ];
+    let mut rig = meters(&[&[price(3), rates("int")], &billing[..]].concat());
+    rig.write("rates", 1, 10, Some(THEN)).write("rates", 2, 20, Some(THEN)).wave(NOW);
+    edit(&mut rig, json!({"rewire": [{"name": "bill", "replace": {"rate": "price"}}]}), NOW + 1);
+    edit(&mut rig, json!({"sources": [rates("float")]}), NOW + 2);
+    assert_eq!(rig.write("group_of", 7, 1, Some(THEN + HOUR)).wave(NOW + 3).json("bill"), json!({"7": 1300}));
+    let bill = rig.write("group_of", 7, 2, Some(THEN + 12 * HOUR)).wave(NOW + 4).json("bill");
+    assert!(bill["7"]["error"].is_string(), "{bill}");
+}
+
+#[test]
+fn a_window_or_a_peak_of_a_division_is_the_same_by_key() {
+    for kind in ["window", "peak", "count"] {
+        let params = if kind == "count" { Json::Null } else { json!({"ms": HOUR}) };
+        let signals = [
+            source("dial"),
+            each("used", "register", &["dial"]),
+            divided(&["used"], 2),
+            reactor("it", kind, &["net"], params),
+        ];
+        let readings =
+            [(62, 0), (59, 10), (57, 30), (50, 34)].map(|(minutes, value)| (day(40) - minutes * 60_000, value));
+        let shown = Meter::both(&signals).map(|mut meter| {
+            meter.send("dial", &readings).now_ms += 2 * 60_000;
+            meter.settle();
+            meter.rig.json("it")
+        });
+        let right = match kind {
+            "window" => 12,
+            "peak" => 10,
+            _ => 3,
+        };
+        assert_eq!(shown, [json!(right), json!({"7": right})], "{kind}");
+    }
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn expired_amounts_take_a_first_price_of_floats() {
+    let price = json!({"name": "price", "type": "float", "starts_empty": true});
+    let mut rig = meters(&[price, each("bill", "bill", &["price", "used"])]);
+    rig.series("dial", 7, LATER - DAY, DAY, &[1100, 1100]).wave(LATER);
+    assert_eq!(rig.write("price", 0, 0.5, Some(LATER)).wave(LATER + 1).json("bill"), json!({"7": 50.0}), "an open bug");
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_keyed_division_takes_an_amount_for_the_time_of_a_removed_input() {
+    let mut rig = meters(&[source("dial2"), each("heat", "register", &["dial2"])]);
+    let half = per("meter", reactor("half", "linear", &["used", "heat"], json!({"weights": [1, 1], "divisor": 2})));
+    rig.series("dial2", 7, THEN, DAY, &[0, 6]).wave(NOW);
+    rig.edit(json!({"reactors": [half, per("meter", daily("days", "half"))]}), Some(0), NOW).unwrap().wave(NOW);
+    let half = per("meter", reactor("half", "linear", &["used"], json!({"weights": [1], "divisor": 2})));
+    edit(&mut rig, json!({"reactors": [half], "remove": ["heat"]}), NOW + 1);
+    rig.write("dial", 7, 1140, Some(THEN + 2 * DAY)).wave(NOW + 2);
+    assert_eq!(days(&rig, "days", Some(7)), json!([53, 20]), "an open bug");
+}
