@@ -13,7 +13,7 @@ use wavefront_core::{Refusal, Wave};
 #[serde(try_from = "String")]
 pub struct Time(pub u64);
 
-/// A plain number is a wave.
+/// A plain number is a wave, unless it is as large as a time. At 1,000 waves a second, that takes 30 years.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "String")]
 pub enum WaveOrTime {
@@ -38,7 +38,7 @@ impl FromStr for WaveOrTime {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        text.parse().map(Self::Wave).or_else(|_| text.parse().map(Self::Time))
+        text.parse().map(Self::Time).or_else(|no_time| text.parse().map(Self::Wave).map_err(|_| no_time))
     }
 }
 
@@ -97,6 +97,7 @@ mod tests {
         let time = Time(1_799_154_131_204);
         for text in ["1799154131204", "2027-01-05T13:02:11.204Z", "2027-01-05 14:02:11.204+01:00"] {
             assert_eq!(text.parse(), Ok(time), "{text}");
+            assert_eq!(text.parse(), Ok(WaveOrTime::Time(time)), "{text}");
         }
         for text in ["1799154131", "2027-01-05T13:02:11", "2027-01-05", "90m", "", "1969-01-01T00:00Z"] {
             assert!(text.parse::<Time>().is_err(), "{text}");
