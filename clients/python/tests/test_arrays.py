@@ -1,7 +1,7 @@
 """Keys and values as programs with NumPy have them."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import numpy
 import pytest
@@ -10,6 +10,15 @@ from conftest import LocalCluster
 from wavefront import Invalid, Series, Update
 
 GRAPH = {"sources": [{"name": "ints"}, {"name": "floats", "type": "float"}]}
+
+
+class Table:
+    """Like a DataFrame, it iterates over its columns' names."""
+
+    columns = (7,)
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self.columns)
 
 
 def test_arrays_with_gaps_and_their_entries_fit_their_sources(start: Callable[..., LocalCluster]) -> None:
@@ -23,6 +32,8 @@ def test_arrays_with_gaps_and_their_entries_fit_their_sources(start: Callable[..
         for values, step_ms in [(numpy.array([1.5]), 1), ({1: 2}, 1), ([1], numpy.timedelta64(1, "s"))]:
             with pytest.raises(Invalid):
                 writer.write([Series("ints", values, at_ms, step_ms)])
+        with pytest.raises(Invalid, match="not a Table"):
+            writer.write([Series("ints", Table(), at_ms, 1)])
         for rounded in (numpy.array([123456789], "f4"), numpy.array([2049], "f2")):
             with pytest.raises(Invalid):
                 writer.write([Series("ints", rounded, at_ms, 1)])

@@ -182,7 +182,8 @@ def _as_json(update: Update | Series) -> dict[str, Json]:
 
 
 def _readings(series: Series) -> list[Json]:
-    if isinstance(series.values, Mapping | Set | str):
+    # A table, such as a DataFrame, would give the names of its columns.
+    if isinstance(series.values, Mapping | Set | str) or hasattr(series.values, "columns"):
         raise Invalid(f"the values of a Series are a list or an array, and not a {type(series.values).__name__}")
     # Only NaN and pandas's NA are not equal to themselves.
     values = [value if (value == value) is True else None for value in map(_plain, _plain(series.values))]
