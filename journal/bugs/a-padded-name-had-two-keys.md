@@ -1,4 +1,4 @@
-# A padded name had two keys (open)
+# A padded name had two keys
 
 **Found by** a model tester.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `import` trims a name before it hashes it, and the connectors did not.
 
-**Fix.** Only in part: `hash_keys = "trimmed"` matches `import`. Trimming by default was undone, since it gave such meters other keys at the upgrade, so that they counted twice.
+**Fix.** With `hash_keys = true`, such a reading is set aside, and the cause names the two settings that settle it. Only the user knows which key the meter has. Trimming by default was tried first and undone, since it gave such meters other keys at the upgrade.
 
-**Cost.** `hash_keys = true` keeps 0.4.0's keys, and so the bug.
+**Cost.** A connector with padded names needs `"verbatim"` before its upgrade.
 
-**Tests.** `crates/connect/src/route/tests.rs`. `connectors/padded_name_gets_another_key_than_in_import` shows what is open.
+**Tests.** `crates/connect/src/route/tests.rs`, and `connectors/padded_name_gets_another_key_than_in_import`.

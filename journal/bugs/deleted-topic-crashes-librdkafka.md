@@ -1,4 +1,4 @@
-# Deleting a Tansu topic under the connector crashes librdkafka (a limit)
+# Deleting a Tansu topic under the connector crashes librdkafka (open)
 
 **Found by** a model that wrote the connectors.
 
@@ -14,7 +14,10 @@ the unknown topic plainly stops the connector with the cause.
 The library falls back to fetches of version 12, which avoid the path, only for topics without an id, and Tansu gives ids. `api.version.request = false` holds only for versions before 0.10, which have no timestamps or transactions.
 The crash comes with the first answer after the deletion, so no check of the connector's can come before it. A patched copy of the library would not reach users' programs, since Cargo ignores a dependency's patches.
 
+**And again.** The null pointer is followed only if the library's cache of metadata has an entry. With `metadata.max.age.ms = 1`, the connector ended with the cause in 8 runs of 8.
+It was not taken. The library then forgets every topic each second and asks for it again, on every broker, which we cannot try on Apache Kafka. And the cache has an entry while it asks, so the crash is only rarer.
+
 **Cost.** None.
 
-**Tests.** `tests/finds/connectors/kafka_deleted_topic_crashes_the_library.py` asserts what the manual says.
+**Tests.** `tests/finds/connectors/kafka_deleted_topic_crashes_the_library.py` is expected to fail.
 `test_a_topic_that_is_deleted_stops_it_with_the_cause` shows the next start.

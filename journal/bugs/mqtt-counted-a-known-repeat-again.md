@@ -15,6 +15,6 @@
 **Still open.** On a `sum` source the total is 18000 for 9000. The manual of 0.2.0 allows that, but the aim is that each update counts once.
 The fix above was the attempt: it dropped new, equal events, which breaks "at least once". No rule on packets gives both, as that file shows.
 
-**Tests.** `tests/finds/connectors/mqtt_known_repeat_counts_again.py`, also with `--set-aside`. With `--sum` it asserts the limit that the manual states.
+**Tests.** `tests/finds/connectors/mqtt_known_repeat_counts_again.py`, also with `--set-aside`. With `--sum` it is expected to fail.
 
 **Later.** The hashes of packets are gone, and [sources judge repeats](../mqtt-repeats.md).

@@ -4,7 +4,7 @@
 
 **Two files share a row** that has no time. Monday's sales `1, 2` and Tuesday's `4, 2` are the same bytes as two exports that overlap in the `2`.
 One pair must give 9 and the other 7, so no rule is right for both. Refusing every repeated row would refuse nearly every second file, and needs a hash of each row for ever.
-Files with all the same rows, or the same first row, are refused already. See `tests/finds/import/shared_undated_rows_count_twice.py`.
+Files with all the same rows, or the same first row, are refused already. See `tests/finds/import/shared_undated_rows_count_twice.py`, which is expected to fail.
 
 **Dated rows for a `sum` source** tell more, so overlapping exports are now refused. An import marks its first and last such row, and the spans of time around them. Another looks for its new rows in the spans that are marked.
 That costs up to ten writers' names for each run with new rows. Two tills that report one value at one time are refused too, until `--all-new`.
@@ -27,4 +27,4 @@ A growing file shows its writer's habit, though. A run that finds the last line 
 (`a_last_line_without_a_line_break_waits_if_the_file_had_one_before`, and `--grown`). At a file's first import nothing tells.
 One plain rule would close that: a last line without a line break counts only with a flag. It was not built. The manual of 0.2.0 forbade importing a file that is being written, and took whole ones without a last line break.
 A job that keeps to it would lose a row and fail every night, until it adds the flag that takes the protection away again.
-Then the next run revises such a reading, and refuses a file of other rows with the lines that differ. See `tests/finds/import/half_written_line_counts.py`.
+Then the next run revises such a reading, and refuses a file of other rows with the lines that differ. See `tests/finds/import/half_written_line_counts.py`, which is expected to fail without a flag.

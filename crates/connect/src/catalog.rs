@@ -3,12 +3,13 @@
 use crate::retry::patiently;
 use anyhow::{Result, anyhow};
 use std::collections::{BTreeSet, HashMap};
-use wavefront_client::{Client, Error, Joiner, SignalInfo};
+use wavefront_client::{Batch, Client, Error, Joiner, SignalInfo};
 use wavefront_graph::{Kinds, Merge, SignalId, Update, Value};
 
 pub struct Catalog {
     pub graph: u64,
-    sources: HashMap<String, SignalInfo>,
+    sources: HashMap<SignalId, SignalInfo>,
+    ids: HashMap<String, SignalId>,
     /// The keyed sources that take readings.
     metered: BTreeSet<SignalId>,
     kinds: Kinds,
@@ -18,15 +19,16 @@ impl Catalog {
     pub fn of(signals: Vec<SignalInfo>, graph: u64, kinds: Kinds) -> Self {
         let metered = signals.iter().filter(|it| it.per.is_some() && it.merge == Some(Merge::Last));
         let metered = metered.map(|source| source.id).collect();
-        let sources = signals.into_iter().filter(|signal| signal.is_source);
-        Self { graph, sources: sources.map(|source| (source.name.clone(), source)).collect(), metered, kinds }
+        let sources: HashMap<_, _> = signals.into_iter().filter(|it| it.is_source).map(|it| (it.id, it)).collect();
+        let ids = sources.values().map(|source| (source.name.clone(), source.id)).collect();
+        Self { graph, sources, ids, metered, kinds }
     }
 
     /// Of sources with these names, types and merges, numbered in turn.
     #[cfg(test)]
     pub fn with(sources: &[(&str, &str, Merge)], graph: u64) -> Self {
         let signals = (0..).zip(sources).map(|(id, &(name, value_type, merge))| SignalInfo {
-            is_mapping: false,
+            is_mapping: Some(name == "plan"),
             per: None,
             id: SignalId(id),
             name: name.into(),
@@ -60,17 +62,22 @@ impl Catalog {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.sources.is_empty()
+        self.ids.is_empty()
     }
 
     /// Asks for one name only, since a meter that stays unknown brings this about in every batch.
     pub async fn is_current(&self, client: &Client) -> bool {
-        let Some(name) = self.sources.keys().next() else { return false };
+        let Some(name) = self.ids.keys().next() else { return false };
         matches!(resolve(client, &[name]).await, Ok(Some((_, graph))) if graph == self.graph)
     }
 
     pub fn find(&self, name: &str) -> Result<&SignalInfo> {
-        self.sources.get(name).ok_or_else(|| unknown(name))
+        self.ids.get(name).map(|id| &self.sources[id]).ok_or_else(|| unknown(name))
+    }
+
+    /// It is refused if an edit comes first by which its messages would be read otherwise.
+    pub fn batch(&self, updates: Vec<Update>) -> Batch {
+        Batch::of_updates(self.graph, self.joined(updates)).relying_on(|id| self.sources.get(&id))
     }
 
     /// Makes series of each key's readings. In a keyed source, the order of different keys has no meaning.
@@ -86,7 +93,7 @@ impl Catalog {
 
     /// Takes a source out of the messages' reach.
     pub fn reserve(&mut self, name: &str) -> Result<SignalInfo> {
-        self.sources.remove(name).ok_or_else(|| unknown(name))
+        self.ids.remove(name).map(|id| self.sources[&id].clone()).ok_or_else(|| unknown(name))
     }
 
     pub fn admit(&self, source: &SignalInfo, value: Value) -> Result<Value> {

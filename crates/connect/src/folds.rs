@@ -5,13 +5,18 @@
 
 use crate::moment::Moment;
 use crate::recent::Recent;
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
 
 /// How far a device's clock may be from the one that tells when its message was sent.
 const SKEW_MS_MAX: u64 = 10 * 60_000;
 const METERS_MAX: usize = 1 << 20;
 
 #[derive(Default)]
-pub struct Folds(Recent<Pace, METERS_MAX>);
+pub struct Folds {
+    paces: Recent<Pace, METERS_MAX>,
+    belied: HashMap<u64, RangeInclusive<u64>>,
+}
 
 /// Of one meter's local times so far.
 #[derive(Default)]
@@ -22,30 +27,85 @@ struct Pace {
     has_gone_back: bool,
     /// It sends its times before they come, as of prices. When it sends then tells nothing.
     is_ahead: bool,
+    delays: Option<Delays>,
+    guess: Option<Guess>,
+}
+
+/// How long after their times a meter's readings have been sent.
+#[derive(Clone, Copy)]
+struct Delays {
+    least_ms: i64,
+    most_ms: i64,
+    first_sent_ms: u64,
+    last_sent_ms: u64,
+}
+
+/// The newest times of a meter, as far as only their spacing has settled them.
+#[derive(Clone, Copy)]
+struct Guess {
+    from_ms: u64,
+    is_second_hour: bool,
 }
 
 impl Folds {
     /// `sent_ms` is when the message was sent, at the latest. None if both moments are possible.
     pub fn settle(&mut self, meter: u64, moment: Moment, sent_ms: u64) -> Option<u64> {
-        let pace = self.0.entry(meter);
+        let pace = self.paces.entry(meter);
         // Only a time that has one meaning can show that the meter is ahead no more.
         pace.is_ahead &= moment.first_ms != moment.last_ms;
         pace.is_ahead |= sent_ms + SKEW_MS_MAX < moment.first_ms;
-        let at_ms = pace.choose(moment, sent_ms)?;
+        self.belied.extend(pace.take_belied(moment).map(|times| (meter, times)));
+        let (at_ms, is_guess) = pace.choose(moment, sent_ms)?;
+        let from_ms = pace.guess.map_or(at_ms, |guess| guess.from_ms);
+        pace.guess = is_guess.then_some(Guess { from_ms, is_second_hour: at_ms == moment.last_ms });
+        pace.delays = Some(Delays::with(pace.delays, at_ms, sent_ms));
         pace.note(at_ms);
         Some(at_ms)
+    }
+
+    /// By meter, the times that it has given and that later ones have put in doubt, since the last call.
+    pub fn take_belied(&mut self) -> HashMap<u64, RangeInclusive<u64>> {
+        std::mem::take(&mut self.belied)
+    }
+}
+
+impl Delays {
+    fn with(known: Option<Self>, at_ms: u64, sent_ms: u64) -> Self {
+        let delay_ms = sent_ms as i64 - at_ms as i64;
+        let (least_ms, most_ms, first_sent_ms) =
+            known.map_or((delay_ms, delay_ms, sent_ms), |it| (it.least_ms, it.most_ms, it.first_sent_ms));
+        Self { least_ms: least_ms.min(delay_ms), most_ms: most_ms.max(delay_ms), first_sent_ms, last_sent_ms: sent_ms }
+    }
+
+    /// What was sent all at once shows no habit.
+    fn allow(self, at_ms: u64, sent_ms: u64) -> bool {
+        let usual = self.least_ms - SKEW_MS_MAX as i64..=self.most_ms + SKEW_MS_MAX as i64;
+        self.last_sent_ms <= self.first_sent_ms + SKEW_MS_MAX || usual.contains(&(sent_ms as i64 - at_ms as i64))
     }
 }
 
 impl Pace {
-    fn choose(&self, Moment { first_ms, last_ms }: Moment, sent_ms: u64) -> Option<u64> {
+    /// Also tells whether only the spacing speaks for it.
+    fn choose(&self, Moment { first_ms, last_ms }: Moment, sent_ms: u64) -> Option<(u64, bool)> {
         if first_ms == last_ms || !self.is_ahead && sent_ms + SKEW_MS_MAX < last_ms {
-            return Some(first_ms);
+            return Some((first_ms, false));
         }
-        let newest_ms = self.newest_ms?;
+        let (newest_ms, delays) = self.newest_ms.zip(self.delays)?;
         let is_live = !self.is_ahead && (first_ms..=last_ms).contains(&newest_ms) && sent_ms <= last_ms + SKEW_MS_MAX;
         let due_ms = self.step_ms.map(|step_ms| newest_ms + step_ms);
-        is_live.then_some(last_ms).or(due_ms.filter(|due_ms| [first_ms, last_ms].contains(due_ms)))
+        let at_ms = is_live.then_some(last_ms).or(due_ms.filter(|due_ms| [first_ms, last_ms].contains(due_ms)))?;
+        let [is_usual, is_other_usual] = [at_ms, first_ms + last_ms - at_ms].map(|it| delays.allow(it, sent_ms));
+        (is_usual || !is_other_usual).then_some((at_ms, !is_live && is_usual == is_other_usual))
+    }
+
+    /// The guessed times, if this one shows that the hour has come only once, or comes a third time.
+    fn take_belied(&mut self, Moment { first_ms, last_ms }: Moment) -> Option<RangeInclusive<u64>> {
+        let (newest_ms, step_ms) = self.newest_ms.zip(self.step_ms)?;
+        let is_belied = |guess: &mut Guess| match guess.is_second_hour {
+            false => first_ms == last_ms && first_ms > newest_ms,
+            true => first_ms < last_ms && 2 * last_ms - first_ms == newest_ms + step_ms,
+        };
+        self.guess.take_if(is_belied).map(|guess| guess.from_ms..=newest_ms)
     }
 
     fn note(&mut self, at_ms: u64) {
@@ -118,6 +178,31 @@ mod tests {
         let times = [-70, -49, -21, -3, 8, 31, 59].map(|minutes| CHANGE_MS.saturating_add_signed(minutes * 60_000));
         assert_eq!(connection(&times, |at_ms| at_ms + 1000), times.map(Some));
         assert_eq!(connection(&times, |_| 2 * CHANGE_MS)[1..], [None; 6]);
+    }
+
+    #[test]
+    fn a_live_meter_that_skips_or_resends_the_first_hour_is_not_misdated() {
+        let (all, first_hour) = (night(15 * MINUTE_MS), CHANGE_MS - HOUR_MS..CHANGE_MS);
+        let skipped = Vec::from_iter(all.iter().copied().filter(|at_ms| !first_hour.contains(at_ms)));
+        let hourly = |at_ms: u64| (at_ms + 1).next_multiple_of(HOUR_MS);
+        assert_none_misdated(&skipped, |at_ms| at_ms);
+        assert_none_misdated(&skipped, hourly);
+        assert_none_misdated(&[&all[..16], &all[12..]].concat(), hourly);
+    }
+
+    /// An open bug. Until the hour after, its messages are those of a meter that skips nothing.
+    #[test]
+    #[should_panic = "misdated"]
+    fn a_backlog_that_skips_the_first_hour_is_not_misdated() {
+        let all = night(15 * MINUTE_MS);
+        assert_none_misdated(&[&all[..12], &all[16..]].concat(), |_| 2 * CHANGE_MS);
+    }
+
+    #[track_caller]
+    fn assert_none_misdated(times: &[u64], sent_ms: impl Fn(u64) -> u64) {
+        for (answer, &at_ms) in connection(times, sent_ms).into_iter().zip(times) {
+            assert!(answer.is_none_or(|it| it == at_ms), "{at_ms} is misdated");
+        }
     }
 
     #[test]

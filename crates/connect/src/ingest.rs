@@ -6,7 +6,7 @@ use crate::catalog::Catalog;
 use crate::sole_writer::SoleWriter;
 use anyhow::{Result, ensure};
 use std::collections::BTreeMap;
-use wavefront_client::{Batch, Error};
+use wavefront_client::Error;
 use wavefront_graph::{Merge, Sender, SignalId, Update, Value};
 
 /// A batch takes nothing further past this size.
@@ -66,7 +66,7 @@ impl<'a> Ingest<'a> {
         }
         updates.extend(offsets.iter().map(|(name, value)| plain(self.offsets[name], *value)));
         updates.extend(self.counter.filter(|_| unusable > 0).map(|counter| plain(counter, unusable)));
-        let mut batch = Batch::of_updates(self.catalog.graph, self.catalog.joined(updates)).with_sender(sender);
+        let mut batch = self.catalog.batch(updates).with_sender(sender);
         note.into_iter().for_each(|note| batch.set_note(note));
         let Err(error) = self.writer.write(batch).await else { return Ok(true) };
         self.writer.check().await?;

@@ -5,7 +5,7 @@ use crate::config::Protocol;
 use crate::folds::Folds;
 use crate::message::Message;
 use crate::moment::{Moment, now_ms};
-use crate::row::{Date, Row, Untyped, describe, meter_hash, numbered};
+use crate::row::{Date, Row, Untyped, describe, numbered, stream};
 use crate::template::Template;
 use anyhow::{Context, Result, bail, ensure};
 use jiff::tz::{TimeZone, TimeZoneDatabase};
@@ -45,8 +45,10 @@ pub struct Route {
 #[derive(Clone, Copy, Debug)]
 enum Hashing {
     Trimmed,
-    /// With the spaces around a name, since a meter must keep the key that it has.
+    /// With the spaces around a name, as up to 0.4.0.
     Verbatim,
+    /// Only the user knows under which of those two keys a padded name's readings are.
+    Undecided,
 }
 
 /// Where one reading's fields are found.
@@ -135,8 +137,10 @@ impl Route {
     pub fn hash(&self) -> u64 {
         let zone = self.time_zone.as_ref().and_then(TimeZone::iana_name).map(Into::into);
         let (topic, source) = (Some(self.topic.clone()), Some(self.source.to_string()));
-        let (hash_keys, interval_ms) =
-            (self.hash_keys.map(|_| String::new()), self.interval_ms.map(|ms| ms.to_string()));
+        let (hash_keys, interval_ms) = (
+            self.hash_keys.map(|how| if matches!(how, Hashing::Trimmed) { "trimmed" } else { "" }.into()),
+            self.interval_ms.map(|ms| ms.to_string()),
+        );
         let others = [
             ("topic", &topic),
             ("source", &source),
@@ -199,19 +203,18 @@ impl Route {
             Some(field) => scope.parse(field, |json| exact.parse(field, |exact| Ok(Untyped::of(json, exact))))?,
             None => Untyped::of(scope.item, exact.item),
         };
-        let key = self.key.as_ref().map_or(Ok(0), |field| scope.parse(field, |json| self.key(json)))?;
+        let (key, has_two_keys) =
+            self.key.as_ref().map_or(Ok((0, false)), |field| scope.parse(field, |json| self.key(json)))?;
         let revision = self.revision.as_ref().map_or(Ok(0), |field| scope.parse(field, natural))?;
         let date = self.date(scope, |moment| {
             if self.time_zone.is_none() {
                 return Some(moment.first_ms);
             }
-            // Only within a partition are a meter's readings in order.
-            let Message { place, timestamp_ms, .. } = scope.message;
-            let stream = (route as u64) << 32 | place.map_or(0, |place| place.partition as u64);
-            let sent_ms = timestamp_ms.and_then(|ms| ms.try_into().ok()).filter(|&ms| check_at_ms(ms).is_ok());
-            folds.settle(meter_hash(&source, key) ^ stream, moment, sent_ms.unwrap_or_else(now_ms))
+            let sent_ms =
+                scope.message.timestamp_ms.and_then(|ms| ms.try_into().ok()).filter(|&ms| check_at_ms(ms).is_ok());
+            folds.settle(stream(scope.message, route, &source, key), moment, sent_ms.unwrap_or_else(now_ms))
         })?;
-        Ok(Row { route, number, source, key, value, date, revision })
+        Ok(Row { route, number, source, key, has_two_keys, value, date, revision })
     }
 
     fn date(&self, scope: &Scope, settle: impl FnOnce(Moment) -> Option<u64>) -> Result<Option<Date>> {
@@ -238,11 +241,13 @@ impl Route {
         Ok(Some(Date { earliest_ms: start.first_ms, at_ms, until_ms: until_ms.flatten() }))
     }
 
-    fn key(&self, json: &Json) -> Result<u64> {
-        let Some(name) = json.as_str().filter(|text| is_name(text)) else { return natural(json) };
+    /// Also tells whether it could as well be another.
+    fn key(&self, json: &Json) -> Result<(u64, bool)> {
+        let Some(name) = json.as_str().filter(|text| is_name(text)) else { return Ok((natural(json)?, false)) };
         match self.hash_keys.context("it is not a number: set `hash_keys = true` to make keys from names")? {
-            Hashing::Trimmed => Ok(key_of(name.trim())),
-            Hashing::Verbatim => Ok(key_of(name)),
+            Hashing::Trimmed => Ok((key_of(name.trim()), false)),
+            Hashing::Verbatim => Ok((key_of(name), false)),
+            Hashing::Undecided => Ok((key_of(name), name != name.trim())),
         }
     }
 }
@@ -327,9 +332,10 @@ fn natural(json: &Json) -> Result<u64> {
 
 fn hashing<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Hashing>, D::Error> {
     match Json::deserialize(from)? {
-        Json::Bool(is_on) => Ok(is_on.then_some(Hashing::Verbatim)),
+        Json::Bool(is_on) => Ok(is_on.then_some(Hashing::Undecided)),
+        Json::String(word) if word == "verbatim" => Ok(Some(Hashing::Verbatim)),
         Json::String(word) if word == "trimmed" => Ok(Some(Hashing::Trimmed)),
-        _ => Err(serde::de::Error::custom("`hash_keys` is true, false or \"trimmed\"")),
+        _ => Err(serde::de::Error::custom("`hash_keys` is true, false, \"trimmed\" or \"verbatim\"")),
     }
 }
 

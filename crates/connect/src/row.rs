@@ -5,9 +5,10 @@ use crate::catalog::Catalog;
 use crate::folds::Folds;
 use crate::message::Message;
 use crate::route::Route;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
+use std::collections::HashSet;
 use wavefront_graph::{Merge, Update, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -35,6 +36,8 @@ pub struct Row {
     pub number: Option<usize>,
     pub source: String,
     pub key: u64,
+    /// Its meter's name has spaces around it, and nobody has said whether they are part of it.
+    pub has_two_keys: bool,
     pub value: Untyped,
     pub date: Option<Date>,
     pub revision: u64,
@@ -74,10 +77,31 @@ impl Rows {
                 Err(cause) => read.causes.push(cause),
             });
         }
+        read.take_back_guesses(message, folds);
         if read.rows.iter().map(Row::bytes_without_end).sum::<usize>() > MESSAGE_BYTES_MAX {
             return refused(format!("its {} readings are too much for one batch: split it", read.rows.len()));
         }
         read
+    }
+
+    /// Leaves the times open that were guessed from a spacing which the message has then belied.
+    fn take_back_guesses(&mut self, message: &Message, folds: &mut Folds) {
+        let (belied, mut seen) = (folds.take_belied(), HashSet::new());
+        for row in self.rows.iter_mut().take_while(|_| !belied.is_empty()) {
+            let stream = stream(message, row.route, &row.source, row.key);
+            let Some((times, date)) = belied.get(&stream).zip(row.date.as_mut()) else { continue };
+            let is_first = seen.insert(stream);
+            if is_first && date.at_ms.is_none_or(|at_ms| at_ms > *times.start()) {
+                let cause = anyhow!(
+                    "its meter has skipped or resent the hour that the clocks showed twice, so its earlier readings \
+                     of that hour may be dated an hour off"
+                );
+                self.causes.push(numbered(row.number, cause));
+            }
+            if date.at_ms.is_some_and(|at_ms| times.contains(&at_ms)) {
+                (date.at_ms, date.until_ms) = (None, None);
+            }
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -108,12 +132,22 @@ impl Row {
     fn admit(&self, route: &Route, catalog: &Catalog) -> Result<(Update, Merge)> {
         let source = catalog.find(&self.source)?;
         route.check_key_for(source)?;
+        ensure!(
+            !self.has_two_keys,
+            "its meter's name has spaces around it: set `hash_keys = \"trimmed\"` for the key that `import` gives it, \
+             or `hash_keys = \"verbatim\"` for the one that connectors up to 0.4.0 did"
+        );
         let merge = source.merge.unwrap_or(Merge::Last);
         let (at_ms, until_ms) = self.date.map_or((None, None), |date| (date.at_ms, date.until_ms));
         ensure!(
             at_ms.is_some() == self.date.is_some(),
             "the clocks showed its time twice, and both are possible: send it with its offset from UTC"
         );
+        if let Some((at_ms, until_ms)) = at_ms.zip(until_ms) {
+            source
+                .check_interval(at_ms..until_ms)
+                .map_err(|cause| anyhow!("{cause}: give its [[in]] only a `time`"))?;
+        }
         let json = self.value.json(&source.value_type)?;
         let value = if json.is_null() && at_ms.is_some() && merge != Merge::Sum {
             None
@@ -152,6 +186,11 @@ impl Untyped {
 /// Saved positions depend on it.
 pub fn meter_hash(source: &str, key: u64) -> u64 {
     xxh3_64_with_seed(&key.to_le_bytes(), xxh3_64_with_seed(source.as_bytes(), 0))
+}
+
+/// Stands for those of a meter's readings that come in order, as only those of one partition do.
+pub fn stream(message: &Message, route: usize, source: &str, key: u64) -> u64 {
+    meter_hash(source, key) ^ ((route as u64) << 32 | message.place.map_or(0, |place| place.partition as u64))
 }
 
 pub fn numbered(number: Option<usize>, cause: anyhow::Error) -> String {

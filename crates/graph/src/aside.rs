@@ -36,6 +36,17 @@ pub enum Cause {
     Conflict,
     /// Another interval of its key covers some of its time, and counts in its place.
     Overlap,
+    /// How version 5 stores an overlap: with the reading's end, by which an import tells it from the one that has won.
+    #[doc(hidden)]
+    OverlapUntil(u64),
+}
+
+impl Cause {
+    /// As users know it, and the end of the reading if that is stored.
+    #[doc(hidden)]
+    pub fn split(self) -> (Self, Option<u64>) {
+        if let Self::OverlapUntil(until_ms) = self { (Self::Overlap, Some(until_ms)) } else { (self, None) }
+    }
 }
 
 impl SetAside {

@@ -24,6 +24,9 @@ impl Updates {
         put_column(&mut out, 21, self.further_counts.iter().map(|&count| count.into()));
         put_column(&mut out, 22, self.step_ms.iter().copied());
         put_column(&mut out, 23, self.further_ints.iter().map(zigzag));
+        for (field, sources) in (25..).zip([&self.plain_sources, &self.event_sources, &self.reading_sources]) {
+            put_column(&mut out, field, sources.iter().map(|&source| source.into()));
+        }
         if self.is_keyless {
             uint64::encode(24, &1, &mut out);
         }
@@ -87,6 +90,9 @@ mod tests {
         let edges = || (0..64).flat_map(|bits| [(1_u64 << bits) - 1, 1 << bits]).chain([u64::MAX]);
         let full = Updates {
             is_keyless: true,
+            plain_sources: vec![0, 1],
+            event_sources: vec![2],
+            reading_sources: vec![u32::MAX],
             graph: u64::MAX,
             sources: edges().map(|number| number as u32).collect(),
             keys: edges().collect(),

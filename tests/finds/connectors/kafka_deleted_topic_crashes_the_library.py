@@ -1,5 +1,5 @@
-"""A topic is deleted under a running connector, which may die of a signal inside librdkafka, as the manual says.
-It must end, lose nothing, and name the cause at its next start.
+"""A topic is deleted under a running connector, which dies of a signal inside librdkafka.
+It must end with the cause, lose nothing, and name the cause again at its next start.
 
 Needs confluent-kafka and Tansu. With --control the connector is stopped first, and started afterwards.
 """
@@ -17,12 +17,13 @@ def test(lab):
     if lab.control:
         connector.stop()
     broker.ask("topic", "delete", "meters")
-    has_ended = wait(lambda: not connector.runs(), 30)
+    has_ended = wait(lambda: not connector.runs(), 30) and (lab.control or connector.child.poll() == 1)
+    print("it ended with", connector.child.poll(), connector.last_words())
     connector.stop()
     connector.start()
     wait(lambda: not connector.runs(), 30)
     got = has_ended, connector.child.poll(), "cannot use the topic" in connector.last_words(), cluster.value("wh")
-    return verdict(got == (True, 1, True, 1), "it ends, and then ends with 1 and the cause", got)
+    return verdict(got == (True, 1, True, 1), "it ends twice with 1 and the cause", got)
 
 
 main(test)

@@ -2,7 +2,7 @@
 """mosquitto crashes and sends a dated message again. The operator has mended the connector's `value` between the message and
 its correction, so the repeat brings a value that the reading never had, and undoes the correction.
 With --set-aside the message was set aside before that mending.
-With --sum nothing is mended or corrected. The message is an event for a `sum` source with `at_least_once`, and counts twice, as the manual says.
+With --sum nothing is mended or corrected. The message is an event for a `sum` source with `at_least_once`, and must count once.
 
 Needs paho-mqtt and mosquitto. With --control the broker is stopped cleanly.
 """
@@ -29,7 +29,6 @@ def test(lab):
     need(lambda: cluster.set_aside("mqtt") if is_aside else cluster.value("total"), "the message")
     time.sleep(0.5)
     stood = 9000 if is_sum else 90
-    expected = 2 * stood if is_sum and not lab.control else stood
     if not is_sum:
         connector.stop()
         cluster.connect("mqtt", set_up + 'value = "wh"\n').says("subscribed")
@@ -42,7 +41,7 @@ def test(lab):
         time.sleep(0.5)
     broker.restart(signal.SIGTERM if lab.control else signal.SIGKILL)
     wait(lambda: cluster.value("total") != stood, 8)
-    return verdict(cluster.value("total") == expected, expected, cluster.value("total"))
+    return verdict(cluster.value("total") == stood, stood, cluster.value("total"))
 
 
 main(test)

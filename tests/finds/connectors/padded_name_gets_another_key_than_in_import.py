@@ -1,7 +1,7 @@
 """connectors.md: `hash_keys` "computes keys from names, as `import` does".
 
-`import` trims a meter's name before it hashes it, and `hash_keys = true` does not. So a name from a fixed-width column has two
-keys, and a reading that comes both ways counts twice. The control has no padding.
+`import` trims a meter's name before it hashes it, and connectors up to 0.4.0 did not. A reading of a padded name that comes
+both ways must count once, if need be after it was set aside and the advice was followed. The control has no padding.
 """
 
 from lib import AN_HOUR_AGO_MS, Cluster, Device, Mosquitto, main, need, verdict
@@ -18,9 +18,15 @@ def test(lab):
     name, cluster, broker = "A17" if lab.control else "A17   ", Cluster(lab, GRAPH), Mosquitto(lab)
     file = lab.file("old.csv", f'meter,time,value\n"{name}",{AN_HOUR_AGO_MS},500\n')
     cluster.run("import", file, "--source", "volume", "--hash-keys")
-    cluster.connect("mqtt", f'name = "m"\nserver = "{broker.address}"\n{ROUTE}').says("subscribed")
+    set_up = f'name = "m"\nserver = "{broker.address}"\n{ROUTE}'
+    connector, device = cluster.connect("mqtt", set_up).says("subscribed"), Device(lab, broker)
     readings = [{"id": name, "at": AN_HOUR_AGO_MS, "v": 500}, {"id": name, "at": AN_HOUR_AGO_MS + 900_000, "v": 30}]
-    Device(lab, broker).publish("t", readings)
+    device.publish("t", readings)
+    need(lambda: cluster.set_aside("mqtt") or 30 in cluster.value("volume")["keys"].values(), "the message")
+    if 'hash_keys = "trimmed"' in str([entry["causes"] for entry in cluster.set_aside("mqtt")]):
+        connector.stop()
+        cluster.connect("mqtt", set_up.replace("true", '"trimmed"')).says("subscribed")
+        device.publish("t", readings)
     need(lambda: 30 in cluster.value("volume")["keys"].values(), "the message")
     got = cluster.value("used")["keys"]
     return verdict(list(got.values()) == [530], "one meter with 530", got)

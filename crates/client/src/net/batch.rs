@@ -1,12 +1,12 @@
 //! Sources, and the batches that are written to them.
 
-use super::Error;
 use super::aliases::DIRECTORY;
+use super::{Error, SignalInfo};
 use prost::Message;
 use prost::bytes::Bytes;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use wavefront_graph::{Data, Reading, Sender, SignalId, Update};
+use wavefront_graph::{Data, Merge, Reading, Sender, SignalId, Update};
 use wavefront_proto::{BATCH_READINGS_MAX, BATCH_UPDATES_MAX, REQUEST_BYTES_MAX, Signal, Updates};
 
 /// Leaves room in the message for the writer's name and numbers.
@@ -122,11 +122,26 @@ impl Batch {
         self
     }
 
+    /// Has it refused if an edit gives one of its sources so far a `per`, or changes whether that is a `sum` source.
+    pub fn relying_on<'a>(mut self, find: impl Fn(SignalId) -> Option<&'a SignalInfo>) -> Self {
+        let Updates { sources, plain_sources, event_sources, reading_sources, .. } = &mut self.updates;
+        let mut numbers = sources.clone();
+        numbers.sort_unstable();
+        numbers.dedup();
+        for source in numbers.into_iter().map(SignalId).filter_map(find) {
+            plain_sources.extend(source.per.is_none().then_some(source.id.0));
+            if source.merge == Some(Merge::Sum) { &mut *event_sources } else { &mut *reading_sources }
+                .push(source.id.0);
+        }
+        self
+    }
+
     /// Adds an update with key 0, to a source without `per`.
     pub fn with<T: Data>(mut self, source: &Source<T>, value: T) -> Self {
         if source.has_per {
             self.spoil(source, "it needs a key, so use `push`");
         }
+        self.updates.plain_sources.push(source.id.0);
         self.push(source, 0, value);
         self
     }

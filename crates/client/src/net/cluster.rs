@@ -42,6 +42,8 @@ pub struct Cluster {
 
 pub struct State {
     pub routes: Routes,
+    /// Empty until a node has made a writer try again.
+    pub last_deferral: String,
     nodes: Vec<Node>,
     by_address: HashMap<String, NodeIndex>,
     spread_until: Micros,
@@ -180,7 +182,15 @@ impl Cluster {
         routes.set_spread(spread);
         routes.keep_to_given(true);
         let spread_until = if spread { Micros::MAX } else { 0 };
-        let mut state = State { routes, nodes, by_address, spread_until, credentials, cluster_id: None };
+        let mut state = State {
+            routes,
+            nodes,
+            by_address,
+            spread_until,
+            credentials,
+            cluster_id: None,
+            last_deferral: String::new(),
+        };
         cluster_id.map_or(Ok(()), |id| state.pin(id))?;
         let cluster = Arc::new(Self { started: Instant::now(), call_timeout, state: Mutex::new(state) });
         let list = cluster.call(survey::list_nodes).await?;

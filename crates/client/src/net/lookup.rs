@@ -5,9 +5,14 @@ use super::cluster::Stub;
 use super::link::interpret;
 use super::{Client, Error};
 use crate::logic::Answer;
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
 use tonic::{Response, Status};
 use wavefront_graph::{Merge, SetAside, SignalId};
 use wavefront_proto::{self as proto, ResolveRequest, WriteRequest};
+
+/// That of the day on which the clocks go back.
+const DAY_MS_MAX: u64 = 25 * 3_600_000;
 
 /// A signal of the graph in force.
 #[derive(Clone, Debug)]
@@ -21,8 +26,29 @@ pub struct SignalInfo {
     pub merge: Option<Merge>,
     /// Its key space.
     pub per: Option<String>,
-    /// It is a source that some reactor reads as a mapping.
-    pub is_mapping: bool,
+    /// Whether it is a source that some reactor reads as a mapping. Nodes up to 0.4.0 do not tell.
+    pub is_mapping: Option<bool>,
+}
+
+impl SignalInfo {
+    /// Why a source should not be given a value for this interval, if there is a reason.
+    pub fn check_interval(&self, times_ms: Range<u64>) -> Result<(), String> {
+        let would_wait_long = || {
+            times_ms.end > times_ms.start.saturating_add(DAY_MS_MAX)
+                && SystemTime::UNIX_EPOCH.elapsed().is_ok_and(|now| now < Duration::from_millis(times_ms.end))
+        };
+        match self.is_mapping {
+            Some(true) => {
+                Err(format!("{:?} is a mapping, and each of its values holds until its key's next", self.name))
+            }
+            None if would_wait_long() => Err(format!(
+                "the value would count only once its interval has ended, and nodes of 0.4.0 do not tell whether {:?} \
+                 is a mapping",
+                self.name
+            )),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Client {
@@ -35,7 +61,7 @@ impl Client {
         let describe = |signal: proto::Signal| SignalInfo {
             id: SignalId(signal.number),
             is_source: signal.is_source,
-            is_mapping: signal.is_mapping,
+            is_mapping: signal.is_mapping.or((!could_be_mapping(&signal)).then_some(false)),
             merge: signal.is_source.then(|| signal.merge().into()),
             name: signal.name,
             per: Some(signal.per).filter(|per| !per.is_empty()),
@@ -47,6 +73,13 @@ impl Client {
     /// The readings that matching signals have set aside, by the signal's name, and the wave up to which that holds.
     /// It is as fresh as a [read](Self::read).
     pub async fn set_aside(&self, patterns: &[&str]) -> Result<(Vec<(String, SetAside)>, u64), Error> {
+        let (mut lists, wave) = self.set_aside_as_stored(patterns).await?;
+        lists.iter_mut().flat_map(|(_, list)| &mut list.readings).for_each(|it| it.cause = it.cause.split().0);
+        Ok((lists, wave))
+    }
+
+    #[doc(hidden)]
+    pub async fn set_aside_as_stored(&self, patterns: &[&str]) -> Result<(Vec<(String, SetAside)>, u64), Error> {
         let request = || proto::ListSetAsideRequest { patterns: patterns.iter().map(ToString::to_string).collect() };
         let found =
             self.cluster.call_large(|mut stub: Stub| async move { stub.list_set_aside(request()).await }).await?;
@@ -54,6 +87,11 @@ impl Client {
             (name, SetAside { count, readings: readings.iter().map(Into::into).collect() })
         };
         Ok((found.signals.into_iter().map(unpack).collect(), found.wave))
+    }
+
+    /// What a node said when it last made one of this client's writers try again, as for a full disk.
+    pub fn last_deferral(&self) -> Option<String> {
+        Some(self.cluster.lock().last_deferral.clone()).filter(|cause| !cause.is_empty())
     }
 
     /// The `seq` after the last one saved under this writer's name, or 1 for a new name. A batch that an earlier
@@ -80,4 +118,8 @@ impl Client {
         };
         self.cluster.call(ask).await?
     }
+}
+
+fn could_be_mapping(signal: &proto::Signal) -> bool {
+    signal.is_source && !signal.per.is_empty() && signal.merge() == proto::Merge::Last && signal.r#type == "int"
 }

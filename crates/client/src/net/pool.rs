@@ -267,6 +267,11 @@ impl<T> WriterPool<T> {
                 self.graph = Some(refusal.expected);
                 self.links.entry(node).and_modify(|link| link.told.clear());
             }
+            if let Some(refusal) = &answer.refusal
+                && matches!(refusal.code(), RefusalCode::Overloaded | RefusalCode::Unavailable)
+            {
+                state.last_deferral.clone_from(&refusal.message);
+            }
             let answer = interpret(answer);
             self.retries.count(&answer);
             match answer {

@@ -1,14 +1,18 @@
 //! Watches for topics from which Kafka may take any record, read or not. A topic can become one at any time.
 
 use super::CALL_TIMEOUT;
+use super::audit::{self, Gaps};
+use super::log::Log;
+use crate::Connector;
 use crate::retry::Lost;
 use crate::route::Route;
 use anyhow::{Context, Result, bail};
-use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminClient, AdminOptions, OwnedResourceSpecifier, ResourceSpecifier};
 use rdkafka::client::DefaultClientContext;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
+use rdkafka::{ClientConfig, Offset};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 pub struct Compaction<'a> {
     settings: &'a ClientConfig,
@@ -19,21 +23,44 @@ pub struct Compaction<'a> {
     is_compacted: BTreeMap<&'a str, bool>,
     /// The topics in which offsets have gone by unseen, since the broker last described them.
     with_gaps: BTreeSet<String>,
+    /// Gaps that are older than their session, so that compaction may have been on and off again unseen.
+    unwatched: Gaps,
 }
 
 impl<'a> Compaction<'a> {
     pub fn new(settings: &'a ClientConfig, routes: &'a [Route]) -> Self {
-        Self { settings, routes, admin: None, is_compacted: BTreeMap::new(), with_gaps: BTreeSet::new() }
+        Self {
+            settings,
+            routes,
+            admin: None,
+            is_compacted: BTreeMap::new(),
+            with_gaps: BTreeSet::new(),
+            unwatched: Gaps::new(),
+        }
     }
 
     pub fn applies_to(&self, topic: &str) -> bool {
         self.is_compacted.get(topic) == Some(&true)
     }
 
-    pub fn note_gap(&mut self, topic: &str) {
-        if self.routes.iter().any(|route| route.topic == topic && !route.at_least_once) {
-            self.with_gaps.insert(topic.into());
+    pub fn note_gaps(&mut self, place: &(String, i32), is_backlog: bool, gaps: Range<i64>) {
+        if self.routes.iter().any(|route| route.topic == place.0 && !route.at_least_once) {
+            self.with_gaps.insert(place.0.clone());
+            if is_backlog {
+                let all = self.unwatched.entry(place.clone()).or_insert(gaps.clone());
+                *all = all.start.min(gaps.start)..all.end.max(gaps.end);
+            }
         }
+    }
+
+    /// What retention has deleted since it was read can no longer be counted.
+    pub async fn audit_backlog(&mut self, connector: &Connector, log: &Log) -> Result<()> {
+        if self.unwatched.is_empty() {
+            return Ok(());
+        }
+        let firsts = log.offsets(&self.unwatched.keys().cloned().collect(), Offset::Beginning).await?;
+        self.unwatched.values_mut().zip(firsts).for_each(|(gaps, first)| gaps.start = gaps.start.max(first));
+        audit::check(connector, &mut self.unwatched).await.inspect(|()| self.unwatched.clear())
     }
 
     /// Fails if a topic is compacted whose every record must count.

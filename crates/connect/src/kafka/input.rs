@@ -164,7 +164,7 @@ impl<'a> Input<'a> {
             tokio::task::yield_now().await;
             return Ok(());
         }
-        compaction.check_gaps().await?;
+        session.check_gaps(self.connector, compaction).await?;
         let Unfinished { round, mut reached, .. } = self.unfinished.take().expect("it was there");
         // Compaction may have taken the last records of a round that is read again.
         for (reached, end) in reached.values_mut().zip(self.progress.ends.values()) {
@@ -193,7 +193,7 @@ impl<'a> Input<'a> {
     async fn settle(&mut self, session: &mut Session<'_>, compaction: &mut Compaction<'_>) -> Result<()> {
         let positions = session.positions(compaction)?;
         if !self.progress.is_at(&positions) {
-            compaction.check_gaps().await?;
+            session.check_gaps(self.connector, compaction).await?;
             while !self.ingest.save(self.progress.sign(Draft::default(), &positions, None)?).await? {}
             self.progress.advance(&positions, None);
         }

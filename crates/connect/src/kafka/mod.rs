@@ -1,5 +1,6 @@
 //! Kafka, through librdkafka.
 
+mod audit;
 mod compaction;
 mod consuming;
 mod input;

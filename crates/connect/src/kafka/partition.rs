@@ -18,7 +18,7 @@ pub struct Partition {
     is_compacted: bool,
     /// As the broker gave it at the start.
     end: i64,
-    has_gap: bool,
+    gaps: Option<Range<i64>>,
     waiting: VecDeque<(i64, Message)>,
 }
 
@@ -63,7 +63,7 @@ impl Partition {
         let may_have_expired = earliest.is_none_or(|offset| offset < log.start);
         let check = Some(Check { found: None, may_have_expired, unread: log.start..read_to });
         let (end, waiting) = (log.end, VecDeque::new());
-        let mut partition = Self { source, position, read_to, check, is_compacted, end, has_gap: false, waiting };
+        let mut partition = Self { source, position, read_to, check, is_compacted, end, gaps: None, waiting };
         ensure!(next <= end, partition.other_log(&format!("ends at {end}")));
         partition.pass(read_to)?;
         Ok(partition)
@@ -104,7 +104,10 @@ impl Partition {
     }
 
     fn skip_to(&mut self, offset: i64) -> Result<()> {
-        self.has_gap |= offset > self.read_to.max(self.position.next);
+        let unseen = self.read_to.max(self.position.next)..offset;
+        if !unseen.is_empty() {
+            self.gaps.get_or_insert(unseen).end = offset;
+        }
         self.pass(offset)
     }
 
@@ -145,9 +148,14 @@ impl Partition {
         Position { next: self.position.next.max(next), ..self.position }
     }
 
-    /// Whether offsets have gone by unseen since the last call. Transactions leave such gaps, and so does compaction.
-    pub fn take_gap(&mut self) -> bool {
-        std::mem::take(&mut self.has_gap)
+    /// The hull of the offsets that have gone by unseen since the last call. Transactions leave such gaps, and so does compaction.
+    pub fn take_gaps(&mut self) -> Option<Range<i64>> {
+        self.gaps.take()
+    }
+
+    /// Whether the log had this offset before reading began.
+    pub fn is_backlog(&self, offset: i64) -> bool {
+        offset < self.end
     }
 }
 
@@ -252,11 +260,11 @@ mod tests {
         partition.receive(0, Message { payload: "a".into(), ..Message::default() }).unwrap();
         partition.receive(3, Message::default()).unwrap();
         partition.receive_marker(4).unwrap();
-        assert!(!partition.take_gap());
+        assert_eq!(partition.take_gaps(), None);
         partition.receive(6, Message::default()).unwrap();
-        assert!(partition.take_gap());
+        assert_eq!(partition.take_gaps(), Some(5..6));
         partition.receive_marker(8).unwrap();
-        assert!(partition.take_gap());
+        assert_eq!(partition.take_gaps(), Some(7..8));
     }
 
     #[test]

@@ -129,12 +129,18 @@ impl<'a> Session<'a> {
         self.look()?;
         let mut positions = Positions::new();
         for (place, Reader { partition, .. }) in self.all.iter().zip(&mut self.readers) {
-            if partition.take_gap() {
-                compaction.note_gap(&place.0);
+            if let Some(gaps) = partition.take_gaps() {
+                compaction.note_gaps(place, partition.is_backlog(gaps.start), gaps);
             }
             positions.insert(place.clone(), partition.position());
         }
         Ok(positions)
+    }
+
+    /// Fails unless the gaps on the way to the positions had no records.
+    pub async fn check_gaps(&mut self, connector: &Connector, compaction: &mut Compaction<'_>) -> Result<()> {
+        compaction.check_gaps().await?;
+        self.looking(compaction.audit_backlog(connector, self.log)).await
     }
 
     /// Waits a moment for a record. If there is one, tells where each partition ends now.

@@ -1,5 +1,6 @@
 use super::*;
 use crate::catalog::Catalog;
+use crate::row::{Rows, meter_hash};
 use wavefront_graph::{Merge, SignalId, Update, Value};
 
 const NOON_MS: u64 = 1_799_236_800_000;
@@ -11,7 +12,10 @@ fn route(fields: &str) -> Route {
 /// Each source is named for its type, but for `events`, which is a `sum`.
 fn read(fields: &str, source: &str, payload: &str) -> Vec<Result<Update, String>> {
     let [int, float, bool] = ["int", "float", "bool"].map(|name| (name, name, Merge::Last));
-    let (catalog, routes) = (Catalog::with(&[int, float, bool, ("events", "int", Merge::Sum)], 0), [route(fields)]);
+    let (catalog, routes) = (
+        Catalog::with(&[int, float, bool, ("events", "int", Merge::Sum), ("plan", "int", Merge::Last)], 0),
+        [route(fields)],
+    );
     let (message, mut outcomes) = (Message { topic: format!("m/{source}"), ..Message::default() }, vec![]);
     routes[0].read(0, &message, &Payload::parse(payload.as_bytes()).unwrap(), &mut Folds::default(), |row| {
         outcomes.push(row.and_then(|row| row.update(&routes, &catalog)).map(|(update, _)| update));
@@ -197,10 +201,44 @@ fn topics_overlap_if_one_message_can_match_both() {
 }
 
 #[test]
-fn a_padded_name_keeps_its_key_unless_it_is_trimmed() {
-    for (how, name) in [("'trimmed'", "A17"), ("true", " A17 ")] {
-        let update = one(&format!("value = 'v'\nkey = 'id'\nhash_keys = {how}"), "int", r#"{"id": " A17 ", "v": 1}"#);
-        assert_eq!(update.unwrap().key, key_of(name));
+fn a_padded_name_gets_a_key_only_if_the_file_says_which() {
+    let read = |how| one(&format!("value = 'v'\nkey = 'id'\nhash_keys = {how}"), "int", r#"{"id": " A17 ", "v": 1}"#);
+    assert!(read("true").unwrap_err().contains("spaces around"));
+    for (how, name) in [("'trimmed'", "A17"), ("'verbatim'", " A17 ")] {
+        assert_eq!(read(how).unwrap().key, key_of(name));
+    }
+}
+
+#[test]
+fn an_interval_for_a_mapping_is_set_aside() {
+    let payload = format!(r#"{{"at": {NOON_MS}, "v": 1}}"#);
+    assert!(one("value = 'v'\ntime = 'at'", "plan", &payload).is_ok());
+    assert!(one("value = 'v'\ntime = 'at'\ninterval_ms = 9", "plan", &payload).unwrap_err().contains("is a mapping"));
+}
+
+#[test]
+fn a_list_that_skips_or_resends_the_repeated_hour_is_not_misdated() {
+    const MIDNIGHT_MS: u64 = 1_792_879_200_000;
+    let routes = [route("value = 'v'\ntime = 'at'\ntime_zone = 'Europe/Oslo'")];
+    // In half hours since midnight. The clocks go back at the sixth.
+    let steady = [1, 2, 3, 4, 5, 6, 7, 8];
+    for halves in [&steady[..], &[1, 2, 3, 6, 7, 8], &[1, 2, 3, 4, 5, 4, 5, 6, 7, 8]] {
+        let reading = |half: &u64| {
+            let at = format!("2026-10-25T{:02}:{:02}:00", half / 2 - u64::from(*half >= 6), half % 2 * 30);
+            serde_json::json!({"at": at, "v": 1})
+        };
+        let payload = Json::from_iter(halves.iter().map(reading)).to_string().into();
+        let message =
+            Message { topic: "m/int".into(), payload, timestamp_ms: Some(NOON_MS as i64), ..Message::default() };
+        let rows = Rows::of(&message, &routes, &mut Folds::default()).rows;
+        assert_eq!(rows.len(), halves.len());
+        for (row, half) in rows.iter().zip(halves) {
+            let (at_ms, may_be_open) = (row.date.unwrap().at_ms, halves != steady && (4..8).contains(half));
+            assert!(
+                at_ms == Some(MIDNIGHT_MS + half * 1_800_000) || may_be_open && at_ms.is_none(),
+                "{half} of {halves:?}"
+            );
+        }
     }
 }
 
@@ -217,6 +255,6 @@ fn a_message_may_have_as_many_intervals_as_other_readings() {
         let payload = serde_json::json!({"at": NOON_MS, "all": vec![1; count]}).to_string().into();
         let message = Message { topic: "m/int".into(), payload, ..Message::default() };
         let routes = [route("each = 'all'\ntime = 'at'\ninterval_ms = 1")];
-        assert_eq!(crate::row::Rows::of(&message, &routes, &mut Folds::default()).rows.len(), taken);
+        assert_eq!(Rows::of(&message, &routes, &mut Folds::default()).rows.len(), taken);
     }
 }

@@ -89,7 +89,12 @@ impl Logbook {
         let new = Datum { count: counts.into(), ..stored.clone() };
         let is_news = old.is_none_or(|old| old.count > 0 || old.value != new.value);
         if is_news && !counts && new.span_ms > 0 && new.value.is_some() {
-            self.set_aside(&new, Cause::Overlap, intake);
+            let has_end = intake.rules.rule_set >= RuleSet::Five;
+            self.set_aside(
+                &new,
+                if has_end { Cause::OverlapUntil(new.time_ms + new.span_ms) } else { Cause::Overlap },
+                intake,
+            );
         }
         intake.change(&new, old.and_then(counted), counted(&new), final_ms);
         if new.count != stored.count {

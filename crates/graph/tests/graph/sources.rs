@@ -28,7 +28,7 @@ fn an_estimate_gives_way_to_shorter_readings_until_all_are_withdrawn() {
     let (rig, start_ms) = (&mut totalled("last"), NOW - 24 * HOUR);
     assert_eq!(interval(rig, start_ms, 24 * HOUR, Some(500)).wave(NOW).get("total"), 500);
     interval(interval(rig, start_ms + HOUR, HOUR, Some(20)), start_ms + 9 * HOUR, HOUR, Some(30)).wave(NOW);
-    assert_eq!((rig.get("total"), listed(rig)), (json!(50), vec![(Value::Int(500), Cause::Overlap)]));
+    assert_eq!((rig.get("total"), listed(rig)), (json!(50), vec![(Value::Int(500), Cause::OverlapUntil(NOW))]));
     interval(rig, start_ms + 9 * HOUR, HOUR, None).wave(NOW);
     assert_eq!([rig.get("m"), rig.get("total")], [20, 20]);
     interval(rig, start_ms + HOUR, HOUR, None).wave(NOW);

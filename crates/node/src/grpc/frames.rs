@@ -39,7 +39,7 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
             r#type: graph.value_type(id).name().into(),
             per: graph.per(id).unwrap_or_default().into(),
             is_source: graph.is_source(id),
-            is_mapping: graph.is_source(id) && graph.is_mapping(id),
+            is_mapping: (graph.is_source(id) && graph.per(id).is_some()).then(|| graph.is_mapping(id)),
             merge: if graph.is_source(id) { proto::Merge::from(graph.merge(id)).into() } else { 0 },
         });
         proto::Signals { graph: program.graph_id(), signals: signals.collect() }

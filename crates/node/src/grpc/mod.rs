@@ -156,8 +156,8 @@ impl Wavefront for Service {
         let patterns = Patterns::new(request.patterns).map_err(status)?;
         let report = crate::aside::list(&self.handle, &caller, patterns).await.map_err(status)?;
         let reading = |SetAsideReading { wave, key, at_ms, value, cause }| {
-            let (value, cause) = (Some((&value).into()), proto::Cause::from(cause).into());
-            proto::SetAsideReading { wave, key, at_ms, value, cause }
+            let (value, until_ms, cause) = (Some((&value).into()), cause.split().1, proto::Cause::from(cause).into());
+            proto::SetAsideReading { wave, key, at_ms, value, cause, until_ms }
         };
         let signals = report.signals.into_iter().map(|SetAsideBy { name, count, readings }| proto::SetAsideBy {
             name,

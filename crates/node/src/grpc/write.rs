@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use tonic::{Status, Streaming};
 use wavefront_core::{Batches, Program, Receipt, Refusal};
-use wavefront_graph::{SignalId, Update};
+use wavefront_graph::{Graph, Merge, SignalId, Update};
 use wavefront_proto::{self as proto, RefusalCode, WRITERS_PER_STREAM_MAX, WriteRequest, WriteResponse};
 
 /// Past this, the stream is not read until some are answered.
@@ -171,8 +171,11 @@ impl WriteStream {
         let (graph, is_current) = (program.graph(), packed.graph == program.graph_id());
         let is_keyless = packed.is_keyless && graph.has_keys();
         let is_keyed_int = |&source: &u32| graph.takes_int(SignalId(source)) && graph.space(SignalId(source)).is_some();
+        let is_mapping = |source: SignalId| graph.takes_int(source) && graph.is_mapping(source);
+        let mut ends = packed.sources.iter().zip(&packed.until_ms).take_while(|_| is_current && graph.has_keys());
+        let may_not_fit = is_keyless || ends.any(|(&source, &until_ms)| until_ms > 0 && is_mapping(SignalId(source)));
         if is_current
-            && !is_keyless
+            && !may_not_fit
             && packed.sources.iter().all(is_keyed_int)
             && let Some(readings) = packed.int_readings(&mut self.ints)
         {
@@ -182,7 +185,7 @@ impl WriteStream {
                 misfit: None,
             });
         }
-        if !is_current && !packed.sources.is_empty() || is_keyless || packed.check_dating().is_err() {
+        if !is_current && !packed.sources.is_empty() || may_not_fit || packed.check_dating().is_err() {
             let name = |update: Update| match is_current {
                 true => {
                     Some((if update.source.index() < graph.len() { graph.name(update.source) } else { "" }, update))
@@ -196,7 +199,13 @@ impl WriteStream {
                 return Err(forbidden(&self.caller));
             }
             let keyless = named.iter().map(|&(name, _)| name).take_while(|_| is_keyless);
-            let Packed { batch, misfit } = naming::pack(program, writer, seq, &named, keyless);
+            let Packed { batch, misfit } = match changed_source(packed, &self.aliases, graph).filter(|_| !is_current) {
+                None => naming::pack(program, writer, seq, &named, keyless),
+                Some(name) => {
+                    let cause = format!("an edit has given {name:?} a `per` or another merge since it was looked up");
+                    naming::misfit(program, writer, seq, &named, cause)
+                }
+            };
             return Ok(Packed { batch: marked(batch, packed), misfit });
         }
         check_sources(&self.caller, program, &packed.sources)?;
@@ -209,6 +218,17 @@ impl WriteStream {
         }
         Ok(Packed { batch: marked(program.batch(writer, seq, &self.updates), packed), misfit: None })
     }
+}
+
+/// A source of a batch for another graph that is no longer what the batch relies on.
+fn changed_source<'a>(packed: &proto::Updates, aliases: &'a Aliases, graph: &Graph) -> Option<&'a str> {
+    let find = |numbers: &[u32], has_changed: &dyn Fn(SignalId) -> bool| {
+        let mut names = numbers.iter().filter_map(|&number| aliases.name(packed.graph, SignalId(number)));
+        names.find(|name| graph.source(name).is_ok_and(has_changed))
+    };
+    find(&packed.plain_sources, &|source| graph.per(source).is_some())
+        .or_else(|| find(&packed.event_sources, &|source| graph.merge(source) != Merge::Sum))
+        .or_else(|| find(&packed.reading_sources, &|source| graph.merge(source) == Merge::Sum))
 }
 
 #[inline]

@@ -80,7 +80,8 @@ pub async fn set_aside(
     query: Result<Query<SetAsideQuery>, QueryRejection>,
 ) -> ApiResult {
     let patterns = Patterns::split(query?.signals.as_deref().unwrap_or("*"))?;
-    let report = crate::aside::list(&handle, &caller, patterns).await?;
+    let mut report = crate::aside::list(&handle, &caller, patterns).await?;
+    report.signals.iter_mut().flat_map(|signal| &mut signal.readings).for_each(|it| it.cause = it.cause.split().0);
     Ok(json_response(aside_if(true, move || to_json(&report)).await))
 }
 

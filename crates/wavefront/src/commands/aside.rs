@@ -45,7 +45,7 @@ fn table(SetAsideReport { wave, signals }: &SetAsideReport) -> Result<String> {
                 Cause::Forgotten => "older than what is remembered",
                 Cause::Corrected => "a correction has replaced it",
                 Cause::Conflict => "conflict: it may be a repeat as well as news",
-                Cause::Overlap => "overlap: another interval counts in its place",
+                Cause::Overlap | Cause::OverlapUntil(_) => "overlap: another interval counts in its place",
             };
             writeln!(out, "  {value} at {time} (key {key}, wave {wave}): {cause}")?;
         }

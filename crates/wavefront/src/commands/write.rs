@@ -79,7 +79,10 @@ pub fn run(Args { updates, key, at, until, revision, writer, seq, timeout_s, jso
         let outcome = tokio::select! {
             biased;
             outcome = writer.write(batch) => outcome,
-            () = sleep(timeout.saturating_sub(started.elapsed())) => bail!("no answer in {timeout_s} s, {undecided}"),
+            () = sleep(timeout.saturating_sub(started.elapsed())) => match client.last_deferral() {
+                Some(cause) => bail!("{cause}\nNo receipt came in {timeout_s} s, {undecided}"),
+                None => bail!("no answer in {timeout_s} s, {undecided}"),
+            },
             _ = interrupt.recv() => bail!("interrupted, {undecided}"),
             _ = terminate.recv() => bail!("terminated, {undecided}"),
         };

@@ -24,7 +24,7 @@ impl Listing {
     pub async fn now(client: &Client, sheet: &Sheet<'_>) -> Result<Self> {
         let has_keys = sheet.signals.iter().any(|signal| signal.per.is_some());
         let (signals, wave) = loop {
-            match client.set_aside(&["*"]).await {
+            match client.set_aside_as_stored(&["*"]).await {
                 // Bulk work may make keyed signals late for longer than a call waits.
                 Err(Error::Unreachable(_)) if has_keys && client.next_seq("import/probe").await.is_ok() => {}
                 outcome => break outcome.context("cannot learn which readings are set aside")?,
@@ -79,9 +79,11 @@ impl<'a> Search<'a> {
         let at = |source, key| self.listed.get(&(row.time_ms, source, key)).into_iter().flatten();
         for (name, reading) in at(Some(SignalId(row.source)), Some(row.key)) {
             // Several events, and several intervals, may begin at one time.
-            let is_alone = row.kind == RowKind::Reading && reading.cause != Cause::Overlap;
-            if is_alone || self.sheet.shelf.value(row)?.as_ref() == Some(&reading.value) {
-                return Ok(Some((name, reading.cause)));
+            let (cause, until_ms) = reading.cause.split();
+            let is_alone = row.kind == RowKind::Reading && cause != Cause::Overlap;
+            let ends_alike = until_ms.is_none() || row.until_ms().is_none_or(|own| Some(own) == until_ms);
+            if is_alone || ends_alike && self.sheet.shelf.value(row)?.as_ref() == Some(&reading.value) {
+                return Ok(Some((name, cause)));
             }
         }
         Ok(at(None, Some(row.key)).chain(at(None, None)).next().map(|(name, reading)| (*name, reading.cause)))
@@ -211,7 +213,7 @@ fn describe(row: &Row, signal: &str, cause: Cause) -> String {
     let cause = match (cause, row.kind) {
         (Cause::TooFarAhead, _) => format!("further ahead than {signal:?} takes; see its `ahead_ms`"),
         (Cause::Forgotten, _) => format!("older than what {signal:?} remembers"),
-        (Cause::Overlap, _) => format!("overlap in {signal:?}"),
+        (Cause::Overlap | Cause::OverlapUntil(_), _) => format!("overlap in {signal:?}"),
         (Cause::Conflict, RowKind::Event) => "conflict: another import has an equal event".into(),
         (Cause::Conflict | Cause::Corrected, _) => "conflict: its value may be one that was corrected since".into(),
     };

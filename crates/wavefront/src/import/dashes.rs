@@ -57,11 +57,21 @@ impl<'a> Dashed<'a> {
     /// What the dash is, if this time leaves no doubt about it.
     pub fn shows(&self, zone: Option<&TimeZone>) -> Option<Dash> {
         // A range through midnight ends before its start too, but it needs a zone.
-        let is_no_range = zone.is_none() && self.runs_back();
+        let is_no_range = (zone.is_none() || self.is_standard()) && self.runs_back();
         match is_offset(self.tail_s) && self.tail.len() <= "05:00".len() {
             true => is_no_range.then_some(Dash::Offset),
             false => Some(Dash::Range),
         }
+    }
+
+    /// Whether it is spelled as in ISO 8601, where such a dash begins an offset.
+    fn is_standard(&self) -> bool {
+        self.date.ends_with(['T', 't'])
+    }
+
+    /// The seconds since midnight of its start and its end, if it could be a range within a day.
+    pub fn as_range(&self) -> Option<(i32, i32)> {
+        (self.is_alike() && self.clock_s < self.tail_s).then_some((self.clock_s, self.tail_s))
     }
 
     fn runs_back(&self) -> bool {
@@ -84,7 +94,9 @@ impl<'a> Dashed<'a> {
             );
             return Ok(Some([start, times::clock(tail).into()]));
         }
-        if shown.max(own) == Some(Dash::Offset) || !is_alike || !self.date.ends_with(' ') {
+        // Times with offsets would need no zone.
+        let is_suspect = zone.is_some() && (1..=HOUR_S).contains(&(self.tail_s - self.clock_s));
+        if shown.max(own) == Some(Dash::Offset) || !is_alike || self.is_standard() && !is_suspect {
             return Ok(None);
         }
         let Some(zone) = zone else {

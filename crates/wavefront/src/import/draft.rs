@@ -3,6 +3,7 @@
 use super::Options;
 use super::doubts::Doubts;
 use super::entry::{Entry, Place, RowKind, Shelf};
+use super::gaps::Gap;
 use super::meters::Meter;
 use super::problems::Problems;
 use super::sheet::{LeftOut, Selection, Sheet, signal};
@@ -10,7 +11,7 @@ use super::sift::sift;
 use super::sort::Sorter;
 use super::times::{COUNTED_HOURS, Clock, Stamp};
 use super::values::Quality;
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use std::collections::BTreeSet;
 use wavefront_client::SignalInfo;
 use wavefront_graph::{Merge, SignalId, Value};
@@ -37,6 +38,7 @@ pub struct Draft<'a> {
     /// Some time has a dash that begins its end, and no offset.
     pub has_ranges: bool,
     pub ignored_meters: BTreeSet<String>,
+    pub coarse_gaps: Vec<Gap>,
     is_played: bool,
     place: Place,
     /// By source.
@@ -71,6 +73,7 @@ impl<'a> Draft<'a> {
             unwanted: 0,
             titles: 0,
             has_ranges: false,
+            coarse_gaps: Vec::new(),
             ignored_meters,
             is_played,
             place,
@@ -85,12 +88,11 @@ impl<'a> Draft<'a> {
     #[inline]
     pub fn push(&mut self, meter: Meter, Said { line, stamp, revision, value, quality }: Said) -> Result<()> {
         let source = meter.source;
-        ensure!(
-            !source.is_mapping || self.settled.options.no_spans || stamp.is_none_or(|stamp| stamp.end.is_none()),
-            "{:?} is a mapping, and a value with an end would count only once that has passed: \
-             add --no-spans, so that each holds from its start until its meter's next",
-            source.name
-        );
+        let interval = stamp.and_then(|stamp| Some(stamp.earlier..stamp.end?.after(stamp.earlier)?));
+        if let Some(interval) = interval.filter(|_| !self.settled.options.no_spans) {
+            let advice = "add --no-spans, so that each value holds from its start, whatever its end";
+            source.check_interval(interval).map_err(|cause| anyhow!("{cause}: {advice}"))?;
+        }
         let kind = match (stamp, source.merge) {
             (None, _) => RowKind::Undated,
             (_, Some(Merge::Sum)) => RowKind::Event,
@@ -160,6 +162,7 @@ impl<'a> Draft<'a> {
             selection,
             left_out,
             was_read_otherwise: has_ranges,
+            coarse_gaps: self.coarse_gaps,
         })
     }
 

@@ -2,7 +2,7 @@
 //! So its record owes the readings that the edit may have changed. They are sent again, and the sources judge them.
 
 use super::entry::RowKind;
-use super::marks::{wide_hash, writer_of};
+use super::marks::{hash, is_left, leave, shared, wide_hash, writer_of};
 use super::notes::{Notes, amend};
 use super::record::Record;
 use super::{Content, Import};
@@ -27,20 +27,26 @@ impl Edition {
 }
 
 /// For a file whose rows fit none of the `records`. Refuses it if an earlier release may have made other readings of it.
-pub fn check_rereading(import: &Import<'_>, records: &[Record], selection: u64) -> Result<()> {
-    let Import { sheet, name, edition, answers, .. } = *import;
-    let is_same_file = |record: &Record| {
-        record.edition.content == edition.content && record.selection == selection && record.rows(RowKind::Reading) > 0
-    };
-    let is_answered = answers.all_new || answers.imported_through.is_some();
+pub async fn check_rereading(import: &Import<'_>, records: &[Record], selection: u64) -> Result<()> {
+    let Import { client, sheet, name, edition, answers, .. } = *import;
+    let mut earlier = records.iter().filter(|it| it.selection == selection && it.rows(RowKind::Reading) > 0).peekable();
+    if !sheet.was_read_otherwise || answers.all_new || answers.imported_through.is_some() || earlier.peek().is_none() {
+        return Ok(());
+    }
     ensure!(
-        !sheet.was_read_otherwise || is_answered || !records.iter().any(is_same_file),
-        "this file gave other readings when it was imported as {name:?}, by an earlier release or with other flags, \
+        earlier.all(|it| it.edition.content != edition.content) && is_left(client, &read_anew(import)).await?,
+        "its rows may have given other readings when {name:?} was imported by an earlier release or with other flags, \
          so nothing was imported now.\n\
+         If it has none of that file's rows, add --imported-through 0 this once.\n\
          To import it anew, give it another --name. First withdraw the readings that had other times, or both count.\n\
          With --created it outranks its corrections, so import those again too, with later times."
     );
     Ok(())
+}
+
+/// The mark of an import that has taken such a file since 0.4.0.
+fn read_anew(Import { sheet, name, .. }: &Import<'_>) -> String {
+    shared(&format!("read-anew-{}", hash(&name.to_lowercase())), sheet.name(sheet.first_meters[0].0))
 }
 
 /// Comes before any row is saved.
@@ -49,6 +55,9 @@ pub async fn note_edition(import: &Import<'_>, notes: &mut Notes<'_>, own: &mut 
     let (times, is_sent_whole) = (sheet.times(RowKind::Reading), own.rows(RowKind::Reading) == 0);
     if times.is_empty() {
         return Ok(());
+    }
+    if sheet.was_read_otherwise {
+        leave(client, &read_anew(import)).await?;
     }
     if own.was_replaced && own.edition == edition {
         own.owed.times = own.owed.times.with(times);

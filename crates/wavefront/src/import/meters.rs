@@ -1,10 +1,11 @@
 //! Finds the source and the key for what a file calls a meter.
 
-use super::input::text_of_bytes;
+use super::input::{Stored, text_of_bytes};
 use super::numbers::Numbers;
 use super::options::{Hashing, Options, matching};
 use super::{excerpt, parsed};
 use anyhow::{Context, Result, bail, ensure};
+use arrow_array::types::{ArrowPrimitiveType, Decimal256Type};
 use rustc_hash::FxHashMap;
 use std::borrow::Cow;
 use std::cell::OnceCell;
@@ -25,8 +26,8 @@ pub struct Meters<'a> {
     signals: FxHashMap<&'a str, &'a SignalInfo>,
     /// By their names in lower case.
     by_lower_name: OnceCell<FxHashMap<String, &'a str>>,
-    /// The file stores them as UUIDs, and not as text.
-    pub are_uuids: bool,
+    /// How the file stores their names.
+    pub stored: Stored,
     /// By source.
     owners: Vec<Owners>,
     count: u32,
@@ -50,7 +51,17 @@ impl<'a> Meters<'a> {
     pub fn new(options: &'a Options, signals: &'a [SignalInfo]) -> Self {
         let signals = signals.iter().map(|signal| (signal.name.as_str(), signal)).collect();
         let (by_lower_name, owners, labels, last) = Default::default();
-        Self { options, signals, by_lower_name, are_uuids: false, owners, count: 0, labels, without_key: None, last }
+        Self {
+            options,
+            signals,
+            by_lower_name,
+            stored: Stored::Text,
+            owners,
+            count: 0,
+            labels,
+            without_key: None,
+            last,
+        }
     }
 
     /// `name` is a row's source, a column's name or a NEM12 channel. It is empty if the file names no meters.
@@ -97,7 +108,9 @@ impl<'a> Meters<'a> {
     fn find_in(&mut self, source: &'a SignalInfo, name: &str, key_cell: &str, numbers: Numbers) -> Result<Meter<'a>> {
         let name = name.trim();
         let is_digits = key_cell.bytes().all(|byte| byte.is_ascii_digit());
-        let is_named = !is_digits && is_key_name(key_cell) || self.are_uuids && !key_cell.is_empty();
+        let was_named = self.stored == Stored::Uuid
+            || matches!(self.stored, Stored::WideDecimal(_)) && self.options.hash_keys.is_some();
+        let is_named = !is_digits && is_key_name(key_cell) || was_named && !key_cell.is_empty();
         let label = if key_cell.is_empty() { name } else { key_cell };
         let told_key = matching(&self.options.key, label);
         let key = match told_key {
@@ -195,16 +208,26 @@ impl<'a> Meters<'a> {
         let Some(hashing) = self.options.hash_keys else { return Ok(None) };
         let number = Some(name).filter(|name| !is_key_name(name)).and_then(|name| numbers.whole(name).ok());
         let key = number.unwrap_or_else(|| key_of(name));
-        let legacy = || match self.are_uuids {
-            true => hex::decode(name.replace('-', "")).map_or_else(|_| key_of(name), |it| key_of(&text_of_bytes(&it))),
-            false => key_of(name),
-        };
+        let legacy = || key_of(legacy_name(name, self.stored).as_deref().unwrap_or(name));
         ensure!(
             hashing.is_some() || key == legacy(),
             "up to 0.4.0, --hash-keys gave such a meter another key than other files do, so it could count twice: \
              use --hash-keys=names, or --hash-keys=legacy to go on with the keys that such a release made of such files"
         );
         Ok(Some(if hashing == Some(Hashing::Legacy) { legacy() } else { key }))
+    }
+}
+
+/// How releases up to 0.4.0 spelled it, if that differs.
+fn legacy_name(name: &str, stored: Stored) -> Option<String> {
+    match stored {
+        Stored::Uuid => Some(text_of_bytes(&hex::decode(name.replace('-', "")).ok()?).into()),
+        Stored::WideDecimal(width) => {
+            let bytes =
+                <Decimal256Type as ArrowPrimitiveType>::Native::from_string(&name.replace('.', ""))?.to_be_bytes();
+            Some(format!("0x{}", hex::encode(&bytes[bytes.len().checked_sub(width)?..])))
+        }
+        _ => None,
     }
 }
 

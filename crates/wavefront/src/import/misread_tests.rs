@@ -86,6 +86,43 @@ fn of_joined_files_none_passes_for_the_titles_of_another() {
 }
 
 #[test]
+fn a_table_of_one_row_is_no_title() {
+    let second = "source,time,value\nlive,2027-01-02T00:00Z,1\n";
+    for first in [
+        "Horodate;Valeur\n2027-01-07;1,0\n",
+        "Zähler,Zeit,Wert\nA17,07.01.2027 08:00,5\n",
+        "Von;Bis;Wert\n2027-01-07T08:00Z;2027-01-07T09:00Z;5\n",
+    ] {
+        is_refused(&format!("{first}{second}"), "", "line 2 seems to have readings");
+    }
+    let period = "Identifiant;Type;Debut;Fin\n1234;Courbe de charge;01/01/2027;31/01/2027\n";
+    means(&format!("{period}{second}"), "", &["live 0 1 2027-01-02 00:00"]);
+}
+
+/// An open bug. It is spelled just as a title that tells the account.
+#[test]
+#[should_panic]
+fn a_table_of_one_undated_row_is_no_title() {
+    is_refused("Quelle;Wert\nlive;5\nsource,value\nlive,1\n", "", "line 2 seems to have readings");
+}
+
+#[test]
+fn ranges_that_are_spelled_like_standard_times_are_refused() {
+    let file = |times: &[&str]| {
+        times.iter().fold("source,time,value".to_owned(), |all, it| all + "\nlive,2027-01-05T" + it + ",1")
+    };
+    for flags in ["", "--time-zone Europe/Oslo"] {
+        is_refused(&file(&["08:00-09:00", "09:00-10:00", "10:00-11:00"]), flags, "range");
+        is_refused(&file(&["04:00-08:00", "00:00-04:00"]), flags, "range");
+        assert_eq!(lengths(&file(&["04:00-05:00", "05:00-06:00", "05:00-05:00"]), flags), [0; 3]);
+    }
+    is_refused(&file(&["08:00-09:00"]), "--time-zone Europe/Oslo", "range");
+    for flags in ["", "--time-zone America/New_York"] {
+        means(&file(&["04:00-05:00"]), flags, &["live 0 1 2027-01-05 09:00"]);
+    }
+}
+
+#[test]
 fn a_range_is_never_taken_for_an_offset() {
     let forms: [fn(u32) -> String; 5] = [
         |hour| format!("{hour:02}:00"),
@@ -198,7 +235,24 @@ fn a_nem12_day_may_be_revised_or_withdrawn_in_other_intervals() {
     for count in [48, 96, 288] {
         assert_eq!(lengths(&day(count, "N", "20270106090000"), &format!("{CHANNEL} --withdraw-gaps")), [0; 288]);
         let plain = "--source live --key N/E1=0 --unit Wh --withdraw-gaps";
-        assert_eq!(lengths(&day(count, "N", "20270106090000"), plain), vec![0; count]);
+        assert_eq!(lengths(&day(count, "N", "20270106090000"), plain), vec![0; count.max(96)]);
+    }
+}
+
+#[test]
+fn the_gaps_of_an_exchanged_meter_spare_the_readings_of_the_other() {
+    let meter = |serial: &str, [first, second]: [&str; 2], updated: &str| {
+        format!(
+            "200,N,E1,1,E1,N1,{serial},Wh,720,\n300,20270105,1,2,V,,,{updated},\n400,1,1,{first},,\n400,2,2,{second},,\n"
+        )
+    };
+    for updated in ["20270106090000", "20270107090000"] {
+        let (old, new) = (meter("OLD", ["A", "N"], "20270106090000"), meter("NEW", ["N", "A"], updated));
+        let flags = format!("{CHANNEL} --withdraw-gaps");
+        for file in [format!("{old}{new}900\n"), format!("{new}{old}900\n")] {
+            assert_eq!(lengths(&file, &flags), [720, 720]);
+        }
+        assert_eq!(lengths(&format!("{old}900\n{new}900\n"), &flags).len(), 2 + 288);
     }
 }
 

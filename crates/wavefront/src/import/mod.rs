@@ -12,6 +12,7 @@ mod draft;
 mod edits;
 mod entry;
 mod folds;
+mod gaps;
 mod header;
 mod input;
 mod likeness;
@@ -81,7 +82,7 @@ impl<'a, 's: 'a> Reader<'a, 's> {
         drop(meters);
         let mut sheet = draft.finish(self.signals)?;
         sheet.was_read_otherwise |=
-            self.options.created.is_some() || self.options.time_zone.is_some() && self.input.has_int96();
+            self.options.created.is_some() || self.options.time_zone.is_some() && self.input.has_local_int96();
         has_keys.map(|()| sheet)
     }
 

@@ -4,6 +4,7 @@
 //! updated. Where the quality varies, 400 records give it for runs of intervals. A 900 record ends the file.
 
 use super::draft::{Draft, Said};
+use super::gaps::{Stretch, Stretches};
 use super::input::{Head, Row, STRAY_QUOTE};
 use super::meters::{Meter, Meters};
 use super::numbers::{Decimal, Numbers};
@@ -18,12 +19,11 @@ use jiff::tz::{self, Offset};
 use jiff::{SignedDuration, Timestamp};
 use std::iter::Peekable;
 use wavefront_graph::Merge;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The market's clock has no summer time.
 const MARKET_TIME: Offset = tz::offset(10);
 const DAY_MINUTES: usize = 24 * 60;
-/// The format's intervals are multiples of this.
-const STEP_MINUTES: usize = 5;
 
 /// The separator, if this is such a file. Some distributors leave out the 100 record.
 pub fn separator(heads: &[Head]) -> Option<u8> {
@@ -50,9 +50,19 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head], separator: 
         }
     };
     let (numbers, days) = (Numbers::new(decimal, separator), Sorter::default());
-    let mut file = Nem12 { options, meters: &mut meters, numbers, created: options.created, channel: None, days };
+    let mut file = Nem12 {
+        options,
+        meters: &mut meters,
+        numbers,
+        created: options.created,
+        channel: None,
+        days,
+        stretches: Stretches::default(),
+        part: 0,
+    };
     let first_line = input.read(separator, reader.progress, |rows| file.read_records(rows, &mut draft))??;
     titles::check(heads, |line| line < first_line)?;
+    file.stretches.withdraw_gaps(&mut draft)?;
     let mut first = [0; 6];
     file.days.finish()?.scan(|&day| {
         let [.., line, minutes] = day;
@@ -68,7 +78,7 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head], separator: 
 
 #[derive(Clone, Copy)]
 enum Channel<'a> {
-    Read { meter: Meter<'a>, minutes: usize, shift: i32 },
+    Read { meter: Meter<'a>, minutes: usize, shift: i32, serial: u64 },
     Unwanted,
     Refused,
 }
@@ -82,6 +92,9 @@ struct Nem12<'a, 'b> {
     channel: Option<Channel<'b>>,
     /// The source, key, midnight, revision and line of each day, and the length of its intervals.
     days: Sorter<[u64; 6]>,
+    stretches: Stretches<'b>,
+    /// How many of the joined files have ended.
+    part: u64,
 }
 
 impl Nem12<'_, '_> {
@@ -103,7 +116,7 @@ impl Nem12<'_, '_> {
                 // Details of a visit to the meter.
                 "500" => Ok(()),
                 "900" => {
-                    (self.created, self.channel) = (self.options.created, None);
+                    (self.created, self.channel, self.part) = (self.options.created, None, self.part + 1);
                     Ok(())
                 }
                 other => {
@@ -142,7 +155,8 @@ impl Nem12<'_, '_> {
             // Letter case means nothing here, and M is always mega.
             let unit = Some(record.cell(7)).filter(|unit| !unit.starts_with('m')).map(String::from);
             let unit = unit.unwrap_or_else(|| record.cell(7).to_uppercase());
-            self.channel = Some(Channel::Read { meter, minutes, shift: units::shift(&unit, &self.options.unit)? });
+            let (shift, serial) = (units::shift(&unit, &self.options.unit)?, xxh3_64(record.cell(6).as_bytes()));
+            self.channel = Some(Channel::Read { meter, minutes, shift, serial });
         }
         Ok(())
     }
@@ -172,8 +186,8 @@ impl Nem12<'_, '_> {
         let events: Vec<_> = std::iter::from_fn(|| rest.next_if(|row| row.cell(0) == "400")).collect();
         let count =
             cells.iter().position(|cell| is_flag(cell)).context("the record has no quality after its values")?;
-        let (meter, minutes, shift) = match self.channel.context("no 200 record stands before this one")? {
-            Channel::Read { meter, minutes, shift } => (meter, minutes, shift),
+        let (meter, minutes, shift, serial) = match self.channel.context("no 200 record stands before this one")? {
+            Channel::Read { meter, minutes, shift, serial } => (meter, minutes, shift, serial),
             Channel::Unwanted => {
                 draft.unwanted += count as u64;
                 return Ok(());
@@ -196,19 +210,18 @@ impl Nem12<'_, '_> {
         // Without their ends, intervals of different lengths never replace each other.
         let rank = if self.options.no_spans || meter.source.merge == Some(Merge::Sum) { 0 } else { revision };
         self.days.push([source, key, reading_ms(midnight)?, rank, record.line, minutes as u64]);
-        // Each withdrawal takes one of the places that a source without `per` remembers.
-        let step = if meter.source.per.is_some() { STEP_MINUTES } else { minutes };
+        if withdraws_gaps {
+            let (midnight_ms, interval_ms) = (reading_ms(midnight)?, minutes as u64 * 60_000);
+            let (part, line) = (self.part, record.line);
+            let day = Stretch { midnight_ms, part, line, interval_ms, revision, serial, ..Stretch::default() };
+            self.stretches.add_day(meter, day, &qualities);
+        }
         let numbers = Numbers { shift, ..self.numbers };
         for (place, quality) in qualities.into_iter().enumerate() {
-            let start = midnight.checked_add(SignedDuration::from_mins((place * minutes) as i64))?;
             if quality == Quality::Gap && withdraws_gaps {
-                // Earlier files may have had other intervals. A withdrawal without an end takes all that begin with it.
-                for minute in (0..minutes).step_by(step) {
-                    let stamp = Some(Stamp::at(reading_ms(start + SignedDuration::from_mins(minute as i64))?));
-                    draft.push(meter, Said { line: record.line, stamp, revision, value: None, quality })?;
-                }
                 continue;
             }
+            let start = midnight.checked_add(SignedDuration::from_mins((place * minutes) as i64))?;
             let end = Some(End::at([start + SignedDuration::from_mins(minutes as i64); 2])?);
             let stamp = Some(Stamp { end, ..Stamp::at(reading_ms(start)?) });
             let cell = if quality == Quality::Gap { "" } else { cells[place] };

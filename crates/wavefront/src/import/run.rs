@@ -8,6 +8,7 @@ use super::agenda::{Agenda, Sent};
 use super::aside::{Findings, Listing};
 use super::edits::{Edition, check_rereading, note_edition};
 use super::entry::RowKind;
+use super::gaps::withdraw_the_rest;
 use super::likeness::{Likeness, leave_marks};
 use super::notes::Notes;
 use super::pack::{Load, Packer, Packing};
@@ -16,6 +17,7 @@ use super::plan::Planner;
 use super::progress::{Progress, Round};
 use super::record::{Owed, Record, Unchecked};
 use super::row::Standing;
+use super::sheet::signal;
 use super::trial::try_events;
 use anyhow::{Result, anyhow, bail};
 use wavefront_client::{Batch, Client, Error};
@@ -97,6 +99,7 @@ impl Import<'_> {
             };
             // Intervals that overlap may have filled the lists, and are not listed again.
             if !findings.are_only_cut() || std::mem::replace(&mut has_looked_again, true) {
+                withdraw_the_rest(self).await?;
                 return findings.complaint(self.sheet).map_or(Ok(tally), |complaint| Err(anyhow!(complaint)));
             }
         }
@@ -116,7 +119,7 @@ impl Import<'_> {
             place = if inherited.is_none() { shared? } else { None };
         }
         if place.is_none() && inherited.is_none() {
-            check_rereading(self, records, planner.selection())?;
+            check_rereading(self, records, planner.selection()).await?;
         }
         let mut record = inherited.or(place.map(|place| records[place].clone())).unwrap_or_default();
         if answers.all_new && is_first {
@@ -253,6 +256,7 @@ impl Pass<'_> {
         record.unchecked = (!times.is_empty()).then_some(Unchecked { after_wave: self.before.wave, times });
         if load.due > 0 {
             let batch = Batch::of_updates(self.import.graph, load.updates.finish()).with_sender(self.sender());
+            let batch = batch.relying_on(|source| Some(signal(self.import.sheet.signals, source)));
             let receipt = self.notes.save(&record, batch).await?.ok_or(Overtaken)?;
             (self.saved, self.tally.wave) = (Some(record.clone()), Some(receipt.wave));
             self.tally.rows += load.fresh;

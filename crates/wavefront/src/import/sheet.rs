@@ -1,6 +1,7 @@
 //! A file's rows in the order of sending, and the updates that they stand for.
 
 use super::entry::{Entry, RowKind, Shelf};
+use super::gaps::Gap;
 use super::progress::Extent;
 use super::record::Hull;
 use super::row::{Row, Standing};
@@ -22,6 +23,8 @@ pub struct Sheet<'a> {
     pub(super) selection: Selection,
     /// Releases up to 0.4.0 may have given its rows other times or revisions.
     pub(super) was_read_otherwise: bool,
+    /// Those in which its rows do not withdraw every reading that could begin there.
+    pub(super) coarse_gaps: Vec<Gap>,
     pub left_out: LeftOut,
 }
 

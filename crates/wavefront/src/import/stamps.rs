@@ -10,6 +10,7 @@ use super::{Options, parsed};
 use anyhow::{Result, anyhow, ensure};
 use rustc_hash::FxHashMap;
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 const STAMPS_KNOWN_MAX: usize = 1 << 17;
 const SPELLING_BYTES_KNOWN_MAX: usize = 256;
@@ -32,6 +33,8 @@ pub struct Stamps<'a> {
     pub shown: Shown,
     /// Some dash was read as the start of an end.
     pub has_ranges: bool,
+    /// The starts and the ends of the times that could be ranges.
+    bounds: (BTreeSet<i32>, BTreeSet<i32>),
     rows_with_clock: u64,
     of_rows: Midnights,
 }
@@ -67,6 +70,7 @@ impl<'a> Stamps<'a> {
             first: 0,
             shown,
             has_ranges: false,
+            bounds: Default::default(),
             rows_with_clock: 0,
             of_rows: Midnights::default(),
         })
@@ -88,8 +92,10 @@ impl<'a> Stamps<'a> {
         let header = self.header;
         let shown = |role| DateOrder::shown_by(header.cell(row, role));
         self.shown.order = self.shown.order.or_else(|| [Role::Date, Role::Time, Role::End].into_iter().find_map(shown));
-        let dash = |time: Cow<str>| Dashed::of(&time)?.shows(self.options.time_zone.as_ref());
-        self.shown.dash = self.shown.dash.max(time(header, row, &header.readings[0]).ok().and_then(dash));
+        if let Some(dashed) = Dashed::of(&time(header, row, &header.readings[0]).unwrap_or_default()) {
+            self.shown.dash = self.shown.dash.max(dashed.shows(self.options.time_zone.as_ref()));
+            self.bounds.extend(dashed.as_range());
+        }
         let of_clock = header.clock().and_then(|role| Dashed::of_clock(header.cell(row, role))?.shows(None));
         self.shown.dash = self.shown.dash.max(of_clock);
         // An end that stands beside its start is no range itself.
@@ -119,6 +125,16 @@ impl<'a> Stamps<'a> {
             Some(stamp) => Ok(stamp),
             None => self.read(row, column).inspect(|&stamp| self.known[place] = Some(stamp)),
         }
+    }
+
+    /// Offsets do not follow one another as ranges do.
+    pub fn check_offsets(&self) -> Result<()> {
+        ensure!(
+            self.shown.dash.is_some() || self.bounds.0.is_disjoint(&self.bounds.1),
+            "its times could end in ranges or in offsets, since some begin where others end: \
+             write them like 08:00 - 09:00, or like 08:00:00-09:00"
+        );
+        Ok(())
     }
 
     /// Days that run from 1 to 24 are stamped at the ends of their hours, and would be read an hour late.

@@ -27,7 +27,7 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
         let ((mut meters, mut draft), numbers) = (reader.begin(), Numbers::new(spelling.0, header.separator));
         let stamps = Stamps::new(header, options, spelled(numbers, stored, header.place(Role::AtMs)), spelling.1)?;
         let meter_place = header.place(Role::Key).or(header.place(Role::Source));
-        meters.are_uuids = meter_place.and_then(|place| stored.get(place)) == Some(&Stored::Uuid);
+        meters.stored = *meter_place.and_then(|place| stored.get(place)).unwrap_or(&Stored::Text);
         let (qualities, shifts, filled, titles) = Default::default();
         let mut table =
             Table { header, stored, options, meters: &mut meters, numbers, stamps, qualities, shifts, filled, titles };
@@ -35,6 +35,8 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
         if std::mem::replace(&mut spelling, shown) == shown {
             titles::check(heads, |line| table.titles.iter().any(|title| title.line == line))?;
             table.stamps.check_hours()?;
+            // A row's own problem has the better advice.
+            table.stamps.check_offsets().or_else(|doubt| draft.problems.check().and(Err(doubt)))?;
             draft.has_ranges = table.stamps.has_ranges;
             draft.ignored_meters = header.ignored_meters(options).collect();
             return Ok((meters, draft));
@@ -61,7 +63,7 @@ fn check_types(header: &Header, stored: &[Stored]) -> Result<()> {
 
 /// Whether a column's numbers are spelled as the file's author chose.
 fn is_text(stored: &[Stored], place: usize) -> bool {
-    !matches!(stored.get(place), Some(Stored::Exact | Stored::Float))
+    !matches!(stored.get(place), Some(Stored::Exact | Stored::WideDecimal(_) | Stored::Float))
 }
 
 /// How the numbers of a column are spelled, in a file whose text has these.

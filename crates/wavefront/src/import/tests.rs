@@ -27,7 +27,7 @@ pub(super) fn signals() -> Vec<SignalInfo> {
         ("plan", "int"),
     ];
     let describe = |(id, (name, value_type)): (u32, (&str, &str))| SignalInfo {
-        is_mapping: name == "plan",
+        is_mapping: Some(name == "plan"),
         per: matches!(name, "dial" | "plan").then(|| "meter".into()),
         id: SignalId(id),
         name: name.into(),

@@ -4,15 +4,29 @@ use super::input::{Head, Row};
 use anyhow::{Result, bail};
 
 /// Refuses titles that are a table themselves, whatever its separator and its columns.
-/// One row of figures may well be a title, which tells the account and the period.
+/// One row of figures may well be a title, if it tells the account and the period.
 pub fn check(heads: &[Head], is_title: impl Fn(u64) -> bool) -> Result<()> {
     for Head { rows, .. } in heads {
         let figures = Vec::from_iter(rows.iter().filter(|row| is_title(row.line) && has_figures(row)));
         if let Some([first, _]) = figures.windows(2).find(|pair| are_alike(pair[0], pair[1])) {
             return refuse(first.line);
         }
+        if let Some([_, row]) = rows.windows(2).find(|pair| is_title(pair[1].line) && is_table(&pair[0], &pair[1])) {
+            return refuse(row.line);
+        }
     }
     Ok(())
+}
+
+/// Whether they are names above one reading. That has one date or a time of day, where a title's period has two dates.
+fn is_table(names: &Row, row: &Row) -> bool {
+    let is_name = |cell: &str| cell.starts_with(char::is_alphabetic);
+    let is_dated =
+        |cell: &&str| cell.starts_with(|c: char| c.is_ascii_digit()) && cell.matches(['-', '/', '.']).count() >= 2;
+    let dates = Vec::from_iter(row.cells().filter(is_dated));
+    has_figures(row)
+        && (dates.len() == 1 || dates.iter().any(|date| date.contains(':')))
+        && row.cells().enumerate().all(|(place, cell)| cell.is_empty() || is_name(names.cell(place)))
 }
 
 /// No column of a table has both a number and a date.

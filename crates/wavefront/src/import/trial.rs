@@ -18,7 +18,7 @@ use wavefront_graph::{Cause, OnConflict, Sender, Update};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 /// It goes by this machine's clock, which may be far from the cluster's.
-const WRITER_LIFETIME: Duration = Duration::from_secs(365 * 86_400);
+pub const WRITER_LIFETIME: Duration = Duration::from_secs(365 * 86_400);
 
 /// Equal events are listed alike, so any number of rows may be in conflict.
 const CONFLICTS_MAX: usize = 100_000;

@@ -31,6 +31,7 @@ mod late_copies;
 mod losing_nodes;
 mod machines;
 mod meters;
+mod misfits;
 mod other_clusters;
 mod pages;
 mod past;

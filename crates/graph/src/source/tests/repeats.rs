@@ -38,7 +38,7 @@ fn check_readings(history: &[Delivery], remember: u32) {
         had.push((fact.at_ms, fact.value.clone()));
         let cause = source.take(fact, sender);
         assert!(!(is_new && remember == RULES.remember && cause == Some(Cause::Conflict)), "{history:?}");
-        cause.is_none_or(|cause| cause == Cause::Overlap).then_some(!source.changes.is_empty())
+        cause.is_none_or(|cause| cause.split().0 == Cause::Overlap).then_some(!source.changes.is_empty())
     };
     assert!(!a_repeat_changes_something(history, changes), "remember {remember}: {history:?}");
 }

@@ -112,6 +112,8 @@ pub enum Stored {
     Text,
     /// Ints or decimals.
     Exact,
+    /// Decimals of this many bytes, which is over 16.
+    WideDecimal(usize),
     Float,
     Uuid,
     /// What it has. No text would say the same, so its cells are empty.
@@ -141,8 +143,8 @@ impl Input {
         if let Self::Parquet(table) = self { &table.columns } else { &[] }
     }
 
-    pub fn has_int96(&self) -> bool {
-        matches!(self, Self::Parquet(table) if table.has_int96())
+    pub fn has_local_int96(&self) -> bool {
+        matches!(self, Self::Parquet(table) if table.has_local_int96())
     }
 
     /// Those that may be the header, and one more. With the wrong separator they may end early.

@@ -57,9 +57,9 @@ impl Table {
         Ok(Self { levels: levels.context(DAMAGED)?, file, columns })
     }
 
-    pub fn has_int96(&self) -> bool {
-        let columns = self.file.metadata().file_metadata().schema_descr().columns();
-        columns.iter().any(|column| column.physical_type() == Type::INT96)
+    pub fn has_local_int96(&self) -> bool {
+        let about = self.file.metadata().file_metadata();
+        !stores_utc(about) && about.schema_descr().columns().iter().any(|column| column.physical_type() == Type::INT96)
     }
 
     pub fn print(&self, out: &mut RowWriter) -> Result<()> {
@@ -126,7 +126,7 @@ fn hints(fields: &Fields, stored: &[TypePtr], about: &FileMetaData, types: &mut 
             DataType::Struct(fields) => DataType::Struct(hints(fields, stored.get_fields(), about, types)),
             // Nanoseconds would wrap around after 2262.
             DataType::Timestamp(_, zone) if stored.get_physical_type() == Type::INT96 => {
-                let is_utc = zone.is_some() || KEYS_OF_UTC_WRITERS.iter().any(|key| has_key(about, key));
+                let is_utc = zone.is_some() || stores_utc(about);
                 DataType::Timestamp(TimeUnit::Millisecond, is_utc.then(|| "UTC".into()))
             }
             _ if data_type.is_temporal() || data_type.is_nested() => data_type.clone(),
@@ -150,9 +150,14 @@ fn stored(column: &ColumnDescriptor, field: &Field, about: &FileMetaData) -> Sto
         }
         (_, Some(LogicalType::Uuid)) => Stored::Uuid,
         _ if data_type.is_floating() => Stored::Float,
+        _ if data_type.is_numeric() && column.type_length() > 16 => Stored::WideDecimal(column.type_length() as usize),
         _ if data_type.is_numeric() => Stored::Exact,
         _ => Stored::Text,
     }
+}
+
+fn stores_utc(about: &FileMetaData) -> bool {
+    KEYS_OF_UTC_WRITERS.iter().any(|key| has_key(about, key))
 }
 
 fn has_key(about: &FileMetaData, key: &str) -> bool {

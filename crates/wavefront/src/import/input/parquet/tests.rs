@@ -152,6 +152,20 @@ fn a_uuid_has_the_key_of_its_text_or_the_one_that_it_had() {
 }
 
 #[test]
+fn a_wide_decimal_gets_no_other_key_unasked() {
+    let mut seven = [0_u8; 21];
+    seven[20] = 7;
+    let meter = column("meter", FixedSizeBinaryArray::try_from_iter([seven].into_iter()).unwrap());
+    let fields = "required fixed_len_byte_array(21) meter (DECIMAL(50,0)); required int32 value;";
+    let file = declared(fields, &[meter, column("value", Int32Array::from(vec![5]))]);
+    is_refused(&file, "--source dial --hash-keys", "--hash-keys=names");
+    let legacy = key_of(&format!("0x{}", hex::encode(seven)));
+    for (flag, key) in [("", 7), ("--hash-keys=names", 7), ("--hash-keys=legacy", legacy)] {
+        assert_eq!(understood(&file, &format!("--source dial {flag}")).unwrap(), [format!("dial {key} 5")]);
+    }
+}
+
+#[test]
 fn a_uuid_needs_no_letters_and_ignored_text_no_utf8() {
     let fields = "required fixed_len_byte_array(16) meter (UUID); required binary town (STRING); required int32 value;";
     let meter = column("meter", FixedSizeBinaryArray::try_from_iter([[0x11_u8; 16]].into_iter()).unwrap());
