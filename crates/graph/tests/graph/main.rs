@@ -41,5 +41,6 @@ mod tables;
 mod tracks;
 mod upgraded_meters;
 mod upgrades;
+mod value_readers;
 mod values;
 mod work;

@@ -2,13 +2,14 @@
 
 use super::Mapping;
 use super::mapping::Standing;
+use crate::engine::Edges;
 use crate::keys::{Amounts, KeyedWave, PartView, Run};
 use crate::metering::periods::Calendar;
 use crate::metering::piece::Piece;
 use crate::metering::pile::quarter_hour_of;
 use crate::metering::prices::Version;
 use crate::traits::Purpose;
-use crate::{Data, ExactSum, Feed, Graph, IntSum, Number, SignalId, Sort};
+use crate::{Data, ExactSum, Feed, Graph, IntSum, Number, RuleSet, SignalId, Sort};
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -165,9 +166,16 @@ impl Grain {
 fn takes_amounts(graph: &Graph, reader: SignalId, id: SignalId) -> bool {
     let is_wired =
         || [graph.dated_before(), graph.dated()].iter().any(|it| it.wires(reader).iter().any(|it| it.input == id));
+    // Version 4 told each amount to any kind of a user's, though one that reads only a value hears none.
+    let is_heard = || {
+        graph.rule_set() < RuleSet::Five
+            || Edges::of(graph, reader).edges.iter().any(|edge| edge.signal == Some(id) && edge.hears.amounts)
+    };
     let reads_updates = |(input, port): (_, &crate::author::ports::Port)| {
         input == id
-            && (port.reads_each_update || graph.has_own_kind(reader) || graph.setup(reader).kind.traits.counts_updates)
+            && (port.reads_each_update
+                || (graph.has_own_kind(reader) && is_heard())
+                || graph.setup(reader).kind.traits.counts_updates)
     };
     let is_fed = graph.feed(reader, id) == Feed::Amounts;
     is_fed && ((graph.has_dated_wiring(reader) && is_wired()) || graph.ported(reader).any(reads_updates))
@@ -261,6 +269,7 @@ impl<'a, N: Number> Teller<'a, N> {
     }
 
     pub fn piece(&mut self, piece: &Piece) {
+        crate::work::step();
         if self.bounds.is_none() || piece.arrival.is_some() {
             piece.add_to::<N>(&mut self.total);
             return self.out.pieces.push(piece.clone());
