@@ -123,8 +123,12 @@ paths:
         - $ref: "#/components/parameters/holds"
         - name: Last-Event-ID
           in: header
-          description: Like `after`, and overrides it.
-          schema: {$ref: "#/components/schemas/Count"}
+          description: Like `after`, and overrides it. A second number is as in `Wavefront-Quiet-After`.
+          schema: {type: string, pattern: "^[0-9]+(/[0-9]+)?$"}
+        - name: Wavefront-Quiet-After
+          in: header
+          description: The named sink commits no empty frames, and has had only such after this wave.
+          schema: {type: string, pattern: "^([0-9]+|start)$"}
         - name: empty
           in: query
           description: Send a frame for every wave, even without values.

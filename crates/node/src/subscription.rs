@@ -131,6 +131,12 @@ struct Silence {
     first_wave: Option<Wave>,
 }
 
+impl Silence {
+    fn began_after(self) -> Option<Wave> {
+        self.after.or(self.first_wave.map(|wave| wave.saturating_sub(1)))
+    }
+}
+
 impl Drop for Subscription {
     fn drop(&mut self) {
         self.handle.sinks.fetch_sub(1, Relaxed);
@@ -145,6 +151,17 @@ pub struct Sifted {
 }
 
 impl Sifted {
+    /// A reader resumes after its last empty frame, and only it knows since when it has had nothing to commit.
+    pub fn quiet_after(mut self, wave: Option<Wave>) -> Self {
+        self.subscription.silence.after = wave;
+        self
+    }
+
+    /// What a named sink is to tell when it resumes.
+    pub fn silence_to_resume(&self) -> Option<Wave> {
+        self.subscription.silence.began_after().filter(|_| self.subscription.sink.is_some())
+    }
+
     /// As [`Subscription::next`].
     pub async fn next(&mut self) -> Result<Arc<SharedFrame>, Refusal> {
         let frame = match (self.sieve.clone(), &mut self.sifting) {
@@ -192,9 +209,9 @@ impl Subscription {
             if let Some(wave) = self.lagged {
                 let (patterns, keys) = (self.patterns.clone(), self.keys.clone());
                 let start = self.sink.clone().map_or(Start::After(wave), |sink| Start::Lagged { sink, after: wave });
-                let Silence { after, first_wave } = self.silence;
+                let quiet_after = self.silence.began_after();
                 *self = self.handle.open_stream(patterns, keys, start, self.quiet_ms, self.sieve).await?.0;
-                (self.doubted, self.silence.after) = (None, after.or(first_wave.map(|wave| wave.saturating_sub(1))));
+                (self.doubted, self.silence.after) = (None, quiet_after);
             }
             match std::future::poll_fn(|context| self.unread.items.lock().poll_recv(context))
                 .await

@@ -2,6 +2,7 @@
 
 import time
 import weakref
+from dataclasses import replace
 from functools import partial
 from typing import Self
 from urllib.parse import quote
@@ -37,6 +38,8 @@ class Sink:
         self._signals = signals
         self._filters = filters
         self._position = after
+        # No frame after this wave has been handed out, so none awaits a commit.
+        self._quiet_after = after
         self._name = name
         self._every_wave = every_wave
         self._streams = Streams()
@@ -74,7 +77,10 @@ class Sink:
             if frame and (self._position is None or frame.wave > self._position):
                 self._position = frame.wave
                 if self._every_wave or frame.snapshot or frame.values or frame.removed:
+                    self._quiet_after = frame.wave
                     return frame
+                if self._quiet_after is None:
+                    self._quiet_after = frame.wave - 1
             if waiting <= 0 and time.monotonic() >= deadline:
                 return None
 
@@ -105,6 +111,9 @@ class Sink:
         request = get(
             "/v1/subscribe", signals=self._signals, after=self._position, sink=self._name, empty="true", **self._filters
         )
+        if not self._every_wave:
+            quiet_after = "start" if self._quiet_after is None else str(self._quiet_after)
+            request = replace(request, headers=(("Wavefront-Quiet-After", quiet_after),))
         self._streams.add(node, partial(self._cluster.transport.open, node, request, PATIENCE_S_MAX))
         self._node, frame = self._streams.read(patience_s)
         self._cluster.routes.served(self._node)

@@ -43,6 +43,7 @@ class Request:
     method: str
     target: str
     body: bytes | None = None
+    headers: tuple[tuple[str, str], ...] = ()
 
     def __post_init__(self) -> None:
         # A node hangs up on these, which would look like a failure that is worth retrying.
@@ -95,6 +96,7 @@ class Transport:
     def open(self, node: str, request: Request, patience_s: float) -> urllib3.BaseHTTPResponse:
         """An answer of 200 or `HELD`, with its body unread."""
         headers = {"Content-Type": "application/json", "Content-Length": str(len(request.body))} if request.body else {}
+        headers.update(request.headers)
         headers["Wavefront-Holds"] = "true"
         if self._token:
             headers["Authorization"] = f"Bearer {self._token()}"

@@ -85,7 +85,8 @@ impl Sink {
 
     /// Goes on after this wave. Store each frame's wave together with its effect, and pass it here after a restart:
     /// then each wave takes effect exactly once.
-    pub fn after(self, wave: u64) -> Self {
+    pub fn after(mut self, wave: u64) -> Self {
+        self.request.quiet_after = Some(wave);
         Self { logic: SinkLogic::new(self.key, Some(wave)), stream: None, former: None, ..self }
     }
 
@@ -215,7 +216,12 @@ impl Sink {
         self.stream.as_mut()?.last_frame_at = Some(now);
         let frame = Frame::new(&self.packed, self.names.clone().unwrap_or_default());
         self.packed.clear();
-        (self.request.every_wave || frame.snapshot || !frame.is_empty()).then_some(frame)
+        if self.request.every_wave || frame.snapshot || !frame.is_empty() {
+            self.request.quiet_after = Some(frame.wave);
+            return Some(frame);
+        }
+        self.request.quiet_after.get_or_insert(frame.wave.saturating_sub(1));
+        None
     }
 
     fn on_end(&mut self, round: u32, failure: Failure) -> Result<(), Error> {

@@ -134,7 +134,7 @@ async fn open(
     handle: Handle,
     patterns: Patterns,
     start: Start,
-    SubscribeRequest { every_wave, known_graph, keys, takes_parts, only, .. }: SubscribeRequest,
+    SubscribeRequest { every_wave, known_graph, keys, takes_parts, only, quiet_after, .. }: SubscribeRequest,
 ) -> Result<impl Stream<Item = Result<SubscribeResponse, Refusal>>, Refusal> {
     let quiet_ms = if handle.sinks.load(Relaxed) < CROWD { QUIET_MS_MAX.0 } else { QUIET_MS_MAX.1 };
     let (subscription, selection) = handle
@@ -143,7 +143,7 @@ async fn open(
     let is_known = known_graph == Some(selection.program.graph_id());
     let signals = if is_known { None } else { Some(describe(&selection).await) };
     let frames = stream::try_unfold(
-        Feed { handle, subscription, selection, takes_parts, rest: None },
+        Feed { handle, subscription: subscription.quiet_after(quiet_after), selection, takes_parts, rest: None },
         move |mut feed| async move { feed.next().await.map(|response| Some((response, feed))) },
     );
     Ok(stream::iter(signals.map(|signals| Ok(SubscribeResponse { signals: Some(signals), ..Default::default() })))

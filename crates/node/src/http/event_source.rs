@@ -6,8 +6,6 @@ use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
-use wavefront_core::Wave;
 
 const MEDIA_TYPE: &str = "text/event-stream";
 
@@ -26,9 +24,4 @@ pub async fn keep_trying(request: Request, next: Next) -> Response {
     let error = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap_or_default();
     let stream = [format!("retry: 1000\n: {} ", status.as_u16()).as_bytes(), &error, b"\n\n"].concat();
     ([(CONTENT_TYPE, MEDIA_TYPE), (CACHE_CONTROL, "no-store")], Body::from(stream)).into_response()
-}
-
-/// Without data it is no event, but the stream resumes from here and not from a last frame that may be long gone.
-pub fn progress(wave: Wave) -> Bytes {
-    format!("id: {wave}\n\n").into()
 }

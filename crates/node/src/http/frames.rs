@@ -2,6 +2,7 @@
 
 use super::holds::Holds;
 use super::pacing::{Patience, chunks, while_read};
+use super::resuming::{self, Resumption};
 use super::{ApiError, ApiResult, event_source, frame_json, shared_json_response, streamed_json_response};
 use crate::access::Caller;
 use crate::parts::{self, Part, Read};
@@ -83,12 +84,13 @@ pub async fn subscribe(
     query: Result<Query<SubscribeQuery>, QueryRejection>,
 ) -> ApiResult {
     let Query(SubscribeQuery { signals, keys, only, after, empty, parts, sink }) = query?;
-    let start = crate::subscription::start(&caller, sink, last_event_id(&headers)?.or(after))?;
+    let resumed = Resumption::of(&headers)?;
+    let start = crate::subscription::start(&caller, sink, resumed.after.or(after))?;
     let (patterns, sieve) = (Patterns::split(&signals)?, parse_only(only)?);
     caller.check_read(patterns.iter())?;
-    let quiet_ms = if empty { 0 } else { QUIET_MS_MAX };
-    let mut subscription =
-        handle.on_behalf_of(&caller).subscribe(patterns, parse_keys(keys)?, start, quiet_ms, sieve).await?.0;
+    let quiet_ms = if empty { u64::from(resumed.hides_empty_frames) } else { QUIET_MS_MAX };
+    let opened = handle.on_behalf_of(&caller).subscribe(patterns, parse_keys(keys)?, start, quiet_ms, sieve).await?;
+    let mut subscription = opened.0.quiet_after(resumed.quiet_after);
     let first = tokio::time::timeout(FIRST_FRAME_PATIENCE, subscription.next()).await.ok().transpose()?;
 
     let is_event_source = event_source::is_asking(&headers);
@@ -103,7 +105,7 @@ pub async fn subscribe(
                 return Some((while_read(pieces, Patience::WITH_SINKS).right_stream(), (subscription, None)));
             }
             true => event(frame).await,
-            false if is_event_source => event_source::progress(frame.wave),
+            false if is_event_source => resuming::progress(&frame, subscription.silence_to_resume()),
             false => KEEP_ALIVE,
         };
         Some((stream::iter([Ok(event)]).left_stream(), (subscription, None)))
@@ -116,12 +118,6 @@ pub async fn subscribe(
         });
     let head = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
     Ok((head, Body::from_stream(events.flatten())).into_response())
-}
-
-fn last_event_id(headers: &HeaderMap) -> Result<Option<Wave>, ApiError> {
-    let Some(header) = headers.get("last-event-id").filter(|header| !header.is_empty()) else { return Ok(None) };
-    let wave = header.to_str().ok().and_then(|text| text.parse().ok());
-    wave.map(Some).ok_or_else(|| ApiError::malformed(format!("Last-Event-ID must be a wave's number, not {header:?}")))
 }
 
 fn parse_keys(keys: Option<String>) -> Result<Vec<u64>, ApiError> {

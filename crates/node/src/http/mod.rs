@@ -16,6 +16,7 @@ mod lanes;
 mod monitor;
 pub mod pacing;
 mod pinning;
+mod resuming;
 mod routes;
 mod series;
 mod server;
