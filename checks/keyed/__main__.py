@@ -28,7 +28,7 @@ SMALL_CACHES = ("page_memory_bytes=4000000", "stripe_bytes=1000000")
 """So that most readings are cold at this size."""
 FAULTS = (
     *("kill-leader", "kill-minority", "pause-leader", "pause-minority", "cut-leader", "cut-minority", "cut-links"),
-    *("wipe-minority", "old-minority", "flip-minority", "join-and-drain", "flurry", "drop-pages"),
+    *("wipe-minority", "old-minority", "flip-minority", "fill-minority", "join-and-drain", "flurry", "drop-pages"),
     *("kill-everyone", "strand-majority", "reboot-everyone", "wipe-as-allowed", "wipe-as-allowed"),
 )
 UPGRADE = ("upgrade-most", "finish", "upgrade-all", "step-back", "upgrade-most")

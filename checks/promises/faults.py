@@ -3,7 +3,6 @@
 import itertools
 import random
 import re
-import resource
 import shutil
 import signal
 import time
@@ -227,19 +226,20 @@ def _cut_links(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
 
 
 def _fill_disks(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
-    def limit(size: int) -> None:
+    def limit(size: str) -> None:
         for node in nodes:
-            resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+            # A limit is set by a process of the same user and group.
+            subprocess.run(["prlimit", f"--pid={node.pid}", f"--fsize={size}:"], check=True, group=node.group)
 
     session = cluster.session
-    limit(0)
+    limit("0")
     time.sleep(OUTAGE_S)
     _, status = session.insist("/v1/status", nodes=[node.http for node in _others(cluster, nodes)])
     spare = (len(cluster.nodes) - 1) // 2 - len(nodes)
     session.record.expect("status", f"can_lose with {len(nodes)} full disks", status["can_lose"], spare)
     for node in nodes:
         session.record.expect("status", "/readyz with a full disk", session.ask(node.http, "/readyz")[0], 503, 599)
-    limit(resource.RLIM_INFINITY)
+    limit("unlimited")
 
 
 def _skew_clocks(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
