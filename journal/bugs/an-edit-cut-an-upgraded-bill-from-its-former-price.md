@@ -6,6 +6,6 @@
 
 **Cause.** The annals that an edit makes lacked the former price sources that came with the upgrade.
 
-**Fix.** From version 5 on they are carried over. Where an edit under version 4 has dropped them, they stay lost.
+**Fix.** From version 5 on they are carried over. Under version 4, a node of 0.5.0 refuses an edit that would drop them. Where a node of 0.4.0 has taken one, they stay lost.
 
 **Test.** `keys::replaced::an_edit_keeps_the_former_prices_of_an_upgraded_bill`.

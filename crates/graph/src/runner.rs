@@ -49,6 +49,7 @@ pub(crate) trait Body: Send {
     fn history(&mut self) -> Option<&mut History>;
     fn note_no_amounts(&mut self);
     fn revocable_from_ms(&self) -> u64;
+    fn inherited_history(&self) -> Option<(&History, u64)>;
     fn is_outdated(&self, rule_set: crate::RuleSet) -> bool;
     fn keys(&self) -> Option<&Keys>;
     fn keeps_only_per_input(&self) -> bool;
@@ -287,6 +288,10 @@ impl<R: Reactor> Body for Typed<R> {
 
     fn revocable_from_ms(&self) -> u64 {
         self.state.revocable_from_ms()
+    }
+
+    fn inherited_history(&self) -> Option<(&History, u64)> {
+        self.state.inherited_history()
     }
 
     fn is_outdated(&self, rule_set: crate::RuleSet) -> bool {
@@ -553,6 +558,10 @@ impl Runner {
     /// Only for a standard kind.
     pub fn note_no_amounts(&mut self) {
         self.body.iter_mut().for_each(|body| body.note_no_amounts());
+    }
+
+    pub fn inherited_history(&self) -> Option<(&History, u64)> {
+        self.body.as_ref().ok()?.inherited_history()
     }
 
     pub fn revocable_from_ms(&self) -> u64 {

@@ -116,6 +116,12 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
         u64::MAX
     }
 
+    /// The history of its price that a standard kind has from an earlier release, and until when it goes by that.
+    #[doc(hidden)]
+    fn inherited_history(&self) -> Option<(&crate::History, u64)> {
+        None
+    }
+
     /// Lets a standard kind read what an earlier release of Wavefront saved, in postcard, under a lower `VERSION`.
     #[doc(hidden)]
     fn upgrade(_version: u32, _state: &[u8]) -> Option<Result<Self>> {

@@ -13,6 +13,7 @@ use crate::metering::prices::{Prices, Record, Stamp};
 use crate::metering::quotient::Quotient;
 use crate::metering::tracks::Tracks;
 use crate::source::Sources;
+use crate::standard::fresh::outages::Outages;
 use crate::store::{Sample, Series};
 use crate::{Change, Graph, IntSum, SignalId, Value, WaveTime};
 use bytes::Bytes;
@@ -43,6 +44,9 @@ pub(crate) struct SignalFacts {
     pub(super) undivided: IntSum,
     /// Its numerator lacks what only its inputs' values can tell, as soon as none of them is an error.
     pub(super) lacks_start: bool,
+    /// Of the [timekeeper](Graph::timekeeper). They are saved apart, since version 4 had none.
+    #[serde(skip)]
+    pub outages: Outages,
 }
 
 impl SignalFacts {
@@ -61,6 +65,7 @@ impl SignalFacts {
             && self.known_growth.is_empty()
             && self.undivided == IntSum::default()
             && !self.lacks_start
+            && self.outages.is_empty()
     }
 }
 

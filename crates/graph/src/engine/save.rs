@@ -12,13 +12,23 @@ use std::collections::BTreeSet;
 
 /// Begins a signal's facts. No reactor's state begins so, as the version in its header fits 32 bits.
 const FACTS: [u8; 9] = [u8::MAX; 9];
+/// In its place, if outages follow the facts.
+const WITH_OUTAGES: [u8; 9] = [u8::MAX - 1; 9];
 
 pub(crate) fn put_facts(out: &mut Vec<u8>, facts: &SignalFacts) {
-    append(out, &(FACTS, facts)).expect("numbers and values encode");
+    let appended = match facts.outages.is_empty() {
+        true => append(out, &(FACTS, facts)),
+        false => append(out, &(WITH_OUTAGES, facts, &facts.outages)),
+    };
+    appended.expect("numbers and values encode");
 }
 
 /// Takes off what [`put_facts`] wrote, if it did.
 pub(crate) fn split_facts(bytes: &[u8]) -> Result<(Option<SignalFacts>, &[u8])> {
+    if let Some(bytes) = bytes.strip_prefix(&WITH_OUTAGES) {
+        let ((facts, outages), rest) = postcard::take_from_bytes(bytes)?;
+        return Ok((Some(SignalFacts { outages, ..facts }), rest));
+    }
     let Some(bytes) = bytes.strip_prefix(&FACTS) else { return Ok((None, bytes)) };
     Ok(postcard::take_from_bytes(bytes).map(|(facts, rest)| (Some(facts), rest))?)
 }

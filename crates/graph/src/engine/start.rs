@@ -147,6 +147,9 @@ impl Circuit {
             return false;
         }
         let mut facts = saved.unwrap_or_default();
+        if graph.timekeeper() != Some(id) {
+            facts.outages = Default::default();
+        }
         facts.series_begins |= facts.series.is_none() && last_change > 0;
         facts.record_begins |= facts.record.is_none() && last_change > 0;
         (facts.series_begins, facts.record_begins) =

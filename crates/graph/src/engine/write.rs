@@ -16,8 +16,22 @@ impl Circuit {
         self.board.is_edit_wave = self.held.is_edit_wave;
         self.begin_facts();
         self.keyed.begin(wave, self.held.time);
+        if self.held.time.outage_ms > 0 {
+            self.note_outage();
+        }
         while let Some(slot) = self.held.sources.release(&mut self.changes) {
             self.take_changes(slot);
+        }
+    }
+
+    #[cold]
+    fn note_outage(&mut self) {
+        let Some(id) = self.held.graph.timekeeper() else { return };
+        if self.held.graph.space(id).is_some() {
+            self.keyed.note_outage(id);
+        } else if let Some(slot) = self.held.slot(id).filter(|&slot| self.held.sources.is_read(slot)) {
+            self.held.facts.entry(slot).or_default().outages.note(self.held.time, u64::MAX);
+            self.unsaved.insert(slot);
         }
     }
 

@@ -15,18 +15,33 @@ impl Graph {
         let read = || match self.part(id) {
             Some(part) => crate::keys::kept_by_part(state, self.is_source(part.signal)),
             None if self.is_source(id) => self.kept_by_source(id, state),
-            None if self.is_wired_by_the_wave(id) && self.rule_set() >= RuleSet::Five => {
-                Ok(Kept { undated_until_ms: self.revocable_from_ms(id, state)?, ..kept_of_reactor(state)? })
+            None if self.is_wired_by_the_wave(id) && self.rule_set() >= RuleSet::Five => Ok(Kept {
+                undated_until_ms: self.runner(id, state)?.map_or(u64::MAX, |it| it.revocable_from_ms()),
+                ..kept_of_reactor(state)?
+            }),
+            None if self.may_have_inherited_prices(id) => {
+                let kept = kept_of_reactor(state)?;
+                let runner = self.runner(id, state)?;
+                let history = runner.as_ref().and_then(Runner::inherited_history);
+                let others = history.map(|(history, until_ms)| history.other_prices(self, id, until_ms));
+                Ok(Kept { errors: [kept.errors, others.unwrap_or_default()].concat(), ..kept })
             }
             None => kept_of_reactor(state),
         };
         scoped(&state.chunks, read).0.unwrap_or(Kept { has_updates: true, from_ms: u64::MAX, ..Kept::default() })
     }
 
-    fn revocable_from_ms(&self, id: SignalId, state: &SignalState) -> Result<u64> {
+    fn may_have_inherited_prices(&self, id: SignalId) -> bool {
+        self.upgrade().is_some()
+            && self.rule_set() >= RuleSet::Five
+            && !self.has_own_kind(id)
+            && self.read_over_time(id).next().is_some()
+    }
+
+    fn runner(&self, id: SignalId, state: &SignalState) -> Result<Option<Runner>> {
         let mut runner = Runner::new(self.setup(id), 0);
         let restored = runner.restore(self.setup(id), split_facts(&state.state)?.1, &state.chunks);
-        Ok(restored.map_or(u64::MAX, |()| runner.revocable_from_ms()))
+        Ok(restored.ok().map(|()| runner))
     }
 
     fn kept_by_source(&self, id: SignalId, SignalState { value, state, .. }: &SignalState) -> Result<Kept> {
@@ -37,14 +52,15 @@ impl Graph {
             return Ok(Kept { errors: errors(Series::empty()), bits: bits(Series::empty()), ..Kept::default() });
         }
         let mut sources = Sources::default();
-        sources.restore(self.source_setup(id), source_rules(self, id), true, value, state)?;
+        let rest = sources.restore(self.source_setup(id), source_rules(self, id), true, value, state)?;
+        let outages = split_facts(rest)?.0.unwrap_or_default().outages;
         Ok(Kept {
             has_updates: sources.has_updates(0),
             from_ms: sources.kept_from_ms(0),
             dated_until_ms: sources.series(0).dated.heads().map(|(_, head)| head.end_ms()).max().unwrap_or(0),
             dated_from_ms: dated_from_ms(sources.series(0)),
             undated_until_ms: sources.undated_times(0).map_or(0, |times| times.end),
-            errors: errors(sources.series(0)),
+            errors: errors(sources.series(0)).into_iter().chain(outages.spells()).collect(),
             bits: bits(sources.series(0)),
         })
     }

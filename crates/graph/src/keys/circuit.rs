@@ -271,6 +271,12 @@ impl KeyedCircuit {
         source.write(index, wave, time, &meters, write);
     }
 
+    pub fn note_outage(&mut self, id: SignalId) {
+        if let Some(place) = KeyedSignal::place(&self.signals, id, false) {
+            self.write_part(place, 0, |part, writing| part.outages.note(writing.time, u64::MAX));
+        }
+    }
+
     pub fn write_undated(&mut self, id: SignalId, key: u64, value: Value) {
         self.write(id, key, |part, writing| part.write_undated(key, value, writing));
     }

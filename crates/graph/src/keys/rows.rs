@@ -26,6 +26,12 @@ impl KeyedCircuit {
         place.is_some_and(|place| self.signals[place].owned.binary_search(&index).is_ok())
     }
 
+    /// Of each part of a source that is held.
+    pub fn all_series(&self) -> impl Iterator<Item = &crate::store::Series> {
+        let parts = self.signals.iter().flat_map(|signal| &signal.parts).flatten();
+        parts.filter_map(|part| if let Body::Source(source) = &part.body { Some(source.series()) } else { None })
+    }
+
     /// Writes an owned part's keys from this one on. Gives the first for which the sheet has no room.
     pub fn write_rows(&self, part: Part, facts: Facts, first_key: u64, sheet: &mut Sheet) -> Option<u64> {
         let place = KeyedSignal::place(&self.signals, part.signal, part.is_partial).expect("its owner is asked");

@@ -12,6 +12,7 @@ use crate::source::dates::{stamp, time_of};
 use crate::source::expiry::expired_until_ms;
 use crate::source::logbook::{Intake, Logbook, datum_of};
 use crate::source::readings::Arrived;
+use crate::standard::fresh::outages::Outages;
 use crate::store::{Sample, Series};
 use crate::{
     Cause, Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, RuleSet,
@@ -94,6 +95,9 @@ pub(crate) struct SourcePart {
     first_ms: u64,
     /// Until it has had any, the newest reading of a key without intervals is one that counts.
     has_withdrawals: bool,
+    /// Of the first part of the [timekeeper](Graph::timekeeper).
+    #[serde(skip_serializing_if = "Outages::is_empty", deserialize_with = "crate::append::take_if_any")]
+    pub(super) outages: Outages,
     #[serde(skip)]
     must_note_horizon: bool,
     /// The keys of a `sum` source whose values still have a former `initial`.
@@ -174,7 +178,12 @@ impl SourcePart {
     pub(super) fn kept(&self, has_values: bool) -> Kept {
         let series = &self.book.series;
         let has_updates = has_values || !series.dated.is_blank() || self.due_ms().is_some();
-        Kept { has_updates, from_ms: series.kept_from_ms().max(self.unkept_until_ms), ..Kept::default() }
+        Kept {
+            has_updates,
+            from_ms: series.kept_from_ms().max(self.unkept_until_ms),
+            errors: self.outages.spells().collect(),
+            ..Kept::default()
+        }
     }
 
     pub(super) fn convert(&mut self, convert: &dyn Fn(&Value) -> Result<Value>) -> Result<()> {
@@ -293,6 +302,7 @@ impl SourcePart {
     pub(super) fn write_undated(&mut self, key: u64, value: Value, Writing { source, wave, time, news, .. }: Writing) {
         if source.rules.keeps_undated {
             self.book.series.push_undated(key, value.clone(), Arrival::new(wave, time));
+            self.book.series.note_skew(key, Arrival::new(wave, time), source.rule_set);
         } else {
             self.unkept_until_ms = time.time_ms + 1;
         }

@@ -166,6 +166,9 @@ impl KeyedSignal {
                 Role::Source(source) => {
                     let mut part = if rest.is_empty() { SourcePart::default() } else { postcard::from_bytes(rest)? };
                     part.start(source, &values);
+                    if graph.timekeeper() != Some(self.id) {
+                        part.outages = Default::default();
+                    }
                     self.wakes.extend(part.due_ms().map(|due_ms| (BY_CLOCKS + due_ms, index)));
                     Body::Source(part.into())
                 }

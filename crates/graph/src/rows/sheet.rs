@@ -9,6 +9,7 @@ use crate::source::HeldFacts;
 use crate::store::{Datum, Lost, Sample, Series, samples};
 use crate::{Data, Error, Graph, Result, Value};
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -105,6 +106,8 @@ impl RowPage {
 /// A page that is being written.
 pub(crate) struct Sheet<'a> {
     pub query: &'a SeriesQuery,
+    /// See [`Series::skew_ms`].
+    pub skew_ms: u64,
     graph: &'a Graph,
     ruler: Ruler,
     is_float: bool,
@@ -140,11 +143,22 @@ impl<'a> Sheet<'a> {
         } else {
             Vec::new()
         };
-        Self { query, graph, untold, ruler: query.ruler(), is_float, page: RowPage::default(), rows: 0, amounts: 0 }
+        Self {
+            query,
+            skew_ms: 0,
+            graph,
+            untold,
+            ruler: query.ruler(),
+            is_float,
+            page: RowPage::default(),
+            rows: 0,
+            amounts: 0,
+        }
     }
 
+    /// Those in which to look for its amounts, since an undated one is found by its wave's time.
     pub fn times(&self) -> Range<u64> {
-        self.query.times.clone()
+        self.query.times.start.saturating_sub(self.skew_ms)..self.query.times.end.saturating_add(self.skew_ms)
     }
 
     /// Gives the times around one that no step cuts.
@@ -157,10 +171,19 @@ impl<'a> Sheet<'a> {
         }
     }
 
+    /// An undated amount goes by the clocks, if the query of that time is sure to find it.
+    fn dated<'p>(&self, piece: &'p Piece) -> Cow<'p, Piece> {
+        match piece.arrival.is_some_and(|it| (1..=self.skew_ms).contains(&it.behind_ms.unsigned_abs())) {
+            true => Cow::Owned(Piece { arrival: None, ..piece.clone() }),
+            false => Cow::Borrowed(piece),
+        }
+    }
+
     /// A plain signal's amounts are all of key 0.
     pub fn add_piece(&mut self, key: u64, piece: &Piece) {
         self.amounts += 16;
-        with_steps!(self, key, |steps| steps.add_piece(piece, &self.ruler));
+        let piece = self.dated(piece);
+        with_steps!(self, key, |steps| steps.add_piece(&piece, &self.ruler));
     }
 
     pub fn add_amounts(&mut self, key: u64, amounts: &Amounts) {
@@ -172,7 +195,10 @@ impl<'a> Sheet<'a> {
             with_steps!(self, key, |steps| steps.add_run(run, &self.ruler));
         }
         amounts.pieces.iter().for_each(|piece| self.add_piece(key, piece));
-        amounts.doubts.iter().for_each(|doubt| with_steps!(self, key, |steps| steps.add_doubt(doubt, &self.ruler)));
+        for doubt in &amounts.doubts {
+            let doubt = self.dated(doubt);
+            with_steps!(self, key, |steps| steps.add_doubt(&doubt, &self.ruler));
+        }
     }
 
     /// The steps that these times touch show an error.

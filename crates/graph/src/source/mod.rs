@@ -178,7 +178,9 @@ impl Sources {
         }
         if self.details[slot as usize].rules.keeps_undated {
             let arrival = Arrival::new(self.wave, self.time);
-            self.series_mut(slot).push_undated(key, value.clone(), arrival);
+            let (rule_set, series) = (self.details[slot as usize].rules.rule_set, self.series_mut(slot));
+            series.push_undated(key, value.clone(), arrival);
+            series.note_skew(key, arrival, rule_set);
         }
         let (merged, book) = (&mut self.merged[slot as usize], self.details[slot as usize].book.as_deref_mut());
         let is_plain = book.is_none() && matches!(value, Value::Int(_));

@@ -78,6 +78,10 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
         self.account.owed.get()
     }
 
+    fn inherited_history(&self) -> Option<(&crate::History, u64)> {
+        Some(self.legacy.as_ref()?.history())
+    }
+
     fn operators(_: &P, _: Site) -> Result<Operators> {
         Ok(Operators::of(KeyedBill::<N>::default()))
     }

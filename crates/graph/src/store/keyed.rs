@@ -267,6 +267,12 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         self.seal_if_full();
     }
 
+    /// Undated data have no spans, so a store of those keeps their [skew](super::Series::skew_ms) in that place.
+    pub(super) fn note_skew(&mut self, key: u64, skew_ms: u64) {
+        let head = self.head(key);
+        self.set_head(key, KeyHead { span_ms_max: skew_ms.max(head.span_ms_max), ..head });
+    }
+
     fn set_head(&mut self, key: u64, head: KeyHead) {
         self.open.set_head(key, head, &mut self.heads);
     }

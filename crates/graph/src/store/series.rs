@@ -6,7 +6,7 @@ use super::straddlers;
 use super::stretch::Stretch;
 use crate::metering::amounts::{Run, Shape};
 use crate::metering::piece::Arrival;
-use crate::{Change, Result, Value, WaveTime};
+use crate::{Change, Result, RuleSet, Value, WaveTime};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use std::ops::{Range, RangeInclusive};
@@ -215,7 +215,7 @@ impl Series {
             }
         }
         for undated in self.undated.iter() {
-            samples(undated.range((key, undated.head(key)), times(undated), Direction::Rising))
+            samples(undated.range((key, undated.head(key)), range.start..=last_ms, Direction::Rising))
                 .for_each(|it| each(Err(it)));
         }
     }
@@ -270,6 +270,19 @@ impl Series {
         let sample = Sample { number: self.undated_count.into(), ..Sample::undated(key, value, arrival) };
         self.undated_count += 1;
         self.undated.get_or_insert_default().insert(sample.into_datum());
+    }
+
+    /// Follows [`push_undated`](Self::push_undated) for a source. Version 4 did not note it.
+    #[inline]
+    pub fn note_skew(&mut self, key: u64, arrival: Arrival, rule_set: RuleSet) {
+        if let Some(undated) = self.undated.as_mut().filter(|_| arrival.behind_ms != 0 && rule_set >= RuleSet::Five) {
+            undated.note_skew(key, arrival.behind_ms.unsigned_abs());
+        }
+    }
+
+    /// The most by which the clocks and wave time were apart in an undated update of any key.
+    pub fn skew_ms(&self) -> u64 {
+        self.undated().heads().map(|(_, head)| head.span_ms_max).max().unwrap_or(0)
     }
 
     /// Adds an event, which counts beside any equal ones.

@@ -1,6 +1,7 @@
 //! Graphs that begin by rule set two, and go on by the newest.
 
 mod bills;
+mod former_prices;
 
 use crate::meters::retune;
 use crate::rig::{Rig, graph, reactor, source};

@@ -8,7 +8,9 @@ mod bearers;
 pub(crate) mod chronicle;
 mod forebears;
 mod forms;
+pub(crate) mod moves;
 mod needs;
+mod outages;
 mod restating;
 mod shown;
 pub(crate) mod starts;
@@ -52,6 +54,7 @@ pub struct Judgement {
     /// The dated amounts of the inputs that it removes lie before this time, which may be ahead of the clocks.
     pub removed_until_ms: u64,
     /// When the parts of prices that it removes were errors, as far as amounts may have taken a later price for that.
+    /// The [outages] follow.
     pub errors: Vec<(SignalId, Spell)>,
     /// The [sizes](Errors::bits) of those parts.
     pub bits: BTreeMap<SignalId, u8>,
@@ -343,6 +346,10 @@ impl Graph {
     #[doc(hidden)]
     pub fn inherited_price_sources(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {
         self.dates.annals.inherited_prices.range((reactor, SignalId(0))..(reactor, reactor)).map(|&(_, source)| source)
+    }
+
+    pub(super) fn has_inherited_prices(&self) -> bool {
+        !self.dates.annals.inherited_prices.is_empty()
     }
 
     /// Every time at which some wire begins or ends, before or after the latest edit, or from which amounts are restated. Rising.

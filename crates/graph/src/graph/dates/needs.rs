@@ -22,7 +22,7 @@ pub struct Kept {
     pub undated_until_ms: u64,
     /// A source's dated updates lie before this.
     pub dated_until_ms: u64,
-    /// When it was an error, as a plain price.
+    /// When it was an error, as a plain price. Any [outages](super::outages) that it has noted follow.
     pub errors: Vec<Spell>,
     /// And its [size](super::Errors::bits).
     pub bits: u8,
@@ -93,6 +93,8 @@ impl Graph {
         let keyed = Vec::from_iter(asked.iter().flat_map(|&was| old.keyed_origins(was)));
         let feeding = Vec::from_iter(old.feeding(asked.iter().copied()));
         asked.extend([old.origins(asked.iter().copied()), keyed, feeding].concat());
+        asked.extend(self.asked_for_outages(old));
+        asked.extend(self.asked_for_moves(old).map(|(_, was)| was));
         asked.extend(self.newly_divided(old).map(|(_, source)| source));
         asked.extend(self.dates.annals.leaving.values().map(|&(was, _)| was));
         self.each_need(0, |Need { reactor, of, .. }| match of {
@@ -156,9 +158,10 @@ impl Graph {
         });
         let removed = self.dates.annals.amendments.values().flat_map(|amendment| &amendment.removed);
         let removed_until_ms = BTreeSet::from_iter(removed.map(|it| it.0)).into_iter().map(reach_ms).max().unwrap_or(0);
-        let errors = self.errors_at_changes(&kept);
+        let errors = [self.errors_at_changes(&kept), self.judge_outages(old, &kept)].concat();
         let bits = self.dates.annals.leaving.values().map(|&(was, _)| (was, kept(was).bits)).collect();
         refusal.map_or(Ok(()), Err)?;
+        self.check_moves(old, &kept)?;
         let judgement = Judgement { unused: self.unused(old, &kept), removed_until_ms, errors, bits };
         self.check_replacements(old, &judgement.unused)?;
         let settlement = Settlement { wave: 0, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement };
@@ -173,7 +176,11 @@ impl Graph {
             changes.extend(chronicle.prices.iter().flat_map(Succession::times));
             changes.extend(chronicle.definition.iter().flat_map(Succession::times));
         }
-        let lasts = |spell: &Spell| changes.range(spell.start.0..).next().is_some_and(|&at_ms| at_ms <= spell.end.0);
+        let lasts = |spell: &Spell| {
+            !super::outages::is_outage(spell)
+                && !super::moves::is_other_price(spell)
+                && changes.range(spell.start.0..).next().is_some_and(|&at_ms| at_ms <= spell.end.0)
+        };
         let signals = BTreeSet::from_iter(annals.leaving.values().map(|&(was, _)| was)).into_iter();
         signals.flat_map(|was| kept(was).errors.into_iter().filter(lasts).map(move |spell| (was, spell))).collect()
     }

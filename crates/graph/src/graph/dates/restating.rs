@@ -68,7 +68,7 @@ impl Graph {
     }
 
     /// The readers whose price the latest edit changes, each with the first time at which it does.
-    fn repriced(&self, after: Dated) -> Vec<(SignalId, u64)> {
+    pub(super) fn repriced(&self, after: Dated) -> Vec<(SignalId, u64)> {
         let (before, amendments) = (after.before(), &self.dates.annals.amendments);
         let is_any_redefined = amendments.values().any(|amendment| amendment.definition.is_some());
         let mut readers = BTreeSet::from_iter(amendments.iter().filter(|it| it.1.prices.is_some()).map(|it| *it.0));

@@ -307,10 +307,15 @@ pub(super) fn recall<'a>(
 
 fn remembered(graph: &Graph, id: SignalId, leaf: &Leaf, saved: Option<SignalState>) -> Result<Recalled, GraphError> {
     let Some(SignalState { value, state, chunks, .. }) = saved else { return Ok(Recalled::default()) };
-    let Restored { source, dates, memory, .. } =
+    let Restored { mut source, mut dates, memory, last_old_wave_ms, .. } =
         scoped(&chunks, || Source::restore(graph.source_setup(id), true, &value, &state))
             .0
             .map_err(|error| refusal(graph, id, &error))?;
+    // A restore takes a state of format 1 before any wave has dropped its dates, for which it has no readings.
+    if last_old_wave_ms == Some(0) && graph.rule_set() > RuleSet::Two {
+        dates = None;
+        source.forget_high_dates();
+    }
     let mut undated = source.recall(dates.unwrap_or_default());
     let standing = BTreeSet::from_iter(undated.iter().map(|change| change.key));
     undated.extend(memory.iter().flat_map(|it| it.recall_outdone()).filter(|change| !standing.contains(&change.key)));

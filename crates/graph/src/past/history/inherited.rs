@@ -77,7 +77,7 @@ fn set(series: &mut Series, stamp: u64, value: Option<&Value>) {
 
 impl Past {
     /// Those under which it keeps a source's readings: one for each stay.
-    fn hashes_of(&self, graph: &Graph, source: SignalId) -> BTreeSet<u64> {
+    pub(super) fn hashes_of(&self, graph: &Graph, source: SignalId) -> BTreeSet<u64> {
         let leaf = Leaf::new(graph.name(source), graph.source_setup(source));
         let stays = self.eras.earlier().map(|era| stay_hash(leaf.identity(), era.end_ms));
         &stays.chain([leaf.name_hash]).collect::<BTreeSet<_>>() & &self.eras.leaves().map(|it| it.name_hash).collect()

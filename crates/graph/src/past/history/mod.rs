@@ -5,6 +5,7 @@ mod eras;
 mod former;
 mod inherited;
 mod migration;
+mod moves;
 mod recalled;
 mod rule_set_two;
 mod tape;

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 const OUTAGES_MAX: usize = 64;
 
 /// Oldest first: when each ended, and how long it was.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Outages(pub VecDeque<(u64, u64)>);
 
 impl Outages {
@@ -20,6 +20,21 @@ impl Outages {
             && self.age_ms(end_ms, time_ms) < ms
         {
             self.0[0].1 += length_ms;
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Puts those before its own that have ended earlier, unless its oldest may stand for them already.
+    pub fn follow(&mut self, earlier: &Self) {
+        if self.0.len() < OUTAGES_MAX {
+            let own = std::mem::take(&mut self.0);
+            let before = earlier.0.iter().take_while(|it| own.front().is_none_or(|first| it.0 < first.0));
+            for &(time_ms, outage_ms) in before.chain(&own) {
+                self.note(WaveTime { time_ms, clocks: None, outage_ms }, u64::MAX);
+            }
         }
     }
 

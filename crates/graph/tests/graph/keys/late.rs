@@ -5,6 +5,7 @@ use super::rig::{KeyedRig, per};
 use crate::mended_invoices::{Meter, day};
 use crate::rig::reactor;
 use serde_json::{Value as Json, json};
+use wavefront_graph::{SeriesQuery, WaveTime};
 
 fn divided(inputs: &[&str], divisor: i64) -> Json {
     per("meter", reactor("net", "linear", inputs, json!({"weights": vec![1; inputs.len()], "divisor": divisor})))
@@ -118,6 +119,56 @@ fn a_window_or_a_peak_of_a_division_is_the_same_by_key() {
         };
         assert_eq!(shown, [json!(right), json!({"7": right})], "{kind}");
     }
+}
+
+#[test]
+fn an_outage_is_no_part_of_any_age_to_a_reactor_that_is_added_later() {
+    let spaces = [None, Some("meter")];
+    for (space, first_space, is_removed) in itertools::iproduct!(spaces, spaces, [false, true]) {
+        let mut rig =
+            KeyedRig::new(&[json!({"name": "first", "per": first_space}), json!({"name": "load", "per": space})]);
+        let after_outage = |hours| WaveTime { outage_ms: HOUR, ..WaveTime::from(NOW + hours * HOUR) };
+        rig.write("load", 7, 5, Some(NOW)).wave(NOW).wave(after_outage(1));
+        let change = if is_removed { json!({"remove": ["first"]}) } else { json!({"sources": [source("other")]}) };
+        edit(&mut rig, change, NOW + HOUR).wave(after_outage(2));
+        let mut stale = reactor("stale", "stale_count", &["load"], json!({"ms": 600}));
+        stale["per"] = json!(space);
+        let shown = |rig: &KeyedRig| space.map_or(rig.json("stale"), |_| rig.json("stale")["7"].take());
+        assert_eq!(shown(edit(&mut rig, json!({"reactors": [stale]}), NOW + 2 * HOUR + 599)), 0);
+        assert_eq!(shown(edit(&mut rig, json!({"sources": [source("more")]}), NOW + 2 * HOUR + 600)), 1);
+    }
+}
+
+#[test]
+fn a_series_has_an_undated_amount_where_the_clocks_stood() {
+    for (space, name) in itertools::iproduct!([None, Some("meter")], ["events", "bill"]) {
+        let mut signals =
+            [json!({"name": "events", "merge": "sum"}), reactor("bill", "bill", &["price", "events"], Json::Null)];
+        signals.iter_mut().for_each(|signal| signal["per"] = json!(space));
+        let mut rig = KeyedRig::new(&[&signals[..], &[price(1)]].concat());
+        let set_back = WaveTime::from(NOW + DAY).then(NOW + DAY + 1, NOW);
+        rig.wave(NOW + DAY).write("events", 7, 5, None).wave(set_back);
+        let growth = |from_ms: u64| {
+            let (graph, times) = (rig.whole.graph(), from_ms..from_ms + HOUR);
+            let query = SeriesQuery::new(graph, rig.id(name), space.map(|_| 7), times, Some(HOUR)).unwrap();
+            let (page, _) = rig.whole.extract(&query).page(Default::default()).unwrap();
+            Json::from_iter(page.keys.iter().flat_map(|(_, rows)| rows).map(|row| json!(row.value.as_json())))
+        };
+        assert_eq!([NOW, NOW + DAY].map(growth), [json!([5]), json!([])], "{space:?} {name}");
+    }
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_bill_that_has_come_to_floats_shows_the_same_whenever_a_reading_came() {
+    let shown = [false, true].map(|is_late| {
+        let flat = reactor("flat", "tariff", &[], json!({"zone": "UTC", "price": 30}));
+        let mut rig = meters(&[flat, each("bill", "bill", &["flat", "used"]), invoice("bill")]);
+        (!is_late).then(|| rig.write("dial", 7, 1140, Some(THEN + 2 * DAY)).wave(NOW));
+        edit(&mut rig, json!({"retune": [{"name": "flat", "params": {"price": 30.5}}]}), NOW + 1);
+        rig.write("dial", 7, 1140, Some(THEN + 2 * DAY)).wave(NOW + 2).json("bill")
+    });
+    assert_eq!(shown[0], shown[1], "an open bug");
 }
 
 #[test]

@@ -26,6 +26,10 @@ impl<N: Number> Legacy<N> {
         Some(old.map(|old| Box::new(Self { old: Some(old.into()), until_ms: u64::MAX, ..Self::default() })))
     }
 
+    pub fn history(&self) -> (&History, u64) {
+        (&self.prices, self.until_ms)
+    }
+
     /// Whether it has nothing more to tell.
     pub fn is_spent(&self) -> bool {
         self.old.is_none() && self.until_ms == 0 && self.amounts.is_empty()
