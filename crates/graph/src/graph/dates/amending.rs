@@ -345,7 +345,14 @@ impl<'a> Amending<'a> {
             false => {
                 let times = |list: &[SignalId], input: &SignalId| list.iter().filter(|it| *it == input).count();
                 let is_set = |it: &&SignalId| times(then, it) != times(now, it) || naming.inputs.contains(it);
-                own.iter().filter(|it| !is_set(it)).chain(now.iter().filter(is_set)).copied().collect()
+                // What is set for an input is so for all that have had its name.
+                let names = then.iter().chain(now).chain(&naming.inputs).filter(is_set).map(|&it| self.part_name(it));
+                let names = BTreeSet::from_iter(names.take_while(|_| self.new.rule_set() >= RuleSet::Five));
+                own.iter()
+                    .filter(|it| !is_set(it) && !names.contains(self.part_name(**it)))
+                    .chain(now.iter().filter(is_set))
+                    .copied()
+                    .collect()
             }
         };
         let (kind, params) = (setup.kind.name.clone(), crate::graph::order::params_text(&params.into()));
@@ -370,6 +377,10 @@ impl<'a> Amending<'a> {
     /// The lookup that replaces one, and goes on with its past.
     fn next_lookup(&self, was: SignalId) -> Option<SignalId> {
         self.successors.get(&was).copied().filter(|&id| self.new.looks_up(id))
+    }
+
+    fn part_name(&self, id: SignalId) -> &str {
+        id.index().checked_sub(self.new.len()).map_or_else(|| self.new.name(id), |place| &self.annals.retired[place])
     }
 
     /// The new id of a part of a price.

@@ -96,6 +96,21 @@ fn a_late_mapping_between_two_forgotten_prices_makes_a_bill_unknown() {
 }
 
 #[test]
+fn a_part_of_a_price_counts_once_however_often_it_has_been_replaced() {
+    let tariff = reactor("energy", "tariff", &[], json!({"zone": "UTC", "price": 10}));
+    let gross = reactor("gross", "sum", &["energy", "price"], Json::Null);
+    let replace = |kind| json!({"reactors": [reactor("energy", kind, &["spot"], Json::Null)]});
+    for (second, bill) in [(replace("max"), 2100), (json!({"rewire": [{"name": "gross", "remove": ["energy"]}]}), 100)]
+    {
+        let spot = json!({"name": "spot", "initial": 20});
+        let mut rig =
+            meters(&[spot, price(1), tariff.clone(), gross.clone(), each("bill", "bill", &["gross", "used"])]);
+        edit(&mut rig, replace("min"), NOW + 1).edit(second, Some(THEN), NOW + 2).unwrap();
+        assert_eq!(rig.wave(NOW + 2).json("bill"), json!({"7": bill}));
+    }
+}
+
+#[test]
 fn a_window_or_a_peak_of_a_division_is_the_same_by_key() {
     for kind in ["window", "peak", "count"] {
         let params = if kind == "count" { Json::Null } else { json!({"ms": HOUR}) };

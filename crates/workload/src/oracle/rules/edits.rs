@@ -32,6 +32,7 @@ impl Facts {
     /// Adds what this graph says of the signal to what earlier ones have said. Its inputs have had their turn.
     pub fn define(&mut self, graph: &Graph, id: SignalId, date: EditDate, is_added: bool) {
         let (new, kind) = (self.timeless(graph, id), standard_kind(graph, id));
+        let namesakes = self.namesakes_of_set_inputs(graph, id, is_added);
         let (form, old) = (new.form.newest().clone(), &mut self.definitions[id.index()]);
         if is_added {
             let replaced = std::mem::replace(old, new);
@@ -56,7 +57,7 @@ impl Facts {
                     old.form.amend(date.onset(), |then| with_plan(then, place, plan));
                 }
             } else if before != form {
-                old.form.amend(date.onset(), |then| patched(then, &before, &form, kind, new.is_float));
+                old.form.amend(date.onset(), |then| patched(then, [&before, &form], &namesakes, kind, new.is_float));
             }
             if let Some(price) = old.price.as_mut().filter(|price| *price.newest() != form.inputs[0]) {
                 price.set(date.onset(), form.inputs[0]);
@@ -66,6 +67,19 @@ impl Facts {
             old.start = new.start;
         }
         self.rewire(graph, id, &form, date);
+    }
+
+    /// The reactor's inputs of any time that have the name of one which the edit adds or takes away.
+    fn namesakes_of_set_inputs(&self, graph: &Graph, id: SignalId, is_added: bool) -> Vec<SignalId> {
+        let (forms, name) =
+            (&self.definitions[id.index()].form, |it: &SignalId| Some(&self.definitions.get(it.index())?.name));
+        let (old, new) = (&forms.newest().inputs[..], graph.inputs(id));
+        if is_added || old == new || graph.rule_set() < wavefront_graph::RuleSet::Five {
+            return Vec::new();
+        }
+        let times = |list: &[SignalId], input| list.iter().filter(|&it| it == input).count();
+        let set = Vec::from_iter(old.iter().chain(new).filter(|it| times(old, *it) != times(new, *it)).map(name));
+        forms.all().flat_map(|form| &form.inputs).filter(|it| set.contains(&name(it))).copied().collect()
     }
 
     fn timeless(&self, graph: &Graph, id: SignalId) -> Definition {
@@ -100,6 +114,7 @@ impl Facts {
             false => Rule::new(kind, &params, is_float),
         };
         Definition {
+            name: graph.name(id).into(),
             role,
             is_total: matches!(role, Role::Source(Merge::Sum) | Role::Adds | Role::Relays),
             has_increments: matches!(rule, Rule::Meters(_))
@@ -142,7 +157,15 @@ impl Facts {
         let is_unused = |id: SignalId| self.is_blank(id) && !self.definitions[id.index()].counts_as_used;
         let had =
             Vec::from_iter(listings.iter().filter(|it| it.weights.all().any(|it| !it.is_empty())).map(|it| it.input));
+        // A total without amounts may have had values as a level. Those were updates to a reader of its values.
+        let has_had_values = |id: SignalId| {
+            reader.role != Role::Follows
+                && reader.role != Role::Relays
+                && reader.takes_values_of(&self.definitions[id.index()])
+                && !self.updates(id).meters.is_empty()
+        };
         let onset = |input: SignalId| match is_unused(input)
+            && !has_had_values(input)
             && !self.definitions[input.index()].was_lost
             && self.definitions[input.index()].replaces.filter(|was| had.contains(was)).is_none_or(is_unused)
         {
@@ -192,7 +215,7 @@ fn with_plan(then: &Form, place: usize, plan: SignalId) -> Form {
 }
 
 /// What held `then`, with the params and inputs in which `after` differs from `before`.
-fn patched(then: &Form, before: &Form, after: &Form, kind: &str, is_float: bool) -> Form {
+fn patched(then: &Form, [before, after]: [&Form; 2], namesakes: &[SignalId], kind: &str, is_float: bool) -> Form {
     let (Some(old), Some(new)) = (before.params.as_object(), after.params.as_object()) else { return after.clone() };
     let mut params = then.params.as_object().cloned().unwrap_or_default();
     params.retain(|name, _| new.contains_key(name) || !old.contains_key(name));
@@ -207,9 +230,12 @@ fn patched(then: &Form, before: &Form, after: &Form, kind: &str, is_float: bool)
         _ if old == new => own.clone(),
         "linear" if own.len() != old.len() || old.len() != new.len() => return after.clone(),
         "linear" => (0..own.len()).map(|at| if old[at] == new[at] { own[at] } else { new[at] }).collect(),
-        "sum" | "min" | "max" | "sum_known" | "count_known" => {
-            own.iter().filter(|it| !is_set(it)).chain(new.iter().filter(is_set)).copied().collect()
-        }
+        "sum" | "min" | "max" | "sum_known" | "count_known" => own
+            .iter()
+            .filter(|it| !is_set(it) && !namesakes.contains(it))
+            .chain(new.iter().filter(is_set))
+            .copied()
+            .collect(),
         _ => new.clone(),
     };
     let weights = params.get("weights").and_then(|weights| weights.as_array());
