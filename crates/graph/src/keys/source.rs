@@ -35,6 +35,8 @@ pub(super) struct SourceRules {
     retain_ms: Option<u64>,
     /// The sources whose amounts it prices or maps, rising.
     pub meters: Vec<SignalId>,
+    /// Each value of a mapping holds until the next, so none waits for its end.
+    drops_ends: bool,
     rule_set: RuleSet,
 }
 
@@ -44,7 +46,8 @@ impl SourceRules {
         let retain_ms = graph.retain_ms(id).filter(|_| !graph.is_price_source(id));
         let (merge, initial, name) = (graph.merge(id), graph.initial(id).clone(), graph.name(id).into());
         let meters = graph.meters_of_price(id).to_vec();
-        Self { rules, merge, initial, name, tracks, retain_ms, meters, rule_set: graph.rule_set() }
+        let drops_ends = graph.is_mapping(id) && graph.rule_set() >= RuleSet::Five;
+        Self { rules, merge, initial, name, tracks, retain_ms, meters, drops_ends, rule_set: graph.rule_set() }
     }
 
     /// Those who read prices and mappings go by their changes.
@@ -100,6 +103,9 @@ pub(crate) struct SourcePart {
     pub(super) outages: Outages,
     #[serde(skip)]
     must_note_horizon: bool,
+    /// It has held intervals since before it became a mapping.
+    #[serde(skip)]
+    must_drop_ends: bool,
     /// The keys of a `sum` source whose values still have a former `initial`.
     #[serde(skip)]
     retuned: Vec<u64>,
@@ -129,6 +135,11 @@ impl SourcePart {
 
     pub fn held(&self) -> Option<&crate::source::HeldFacts> {
         Some(&self.book.unusual.as_ref()?.held)
+    }
+
+    fn held_intervals(&self) -> impl Iterator<Item = &crate::store::Datum> {
+        let all = self.held().into_iter().flat_map(|held| held.keys().flat_map(|key| held.within(key, 0..=u64::MAX)));
+        all.filter(|datum| datum.span_ms > 0)
     }
 
     pub fn tracks(&self) -> &Tracks {
@@ -172,7 +183,8 @@ impl SourcePart {
 
     /// The time of the clocks at which the first held fact is due.
     pub(super) fn due_ms(&self) -> Option<u64> {
-        if self.must_note_horizon || !self.retuned.is_empty() { Some(0) } else { self.book.first_due_ms() }
+        let is_outdated = self.must_note_horizon || self.must_drop_ends || !self.retuned.is_empty();
+        if is_outdated { Some(0) } else { self.book.first_due_ms() }
     }
 
     pub(super) fn kept(&self, has_values: bool) -> Kept {
@@ -211,6 +223,7 @@ impl SourcePart {
         }
         self.tracks.set(&source.tracks, source.rules.rule_set, series, standing);
         self.must_note_horizon = source.rules.expiry.is_some() && !self.book.has_noted_horizon();
+        self.must_drop_ends = source.drops_ends && self.held_intervals().next().is_some();
         self.tracked = self.tracks.sorts().map(|of| (of, Amounts::default())).collect();
     }
 
@@ -222,6 +235,14 @@ impl SourcePart {
             self.given.push((key, Some(self.total(key, writing.source))));
         }
         self.book.note_horizon(&writing.intake());
+        if std::mem::take(&mut self.must_drop_ends) {
+            for held in Vec::from_iter(self.held_intervals().cloned()) {
+                self.book.unusual().held.remove(held.place());
+                let (key, at_ms, value, revision) = (held.key, held.time_ms, held.value, held.tag);
+                let fact = Fact { key, at_ms, until_ms: None, value, revision, is_replaced: false };
+                self.take(fact, Sender::default(), &mut writing);
+            }
+        }
         self.book.release(&mut writing.intake());
     }
 
@@ -250,6 +271,7 @@ impl SourcePart {
     }
 
     fn take(&mut self, fact: Fact, sender: Sender, writing: &mut Writing) {
+        let fact = Fact { until_ms: fact.until_ms.filter(|_| !writing.source.drops_ends), ..fact };
         self.has_withdrawals |= fact.value.is_none();
         match fact.until_ms.map_or(fact.at_ms, |until_ms| until_ms.saturating_sub(1))
             < writing.source.horizon_ms(writing.time)
