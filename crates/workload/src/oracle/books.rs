@@ -35,6 +35,8 @@ fn for_each_of(all: &mut [Updates], ids: &[SignalId], visit: impl Fn(usize, &mut
 #[derive(Default)]
 pub struct Books {
     pub facts: Facts,
+    /// Those from version 5 on, each with its start and its end.
+    pub outages: Vec<(u64, u64)>,
     /// In this wave, every result is worked out from all the facts.
     pub is_afresh: bool,
     /// Of the founding, and of each edit.

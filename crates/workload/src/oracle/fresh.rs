@@ -79,6 +79,9 @@ impl Freshness {
     }
 
     pub fn judge(&mut self, view: &View) -> Verdict {
+        if view.is_start {
+            self.outages.clone_from(&view.books().outages);
+        }
         let (now_ms, outage_ms) = (view.now.time_ms, if view.is_start { 0 } else { view.time.outage_ms });
         self.outages.extend((outage_ms > 0).then(|| (now_ms - outage_ms, now_ms)));
         self.is_open |= view.now.date_ms != now_ms || self.outages.len() > 64;

@@ -362,6 +362,8 @@ impl Oracle {
         self.written = match memory {
             Memory::Tallies(tallies) => tallies.write(batches, reach, updates),
             Memory::Facts(books) => {
+                let is_noted = time.outage_ms > 0 && graph.rule_set() >= wavefront_graph::RuleSet::Five;
+                books.outages.extend(is_noted.then(|| (time.time_ms - time.outage_ms, time.time_ms)));
                 books.release(graph, *now);
                 let mut updates = batches.iter().flat_map(updates).collect();
                 if let Some(witness) = self.witness.as_ref().filter(|_| graph.has_keys()) {

@@ -88,6 +88,9 @@ impl<N: Number> Census<N> {
     ) -> &Roll<N> {
         let (Self { outages, roll }, facts, view) = (self, inputs.facts(), inputs.wires.names.key());
         let now_ms = wave.time_ms();
+        if facts.is_edit_wave() {
+            outages.follow(&facts.graph().outages());
+        }
         outages.note(wave.moment.time, ms.unwrap_or(u64::MAX));
         // A start has no time by which to tell an age.
         if wave.is_start() {

@@ -11,6 +11,7 @@ use wavefront_graph::{Merge, SignalId, Value};
 
 #[derive(Clone, Default)]
 pub struct Definition {
+    pub name: String,
     pub role: Role,
     pub is_total: bool,
     pub has_increments: bool,
