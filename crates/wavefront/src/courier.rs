@@ -7,7 +7,7 @@ use serde_json::Value;
 use std::time::{Duration, Instant};
 use ureq::Body;
 use ureq::http::{Response, StatusCode};
-use wavefront_core::Status;
+use wavefront_core::{Health, Status};
 use wavefront_node::ErrorBody;
 
 /// Outlasts a failover.
@@ -29,6 +29,18 @@ impl Courier {
         let advertised = report.status.nodes.iter().map(|it| &it.http);
         let nodes = given.iter().map(|it| &it.http).chain(advertised).map(|http| first.at(http)).collect();
         Ok(Self { nodes, status: report.status, is_in_doubt: false })
+    }
+
+    /// With the status of a node that hears the leader, and so knows the members.
+    pub fn in_touch(given: &[Remote]) -> Result<Self> {
+        let began = Instant::now();
+        loop {
+            let courier = Self::new(given)?;
+            if courier.status.health != Health::CutOff || began.elapsed() > RETRY_FOR {
+                return Ok(courier);
+            }
+            std::thread::sleep(RETRY_PAUSE);
+        }
     }
 
     pub fn ask<T: DeserializeOwned>(&mut self, route: &str, body: &Value) -> Result<T> {

@@ -5,6 +5,7 @@ use crate::courier::Courier;
 use anstream::println;
 use anyhow::Result;
 use std::process::ExitCode;
+use wavefront_core::Health;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -15,10 +16,11 @@ pub struct Args {
 }
 
 pub fn run(Args { node, target }: Args) -> Result<ExitCode> {
-    let mut courier = Courier::new(&target.nodes()?)?;
+    let mut courier = Courier::in_touch(&target.nodes()?)?;
     // Of two nodes with one name, the one that is down is meant. Its id spares the other when this is sent again.
     let named = courier.status.nodes.iter().filter(|member| member.name == node);
-    let id = named.min_by_key(|member| member.up).filter(|_| courier.status.ready).map(|member| member.id.clone());
+    let is_known = courier.status.health != Health::CutOff;
+    let id = named.min_by_key(|member| member.up).filter(|_| is_known).map(|member| member.id.clone());
     courier.order("drain", &serde_json::json!({ "node": node, "id": id }))?;
     println!("{node} is drained, and has left the cluster");
     Ok(ExitCode::SUCCESS)

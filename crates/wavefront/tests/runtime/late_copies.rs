@@ -2,7 +2,7 @@
 
 use crate::common::{Cluster, Http, PATIENCE, WAVEFRONT, diamond, eventually, run};
 use serde_json::{Value, json};
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::{Arc, Mutex};
@@ -146,4 +146,32 @@ fn a_late_drain_or_dismissal_spares_the_node_that_came_later() {
     evict(&mut cluster);
     recorder.replay();
     assert_eq!(node.get("/v1/status")["evicted"][0]["name"], "n3");
+}
+
+/// Without the id, a copy that follows the node's leaving is told that no node has that name.
+#[test]
+fn a_drain_that_begins_in_an_election_names_the_id_of_its_node() {
+    let cluster = Cluster::start(1);
+    let mut status = cluster.node(0).get("/v1/status");
+    let (id, listener) = (status["id"].clone(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = listener.local_addr().unwrap().to_string();
+    let node = thread::spawn(move || {
+        for (nth, stream) in listener.incoming().enumerate() {
+            let mut stream = BufReader::new(stream.unwrap());
+            let head = Vec::from_iter((&mut stream).lines().map(Result::unwrap).take_while(|line| !line.is_empty()));
+            let mut body = vec![];
+            if head[0].starts_with("POST") {
+                stream.read_until(b'}', &mut body).unwrap();
+            }
+            (status["ready"], status["health"]) = (json!(nth > 0), json!(if nth > 0 { "healthy" } else { "cut_off" }));
+            stream.get_mut().write_all(format!("HTTP/1.0 200 OK\r\n\r\n{status}").as_bytes()).unwrap();
+            if !body.is_empty() {
+                return body;
+            }
+        }
+        unreachable!("it listens for ever")
+    });
+    let drain = Command::new(WAVEFRONT).args(["drain", "n0", "--http", &address]).output();
+    assert!(drain.unwrap().status.success());
+    assert_eq!(serde_json::from_slice::<Value>(&node.join().unwrap()).unwrap()["id"], id);
 }
