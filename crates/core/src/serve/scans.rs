@@ -36,6 +36,8 @@ struct Scan {
     is_settled: bool,
     /// Some runner may keep a share for it.
     has_shares: bool,
+    /// All runners must take the same wave: those of several cells, and twins of which one may take over later pages.
+    is_exact: bool,
     sources: Vec<Source>,
 }
 
@@ -122,6 +124,7 @@ impl Scans {
             course: None,
             is_settled: false,
             has_shares: false,
+            is_exact: cells.len() > 1,
             sources: cells.into_iter().map(|(cell, sought)| Source::new(cell, sought)).collect(),
         };
         self.0.insert(id.token, scan);
@@ -206,6 +209,10 @@ impl Scan {
         let Ok(nth) = self.sources.binary_search_by_key(&cell, |source| source.cell) else { return Ok(()) };
         let source = &mut self.sources[nth];
         match reply {
+            ScanReply::Page(ScanPage { wave, next: Some(_), .. }) if !self.is_exact => {
+                self.is_exact = true;
+                self.start_anew(cx, wave);
+            }
             ScanReply::Page(ScanPage { wave, time_ms, place, next, bytes }) => {
                 if source.page.is_none() && source.next == Some(place) && source.bears_out(from, (bytes.clone(), next))
                 {
@@ -216,7 +223,7 @@ impl Scan {
                 }
             }
             // Each try aims further ahead, until its orders reach every cell in time.
-            ScanReply::Passed(reached) if !source.has_begun() => {
+            ScanReply::Passed(reached) if !source.has_begun() || (source.next.is_some() && !self.is_settled) => {
                 self.start_anew(cx, reached + (1 << self.id.attempt.min(10)))
             }
             ScanReply::Passed(_) | ScanReply::Lost => source.nodes.retain(|&node| node != from),
@@ -269,7 +276,7 @@ impl Scan {
     }
 
     fn ask(&mut self, Surroundings { cx, cluster_state, .. }: &mut Surroundings) -> Result<(), Option<Refusal>> {
-        let (view, wave, is_exact) = (&cluster_state.view, self.wave.unwrap_or(0), self.sources.len() > 1);
+        let (view, wave, is_exact) = (&cluster_state.view, self.wave.unwrap_or(0), self.is_exact);
         for source in self.sources.iter_mut().filter(|source| source.page.is_none()) {
             let (Some(place), cell) = (source.next, source.cell) else { continue };
             let is_due = source.asked.as_mut().is_none_or(|asked| asked.try_again(cx.mono_us(), cx.allow(RETRY)));
@@ -278,7 +285,6 @@ impl Scan {
                 continue;
             }
             let (request, count) = if source.has_begun() {
-                source.nodes.retain(|&node| view.is_up(node));
                 (
                     ScanRequest::Page { cell, wave, place },
                     if repeats < 2 && !source.is_compared { 1 } else { usize::MAX },
@@ -291,10 +297,12 @@ impl Scan {
                 let order = Order { course: view.course(), cell, sought: source.sought.clone(), wave, is_exact };
                 (ScanRequest::Open(order.into()), usize::MAX)
             };
-            if source.nodes.len() <= usize::from(source.is_compared) && source.has_begun() {
+            // One that is silent now may be the only one left later.
+            let up = || source.nodes.iter().filter(|&&node| !source.has_begun() || view.is_up(node));
+            if up().count() <= usize::from(source.is_compared) && source.has_begun() {
                 return Err(Some(unavailable("the nodes that held the wave of this read are gone")));
             }
-            let awaited = Vec::from_iter(source.nodes.iter().filter(|node| !source.copies.contains_key(node)));
+            let awaited = Vec::from_iter(up().filter(|node| !source.copies.contains_key(node)));
             if awaited.is_empty() && source.copies.len() > 1 {
                 return Err(Some(unavailable("no two copies of this series agree: a price is not deterministic")));
             }
