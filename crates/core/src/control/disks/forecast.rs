@@ -140,7 +140,7 @@ impl Leader {
 
     /// A drain writes all state again, and fewer members each hold a larger share. That must fit, also beside a named
     /// sink's history.
-    pub(in crate::control) fn check_drain(&self, cx: &Context, name: &str) -> Result<(), Refusal> {
+    pub(in crate::control) fn check_drain(&mut self, cx: &Context, name: &str) -> Result<(), Refusal> {
         let roster = &self.membership.roster;
         let is_meant = |member: &Member| member.profile.name == name && member.is_staying();
         let Some(leaver) = roster.members.iter().position(is_meant) else { return Ok(()) };
@@ -182,12 +182,15 @@ impl Leader {
             let is_keeper = are_all_keepers || self.placement.keepers.contains(id);
             !fits_drain(disk, state, state_ks, recut, is_keeper)
         };
+        let Some(sink) = self.sink_behind_floor().filter(|_| disks().filter(lacks_room).count() > minority).cloned()
+        else {
+            return Ok(());
+        };
         // Each checkpoint leaves behind a sink that keeps up, but only until its next commit.
-        let lately_ms = self.sequencer.time_ms.saturating_sub(cx.allow(PROMISE) / 1000);
-        let is_overdue = self.checkpoints.unowed_through() < self.checkpoints.floor_at(lately_ms);
-        match self.sink_behind_floor().filter(|_| is_overdue && disks().filter(lacks_room).count() > minority) {
-            Some(sink) => Err(Refusal::SinkBehind(sink.clone())),
-            None => Ok(()),
+        let floor = self.checkpoints.floor_at(self.sequencer.time_ms.saturating_sub(cx.allow(PROMISE) / 1000));
+        match self.retention.sink_backlog.holds_up_drain(cx.mono_us(), self.checkpoints.unowed_through(), floor) {
+            true => Err(Refusal::SinkBehind(sink)),
+            false => Ok(()),
         }
     }
 

@@ -9,6 +9,9 @@ use crate::types::timeout::PROMISE;
 use crate::types::{Micros, Wave};
 use std::collections::BTreeMap;
 
+/// Sinks that all commit within this time of a drain's refusal let it begin. Writes may wait as long for their next commits.
+const DRAIN_ROUND_US: Micros = 120_000_000;
+
 #[derive(Default)]
 pub struct SinkBacklog {
     /// The sink that is furthest behind. And since when any has been overdue.
@@ -17,6 +20,8 @@ pub struct SinkBacklog {
     refuses_writes: bool,
     /// A new leader knows none of this at first.
     pub is_reviewed: bool,
+    /// When a drain was first refused for a sink, and the floor that sinks were to pass.
+    drain_round: Option<(Micros, Wave)>,
 }
 
 impl SinkBacklog {
@@ -27,6 +32,17 @@ impl SinkBacklog {
     /// The sink for which writes are refused.
     pub fn blocker(&self) -> Option<String> {
         self.furthest.clone().filter(|_| self.refuses_writes)
+    }
+
+    /// Whether sinks that need the log after `unowed_through` are in the way of a drain. Its repeats keep the first
+    /// `floor`: of sinks that commit in turn, one is always behind the latest.
+    pub fn holds_up_drain(&mut self, now_us: Micros, unowed_through: Wave, floor: Wave) -> bool {
+        let round = self.drain_round.filter(|&(since_us, _)| now_us < since_us + DRAIN_ROUND_US);
+        let (since_us, floor) = round.unwrap_or((now_us, floor));
+        if unowed_through < floor {
+            self.drain_round = Some((since_us, floor));
+        }
+        unowed_through < floor
     }
 
     /// Takes the waves up to which history must go for the state to fit once more, and for the log to grow at all.
@@ -52,5 +68,18 @@ impl SinkBacklog {
         {
             cx.warn("sink_stops_writes", format!("writes are refused until the sink {sink:?} commits or is dropped"));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refused_drain_asks_each_sink_for_one_commit_unless_that_was_long_ago() {
+        let mut backlog = SinkBacklog::default();
+        let tries = [(0, 10, 30), (4, 20, 40), (8, 30, 50), (DRAIN_ROUND_US, 30, 900)];
+        let refusals = tries.map(|(now_us, unowed, floor)| backlog.holds_up_drain(now_us, unowed, floor));
+        assert_eq!(refusals, [true, true, false, true]);
     }
 }
