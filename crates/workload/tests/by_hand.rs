@@ -91,3 +91,16 @@ fn a_back_dated_move_divides_a_rise_between_two_tenants() {
     desk.read("dial", 20, None, Some(1500));
     assert_eq!([desk.get("old"), desk.get("new")], [500, 100]);
 }
+
+#[test]
+fn the_newest_energy_of_an_interval_is_its_own_even_if_that_is_0() {
+    for power in [0, 4] {
+        let reactors = json!([
+            {"name": "used", "kind": "energy", "inputs": ["power"]},
+            {"name": "newest", "kind": "fresh_sum", "inputs": ["used"], "params": {"ms": 3_600_000}}]);
+        let mut desk = Desk::new(&["power"], reactors);
+        let oracle = &desk.read("power", 30, None, Some(1000)).read("power", 60, Some(75), Some(power)).oracle;
+        let (newest, right) = (oracle.graph().find("newest").unwrap(), Value::Float(power as f64 / 4.0));
+        assert_eq!([oracle.value(newest), oracle.witness().unwrap().value(newest).unwrap()], [&right; 2]);
+    }
+}

@@ -244,10 +244,14 @@ impl Tracks {
     }
 
     /// What the key's last sample has added, unless that is forgotten.
-    pub fn last_gain(&self, of: Tracking, series: &Series, key: u64) -> Option<Gain> {
+    pub fn last_gain(&self, of: Tracking, series: &Series, key: u64, rule_set: RuleSet) -> Option<Gain> {
         let Some(last) = series.newest(key) else { return Some(Gain::default()) };
         match power::mean(of, &last) {
             Some(mean) => Some(Gain { pieces: vec![mean], span_ms: 0 }),
+            // An interval of 0 has no piece. What the sample before has held until then is not its own.
+            None if rule_set >= RuleSet::Five && matches!(of, Tracking::Held { .. }) && last.until_ms.is_some() => {
+                Some(Gain::default())
+            }
             None => self.newest().and_then(|newest| newest.added(key, of)).map_or(Some(Gain::default()), |it| it.gain),
         }
     }

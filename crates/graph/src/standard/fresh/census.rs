@@ -173,7 +173,10 @@ impl Feeder {
                 value if value.is_error() && facts.graph().is_source(self.id) => Err(Lack::Unkept),
                 value => N::from_value(&value).or(Err(Lack::TooWide)),
             },
-            Some(of) => tracks.last_gain(of, series, key).ok_or(Lack::Forgotten).and_then(|gain| detail.of(&gain)),
+            Some(of) => tracks
+                .last_gain(of, series, key, facts.graph().rule_set())
+                .ok_or(Lack::Forgotten)
+                .and_then(|gain| detail.of(&gain)),
         };
         Some(LastReport { heard_ms, value })
     }
