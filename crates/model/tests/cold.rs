@@ -77,7 +77,7 @@ fn a_drain_or_an_eviction_hands_over_first() {
 fn an_eviction_waits_for_no_member_that_is_given_up() {
     let command = "stripes --members 5 -k 3 --changes 0:1";
     holds(command, &[HANDED_OVER, WAITED]);
-    breaks(PROGRESS, command, &["gone-excused"]);
+    breaks(PROGRESS, command, &["gone-excused", "narrowing"]);
 }
 
 #[test]

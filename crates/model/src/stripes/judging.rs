@@ -54,11 +54,12 @@ impl Stripes {
         self.needed(joint).is_some_and(|mut codes| codes.all(fits))
     }
 
-    /// Whether too few of those that stay are left for the code. A drain then waits until the stripe has another.
-    pub(super) fn awaits_narrower_code(&self, state: &State) -> bool {
-        let [_, (n, left)] = state.sides(|node| !node.is_away());
-        let is_too_wide = |code: usize| left < holders_needed(n, self.k[code]);
-        state.change().drained > 0 && self.needed(state).is_some_and(|mut codes| codes.any(is_too_wide))
+    /// The `k` of the new code that a drain needs, if too few of those that stay are left for the saved one.
+    pub(super) fn narrower_k(&self, state: &State) -> Option<usize> {
+        let is_present = |node: &Node| !node.is_away();
+        let ([_, (n, left)], k) = (state.sides(is_present), self.k[state.saved?]);
+        let is_needed = state.change().drained > 0 && left < holders_needed(n, k) && self.keeps(Rule::Narrowing);
+        (1..k).rfind(|&k| is_needed && is_covered(state.sides(is_present), k))
     }
 
     /// Whether the new side may go on alone.

@@ -20,7 +20,7 @@ pub use self::steps::Step;
 pub const SURVIVAL: &str = "a stripe that a saved checkpoint names can be rebuilt";
 pub const TRUTH: &str = "can_lose tells the truth";
 pub const THRIFT: &str = "repair moves only what is missing";
-pub const PROGRESS: &str = "repair ends every change that the code allows, and makes all present members replicas";
+pub const PROGRESS: &str = "repair ends every change, and makes all present members replicas";
 
 /// The holders of a stripe of sealed pages
 #[derive(Parser, Clone, Debug)]
@@ -94,6 +94,8 @@ pub enum Rule {
     SilenceIsNoLoss,
     /// Before a member leaves, the holders read their fragments
     Audit,
+    /// A drain that would wait for members that are gone gives the stripe a narrower code
+    Narrowing,
     /// Repair sends a node nothing before its listing has come
     ListingFirst,
 }
@@ -119,9 +121,9 @@ impl Stripes {
     }
 
     fn heals(&self, state: &State) -> bool {
-        let state = self.healed(*state);
-        let is_behind = |node: &Node| node.has_joined() && node.word != Word::Gone && !self.is_replica(&state, node);
-        (!state.is_joint() || self.awaits_narrower_code(&state)) && state.tally(is_behind) == 0
+        let (model, state) = self.healed(*state);
+        let is_behind = |node: &Node| node.has_joined() && node.word != Word::Gone && !model.is_replica(&state, node);
+        !state.is_joint() && state.tally(is_behind) == 0
     }
 }
 

@@ -161,6 +161,18 @@ impl State {
         self.saved.map_or(0, |code| code + 1)
     }
 
+    /// Makes this saved code the first, which leaves room for another.
+    pub(super) fn keep_only(&mut self, code: usize) {
+        self.saved = Some(0);
+        for node in self.nodes_mut() {
+            node.fragments.swap(0, code);
+            if let Word::Holds(codes) = &mut node.word {
+                codes.swap(0, code);
+            }
+            node.drop_code(1);
+        }
+    }
+
     /// The assumption: those that have lost something, and are not yet replicas again, are a minority of each side.
     /// It limits only faults. An operator who changes the members knows nothing of it.
     pub(super) fn is_fair(&self) -> bool {

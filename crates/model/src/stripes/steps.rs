@@ -1,5 +1,7 @@
 //! What can happen to a stripe and its holders.
 
+use std::borrow::Cow;
+
 use super::state::{CODES, Fragment, Harm, Node, Role, State, Word};
 use super::{Rule, Stripes};
 
@@ -250,24 +252,28 @@ impl Stripes {
         }
     }
 
-    /// How things end if nothing more goes wrong, and those that are gone never return.
-    pub(super) fn healed(&self, mut state: State) -> State {
+    /// How things end if nothing more goes wrong, and those that are gone never return. The codes may be others by then.
+    pub(super) fn healed(&self, mut state: State) -> (Cow<'_, Self>, State) {
         let present = Vec::from_iter((0..state.count).filter(|&node| state.all[node].word != Word::Gone));
-        let mut attempt = |step| state = self.take(&state, step).unwrap_or(state);
-        attempt(Step::ReadCatalog);
-        attempt(Step::Save);
-        for &node in &present {
-            (0..self.k.len()).for_each(|_| attempt(Step::Scrub { node }));
-            attempt(Step::Report { node });
-            attempt(Step::Audit { node });
+        let checks =
+            |&node: &usize| [Step::Scrub { node }, Step::Scrub { node }, Step::Report { node }, Step::Audit { node }];
+        let repairs = |codes: usize| {
+            present.iter().flat_map(move |&node| (0..codes).map(move |code| Step::Repair { node, code }))
+        };
+        let mut model = Cow::Borrowed(self);
+        model.attempt(&mut state, [Step::ReadCatalog, Step::Save]);
+        model.attempt(&mut state, present.iter().flat_map(checks).chain(repairs(model.k.len())));
+        if let Some((saved, k)) = state.saved.zip(self.narrower_k(&state)) {
+            model.to_mut().k = vec![self.k[saved], k];
+            state.keep_only(saved);
+            let deposits = present.iter().map(|&node| Step::Deposit { node });
+            model.attempt(&mut state, deposits.chain([Step::Write, Step::Save]));
         }
-        for &node in &present {
-            (0..self.k.len()).for_each(|code| attempt(Step::Repair { node, code }));
-        }
-        attempt(Step::Finish);
-        for &node in &present {
-            (0..self.k.len()).for_each(|code| attempt(Step::Repair { node, code }));
-        }
-        state
+        model.attempt(&mut state, [Step::Finish].into_iter().chain(repairs(model.k.len())));
+        (model, state)
+    }
+
+    fn attempt(&self, state: &mut State, steps: impl IntoIterator<Item = Step>) {
+        steps.into_iter().for_each(|step| *state = self.take(state, step).unwrap_or(*state));
     }
 }
