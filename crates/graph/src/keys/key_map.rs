@@ -195,6 +195,7 @@ mod tests {
         };
         let (mut map, mut twin, mut model) = (KeyMap::default(), KeyMap::default(), BTreeMap::new());
         for round in 0..1200 {
+            let shared = (round % 3 == 0).then(|| (map.clone(), save(&map, false), model.clone()));
             // It fills and empties by turns.
             for _ in 0..rng.random_range(0..1 << (round % 7)) {
                 let key = rng.random_range(0..300) << 55;
@@ -209,6 +210,10 @@ mod tests {
             assert_eq!(save(&twin, true), saved);
             for restored in [&aside, &saved].map(restore) {
                 assert_eq!(BTreeMap::from_iter(restored.iter().map(|(key, row)| (key, row.clone()))), model);
+            }
+            if let Some((clone, bytes, rows)) = shared {
+                assert_eq!(BTreeMap::from_iter(clone.iter().map(|(key, row)| (key, row.clone()))), rows);
+                assert_eq!(save(&clone, false), bytes);
             }
             if rng.random_ratio(1, 5) {
                 twin = restore(&saved);

@@ -394,7 +394,7 @@ fn run(seed: u64) {
 #[test]
 #[expect(clippy::disallowed_methods, reason = "a sweep names its seeds")]
 fn groups_are_a_function_of_the_facts() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..6".into());
+    let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
