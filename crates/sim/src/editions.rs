@@ -18,6 +18,9 @@ const SPARE_NAME: &str = "sim/spare";
 /// Clients know sources by their numbers in the first graph, which does not have the spare.
 pub(crate) const SPARE: SignalId = SignalId(u32::MAX);
 
+const MISFIT_DRAWS_MAX: usize = 20;
+const MISFIT_BACK_MS: u64 = 3_600_000;
+
 /// Who draws the changes.
 #[derive(Clone, Copy)]
 pub(crate) enum Editor {
@@ -34,6 +37,8 @@ pub(crate) struct Editions {
     pub applies: Vec<Apply>,
     /// The edit and the `from_ms` of each of those.
     pub edits: Vec<(Edit, Option<u64>)>,
+    /// A request to try before the first. Every cluster must refuse it for its date.
+    pub misfit: Option<Apply>,
     /// The names that only later graphs have. Every sink asks for them too.
     pub later_names: BTreeSet<String>,
     has_keyed: bool,
@@ -58,11 +63,13 @@ impl Editions {
                     let has_spare = (changes.len() - number) % 2 == 1;
                     let mut drawn = std::iter::repeat_with(|| draw(old, number, has_spare, editor, random));
                     let is_fair = |new: &Graph| {
-                        // Some dates are refused however much is kept, as for a signal that the edit replaces.
-                        let all = |_| Kept { has_updates: true, ..Kept::default() };
                         let edited = old.edited_from(&old.edit_to(new), from_ms);
-                        !(has_dates && adds_a_forgetful_price(old, new))
-                            && edited.is_ok_and(|edited| edited.graph.judge(old, u64::MAX, all).is_ok())
+                        // A new invoice needs a date of its own.
+                        let keeps_invoices =
+                            new.ids().all(|id| new.kind(id) != "invoice" || new.predecessor(id, old).is_some());
+                        keeps_invoices
+                            && !(has_dates && adds_a_forgetful_price(old, new))
+                            && edited.is_ok_and(|edited| !is_refused(old, &edited.graph, true))
                     };
                     drawn.find(is_fair).expect("the draws never end")
                 }
@@ -81,7 +88,21 @@ impl Editions {
         }
         let has_keyed =
             graphs.iter().any(|(graph, _)| graph.has_keys() || graph.ids().any(|id| graph.value_type(id).is_keyed()));
-        Ok(Self { graphs, applies, edits, later_names, has_keyed })
+        Ok(Self { graphs, applies, edits, misfit: None, later_names, has_keyed })
+    }
+
+    /// Few of the drawn changes are such. For a later graph, the answer would depend on when the earlier changes came.
+    pub fn draw_misfit(&mut self, editor: Editor, random: &mut Random) {
+        let (old, base) = &self.graphs[0];
+        self.misfit = (0..MISFIT_DRAWS_MAX).find_map(|_| {
+            let edit = old.edit_to(&draw(old, self.graphs.len(), false, editor, random));
+            let (dated, undated) =
+                (old.edited_from(&edit, Some(unix_ms(0) - MISFIT_BACK_MS)).ok()?, old.edited_from(&edit, None).ok()?);
+            let is_for_date =
+                |is_used| is_refused(old, &dated.graph, is_used) && !is_refused(old, &undated.graph, is_used);
+            (is_for_date(false) && is_for_date(true))
+                .then(|| Apply::new(*base, &edit, &dated, dated.plan.drops_state.clone()))
+        });
     }
 
     pub fn name(&self, signal: SignalId) -> &str {
@@ -98,6 +119,11 @@ impl Editions {
     pub fn has_spare(&self, edition: usize) -> bool {
         self.graphs[edition].0.find(SPARE_NAME).is_some()
     }
+}
+
+/// Some dates are refused however much is kept, as for a signal that the edit replaces.
+fn is_refused(old: &Graph, edited: &Graph, has_updates: bool) -> bool {
+    edited.judge(old, u64::MAX, |_| Kept { has_updates, ..Kept::default() }).is_err()
 }
 
 /// Whether the price of a bill that stays gains a source with a short memory, which would mostly leave that bill unknown.

@@ -11,20 +11,23 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use wavefront_core::Progress;
 use wavefront_graph::guard::Watch;
-use wavefront_graph::{Error, GraphSpec, Kinds, Level, Reactor, ReactorSpec, Result, SignalId, Updates, View, Wave};
+use wavefront_graph::{Error, Graph, GraphSpec, Kinds, Level, Merge, Reactor, ReactorSpec, Result, SignalId};
+use wavefront_graph::{SourceSpec, Update, Updates, Value, View, Wave};
+use wavefront_workload::KeyedTraffic;
 
 pub(crate) const PANICS: &str = "sim_panics";
 pub(crate) const FAILS_BY_KEY: &str = "sim_fails_by_key";
 const HANGS: &str = "sim_hangs";
+const HANGS_BY_KEY: &str = "sim_hangs_by_key";
 const DIFFERS: &str = "sim_differs";
 const ERRS: &str = "sim_errs";
 const SPOILS: &str = "sim_spoils";
 const LINGERS: &str = "sim_lingers";
 /// The kinds that a cluster is right to quarantine.
-pub(crate) const STOPPABLE: [&str; 5] = [HANGS, DIFFERS, ERRS, SPOILS, LINGERS];
+pub(crate) const STOPPABLE: [&str; 6] = [HANGS, HANGS_BY_KEY, DIFFERS, ERRS, SPOILS, LINGERS];
 
 /// Whether it has a reactor whose copies are meant to differ.
-pub(crate) fn has_differing(graph: &wavefront_graph::Graph) -> bool {
+pub(crate) fn has_differing(graph: &Graph) -> bool {
     graph.own_kinds().contains(DIFFERS)
 }
 
@@ -98,6 +101,37 @@ impl Reactor for Hangs {
         }
         input.value()
     }
+}
+
+/// Adds up its updates, and would never return from [`POISON`].
+#[derive(Default, Serialize, Deserialize)]
+struct HangsByKey(i64);
+
+const POISON: i64 = 666_666;
+
+impl Reactor for HangsByKey {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        if input.updates().any(|update| update == POISON) {
+            hang();
+        }
+        self.0 = input.updates().fold(self.0, i64::wrapping_add);
+        Ok(self.0)
+    }
+}
+
+fn poisoned_source(number: usize) -> String {
+    format!("sim/hostile/poisoned/{number}")
+}
+
+/// The updates on which keys hang, each with the second of the traffic at which it is due.
+pub(crate) fn poison(plan: &GraphPlan, graph: &Graph) -> Vec<(f64, Update)> {
+    let update =
+        |((number, &at), key)| Some((at, Update::new(graph.find(&poisoned_source(number))?, key, Value::Int(POISON))));
+    plan.hanging_keys_at.iter().enumerate().zip(KeyedTraffic::keys(u64::MAX)).filter_map(update).collect()
 }
 
 /// Repeats its input until a given time, and from then on adds a number that differs from machine to machine.
@@ -248,7 +282,7 @@ pub(crate) fn watch_for_hangs<T>(setting: Setting, job: impl FnOnce() -> T) -> (
 pub(crate) fn may_hang(editions: &Editions, signals: &[SignalId]) -> bool {
     editions.graphs.iter().any(|(graph, _)| {
         // Only its own reader reads a hostile reactor.
-        let hangs = |&signal: &SignalId| graph.kind(signal) == HANGS;
+        let hangs = |&signal: &SignalId| [HANGS, HANGS_BY_KEY].contains(&graph.kind(signal));
         let is_own = |&signal: &SignalId| graph.own_kinds().contains(graph.kind(signal));
         let relies = |signal: &SignalId| is_own(signal) || graph.inputs(*signal).iter().any(is_own);
         let waits = |signal: &SignalId| hangs(signal) || graph.inputs(*signal).iter().any(hangs);
@@ -258,6 +292,21 @@ pub(crate) fn may_hang(editions: &Editions, signals: &[SignalId]) -> bool {
             false => waits(&signal),
         })
     })
+}
+
+/// A reactor of this keyed source, and the sum of its keys.
+fn by_key(name: String, kind: &str, source: &SourceSpec) -> [ReactorSpec; 2] {
+    let reactor = |name, kind: &str, per, input| ReactorSpec {
+        name,
+        kind: kind.into(),
+        per,
+        inputs: vec![input],
+        params: json!(null),
+    };
+    [
+        reactor(format!("{name}/all"), "group_sum", None, name.clone()),
+        reactor(name, kind, source.per.clone(), source.name.clone()),
+    ]
 }
 
 /// Each hostile reactor reads a source, and is itself read together with another, so that its errors travel.
@@ -293,17 +342,16 @@ pub(crate) fn add(plan: &GraphPlan, spec: &mut GraphSpec, kinds: Kinds, random: 
     let keyed = Vec::from_iter(spec.sources.iter().filter(|source| source.value_type == "int" && source.per.is_some()));
     for number in 0..plan.failing_by_key {
         let Some(source) = keyed.choose(random) else { break };
-        let name = format!("sim/hostile/by_key/{number}");
-        let reactor = |name, kind: &str, per, input| ReactorSpec {
-            name,
-            kind: kind.into(),
-            per,
-            inputs: vec![input],
-            params: json!(null),
-        };
-        spec.reactors.push(reactor(format!("{name}/all"), "group_sum", None, name.clone()));
-        spec.reactors.push(reactor(name, FAILS_BY_KEY, source.per.clone(), source.name.clone()));
+        spec.reactors.extend(by_key(format!("sim/hostile/by_key/{number}"), FAILS_BY_KEY, source));
+    }
+    let space = keyed.first().and_then(|source| source.per.clone());
+    for name in (0..plan.hanging_keys_at.len()).filter(|_| space.is_some()).map(poisoned_source) {
+        let source = SourceSpec { per: space.clone(), ..SourceSpec::new(name, "int", Merge::Last, json!(null)) };
+        spec.reactors.extend(by_key(format!("{}/sum", source.name), HANGS_BY_KEY, &source));
+        spec.sources.push(source);
     }
     let kinds = kinds.kind::<Spoils>(SPOILS).kind::<FailsByKey>(FAILS_BY_KEY).kind::<Errs>(ERRS);
+    // Nodes tell each other their kinds, so one more would shift the timing of every recorded seed.
+    let kinds = if plan.hanging_keys_at.is_empty() { kinds } else { kinds.kind::<HangsByKey>(HANGS_BY_KEY) };
     kinds.kind::<Panics>(PANICS).kind::<Hangs>(HANGS).kind::<Differs>(DIFFERS).kind::<Lingers>(LINGERS)
 }

@@ -9,7 +9,9 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::sync::Arc;
 use wavefront_graph::{Graph, GraphSpec, Kinds, ReactorSpec, SignalId, Update, Value};
-use wavefront_workload::{Accounts, Dater, Draw, KeyedAccounts, KeyedTraffic, Schedule, Size, Traffic, Workload};
+use wavefront_workload::{
+    Accounts, Dater, Draw, KeyedAccounts, KeyedTraffic, Schedule, Size, Traffic, Workload, billing,
+};
 
 /// The first sink of generated traffic follows at most this many signals.
 const SINK_SIGNALS_MAX: usize = 1_000;
@@ -85,7 +87,8 @@ impl<'a> Setup<'a> {
             (Some(spec), _) => (spec.clone(), None),
             (None, Some(file)) => (GraphSpec::load(file)?, None),
             (None, None) => {
-                let Workload { graph, calm, storm, day } = generate(&scenario.graph, seed, scenario.seconds);
+                let Workload { mut graph, calm, storm, day } = generate(&scenario.graph, seed, scenario.seconds);
+                add_billing(scenario, seed, &mut graph);
                 (graph, Some([calm, storm, day]))
             }
         };
@@ -122,7 +125,10 @@ impl<'a> Setup<'a> {
             Shape::Keyed if is_generated => Editor::Keyed(keyed_accounts(&scenario.graph, seed)),
             _ => Editor::Any,
         };
-        let editions = Editions::new(&graph, &scenario.graph.changes, (has_dates, editor), &mut random)?;
+        let mut editions = Editions::new(&graph, &scenario.graph.changes, (has_dates, editor), &mut random)?;
+        if scenario.graph.refused_changes {
+            editions.draw_misfit(editor, &mut stream(seed, "misfits", 0));
+        }
         Ok(Self { kinds, graph, editions, sink_signals: sink_signals.into(), writers, seed, load })
     }
 
@@ -157,6 +163,8 @@ impl<'a> Setup<'a> {
     fn even(&self, scenario: &Scenario, sources: &[SignalId], reader: Option<&Reader>) -> impl Iterator<Item = Batch> {
         let (mut random, mut at_s) = (stream(self.seed, "traffic", 0), 0.0);
         let plan @ TrafficPlan { keys, dated, intervals, .. } = &scenario.traffic;
+        let (mut exchanges, mut poison) =
+            (stream(self.seed, "exchanges", 1), hostile::poison(&scenario.graph, &self.graph));
         let mut dater = Dater::new(*intervals);
         let mut keyed = self
             .graph
@@ -193,9 +201,31 @@ impl<'a> Setup<'a> {
                     own.or(update.value).map(|it| self.graph.admit(source, it).unwrap_or_else(|e| panic!("{e}")));
                 update
             };
-            let updates = (0..plan.batch).map(update).collect();
+            let mut updates = Vec::from_iter((0..plan.batch).map(update));
+            for update in updates.iter_mut().filter(|_| exchanges.random_bool(plan.exchanges)) {
+                retire(&self.graph, update);
+            }
+            updates.extend(poison.extract_if(.., |&mut (due_s, _)| due_s <= at_s).map(|(_, update)| update));
             Some(Batch { at: from_seconds(at_s.min(1e9)), writer: random.random_range(0..plan.writers), updates })
         })
+    }
+}
+
+fn add_billing(Scenario { graph: plan, traffic, .. }: &Scenario, seed: u64, spec: &mut GraphSpec) {
+    let [mut invoices, mut latches] = ["invoices", "latches"].map(|name| stream(seed, name, 1));
+    (0..plan.invoices).for_each(|number| billing::add_invoice(spec, &format!("sim/invoice/{number}"), &mut invoices));
+    (0..plan.latches).for_each(|number| billing::add_latch(spec, &format!("sim/latch/{number}"), &mut latches));
+    if traffic.exchanges > 0.0 {
+        billing::allow_exchanges(spec);
+    }
+}
+
+/// Makes a meter's reading say that it was taken out.
+fn retire(graph: &Graph, update: &mut Update) {
+    let is_metered = graph.readers(update.source).iter().any(|&it| ["register", "energy"].contains(&graph.kind(it)));
+    if is_metered && update.value.is_some() {
+        let code = Draw { source: update.source, key: update.key, value: billing::NO_METER }.to_update(graph);
+        (update.value, update.steps) = (code.value, None);
     }
 }
 

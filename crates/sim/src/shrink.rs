@@ -65,6 +65,10 @@ fn candidates(Shrunk { scenario, violation }: &Shrunk) -> Vec<Scenario> {
     }
     try_out(&|s| (s.graph.panicking, s.graph.hanging_at) = (0, Vec::new()));
     try_out(&|s| s.graph.unsavable_at.clear());
+    try_out(&|s| s.graph.hanging_keys_at.clear());
+    try_out(&|s| s.graph.invoices = 0);
+    try_out(&|s| s.graph.latches = 0);
+    try_out(&|s| s.traffic.exchanges = 0.0);
     try_out(&|s| s.graph.erring.clear());
     try_out(&|s| (s.graph.differing_at, s.graph.slow_replays) = (Vec::new(), Vec::new()));
     try_out(&|s| s.clients = Clients { sinks: 0, rewinding: 0, named: 0, crowd: 0, visits_per_s: 0.0, ..s.clients });

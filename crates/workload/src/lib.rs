@@ -9,5 +9,5 @@ mod shapes;
 mod traffic;
 
 pub use oracle::{Oracle, edited_engine, whole_engine};
-pub use shapes::{Accounts, KeyedAccounts, Shape, Size, Workload, chain, halvard, mesh, metering, scramble};
+pub use shapes::{Accounts, KeyedAccounts, Shape, Size, Workload, billing, chain, halvard, mesh, metering, scramble};
 pub use traffic::{Dater, Draw, KeyedTraffic, Phase, Schedule, Stream, StreamSchedule, Targets, Traffic, TrafficError};

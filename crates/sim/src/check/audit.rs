@@ -175,9 +175,12 @@ impl Auditor<'_> {
                 started.map_err(|message| violation(Promise::Deterministic, at, message))?;
                 self.fresh.clone_from(&fresh);
             }
-            for (reactor, (_, cause)) in ledger.quarantines.iter().filter(|(_, (from, _))| *from == wave) {
+            for ((reactor, key), (_, cause)) in ledger.quarantines.iter().filter(|(_, (from, _))| *from == wave) {
                 let Some(reactor) = self.graph.find(reactor) else { continue };
-                oracle.quarantine(reactor, cause);
+                match *key {
+                    Some(key) => oracle.quarantine_key(reactor, key, cause),
+                    None => oracle.quarantine(reactor, cause),
+                }
                 shadows
                     .on_quarantine(self.graph, reactor, wave, cause)
                     .map_err(|message| violation(Promise::Deterministic, at, message))?;
@@ -213,6 +216,8 @@ impl Auditor<'_> {
             }
             let mut series = ledger.series.iter().filter(|it| it.wave == wave && withheld.is_empty());
             series.try_for_each(|tabled| tabled.check(&oracle))?;
+            let mut scans = ledger.scans.iter().filter(|it| it.wave == wave && withheld.is_empty());
+            scans.try_for_each(|scan| scan.check(&oracle))?;
             let values = Values { wave, time_ms, oracle: &oracle };
             if let Some(broken) = self.invariants.iter().find(|invariant| !(invariant.holds)(&values)) {
                 return Err(violation(Promise::Invariant, at, format!("{:?} is not true in wave {wave}", broken.name)));

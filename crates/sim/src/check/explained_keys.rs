@@ -16,14 +16,21 @@ type Subject<'a> = (&'a Account, SignalId, Read);
 enum Read {
     All,
     Key(u64),
-    /// The members of this group, by this mapping.
+    /// The members of this group of this `group_sum`.
     Group(SignalId, u64),
+}
+
+/// How things stood before the wave, by signal and key.
+pub(crate) struct Before {
+    values: BTreeMap<(SignalId, u64), Value>,
+    /// Of the groups that are explained.
+    shares: BTreeMap<(SignalId, u64), BTreeMap<u64, Option<Value>>>,
 }
 
 /// The wave that the oracle has just run.
 struct Run<'a> {
     oracle: &'a Oracle,
-    before: &'a BTreeMap<(SignalId, u64), Value>,
+    before: &'a Before,
     updates: &'a [(SignalId, Written)],
 }
 
@@ -59,7 +66,7 @@ impl Run<'_> {
             return Read::All;
         };
         if is_group {
-            return Read::Group(mapping, key);
+            return Read::Group(reactor, key);
         }
         let was_read =
             |&(other, at_ms): &(u64, u64)| target(self.oracle.reading_at(mapping, key, at_ms)) == Some(other);
@@ -68,15 +75,27 @@ impl Run<'_> {
         to.filter(is_alone).map_or(Read::All, Read::Key)
     }
 
-    /// A group's members are those before the wave, those after it, and those as of their updates' dates.
+    /// Floats that are only cut otherwise may differ by their roundings.
+    fn has_moved_share(&self, id: SignalId, group: u64, key: u64) -> bool {
+        let before = self.before.shares.get(&(id, group)).and_then(|shares| shares.get(&key));
+        match (before, self.oracle.shares(id, group).get(&key)) {
+            (Some(Some(Value::Float(old))), Some(Some(Value::Float(new)))) => (old - new).abs() > 1e-9 * old.abs(),
+            (old, new) => old != new,
+        }
+    }
+
+    /// A group's members are those before the wave, those after it, those as of their updates' dates, and all whose
+    /// share in it has changed: a rise or a late mapping reaches beyond its date.
     fn covers(&self, read: Read, key: u64) -> bool {
         match read {
             Read::All => true,
             Read::Key(own) => key == own,
-            Read::Group(mapping, group) => {
+            Read::Group(id, group) if self.has_moved_share(id, group, key) => true,
+            Read::Group(id, group) => {
+                let mapping = self.oracle.graph().inputs(id)[0];
                 let dated = self.dated(mapping).filter(|&(other, _)| other == key);
                 let past = dated.filter_map(|(_, at_ms)| self.oracle.reading_at(mapping, key, at_ms)).map(Some);
-                past.chain([self.before.get(&(mapping, key)), self.oracle.key_value(mapping, key)])
+                past.chain([self.before.values.get(&(mapping, key)), self.oracle.key_value(mapping, key)])
                     .any(|mapped| target(mapped).unwrap_or(u64::MAX) == group)
             }
         }
@@ -142,7 +161,12 @@ impl Explained {
         }
         let graph = oracle.graph();
         let values = |id| oracle.key_values(id).map(move |(&key, value)| ((id, key), value.clone()));
-        self.keys_before.get_or_init(|| graph.parted_ids().flat_map(values).collect());
+        let shares = |id| oracle.key_values(id).map(move |(&group, _)| ((id, group), oracle.shares(id, group)));
+        let explained = self.found.signals.iter().filter_map(|it| graph.find(&it.name));
+        self.keys_before.get_or_init(|| Before {
+            values: graph.parted_ids().flat_map(values).collect(),
+            shares: explained.filter(|&id| graph.kind(id) == "group_sum").flat_map(shares).collect(),
+        });
         let accounts = self.found.signals.iter().filter_map(|it| Some((graph.find(&it.name)?, &it.before)));
         let mut plain = accounts.filter(|&(id, _)| graph.per(id).is_none());
         plain.try_for_each(|(id, before)| self.check_shown(oracle, id, Read::All, before))
@@ -159,7 +183,7 @@ impl Explained {
         let run = Run { oracle, before: self.keys_before.get().expect("it was checked before the wave"), updates };
         for (Account { name, before, value, causes, steady, updates: told, .. }, id, own) in self.accounts(&run)? {
             if graph.per(id).is_some() {
-                self.check_keys(name, own, before, |key| run.before.get(&(id, key)))?;
+                self.check_keys(name, own, before, |key| run.before.values.get(&(id, key)))?;
             }
             self.check_shown(oracle, id, own, value)?;
             for &input in graph.inputs(id) {

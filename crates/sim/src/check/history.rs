@@ -18,7 +18,7 @@ pub(crate) struct Explained {
     /// If it is of the last change: the signal has had no later one up to this wave.
     pub steady_through: Wave,
     /// The oracle's values before the wave. Only the wave decides which keys are explained.
-    pub keys_before: OnceLock<BTreeMap<(SignalId, u64), Value>>,
+    pub keys_before: OnceLock<super::explained_keys::Before>,
 }
 
 pub(crate) struct Exported {

@@ -1,13 +1,13 @@
 //! Everything that clients sent and heard.
 
 use super::time::{TIME_ERROR_MS_MAX, Times};
-use super::{Explained, Exported, Tabled};
+use super::{Explained, Exported, Scan, Tabled};
 use crate::clients::FIRST_SINK;
 use crate::report::Promise;
 use crate::scenario::Scenario;
 use crate::time::{Micros, unix_ms};
 use crate::world::{Health, Stage};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -40,6 +40,9 @@ pub(super) struct Sighting {
     pub frame: Arc<Frame>,
 }
 
+/// A reactor, or one key of it.
+type Stopped = (String, Option<u64>);
+
 #[derive(Default)]
 pub(crate) struct Ledger {
     /// The newest wave that any client has heard of.
@@ -48,8 +51,9 @@ pub(crate) struct Ledger {
     pub heard_at: Micros,
     /// When the last reactor that was given longer than the default time-out runs out of time.
     pub hang_ends_at: Micros,
-    /// When the last fault began. One that takes a runner starts its time-outs again.
-    pub fault_at: Micros,
+    /// The nodes on which a reactor has hung, and when a fault last struck one. That starts its time-outs again.
+    pub hung_on: BTreeSet<usize>,
+    pub hang_struck_at: Micros,
     /// When jobs have waited for pages, if the settings make the caches too small for them. In order of beginning.
     /// One in the background, as a replay is, comes with its node and holds up only that node's sinks.
     pub page_waits: Vec<(std::ops::Range<Micros>, Option<usize>)>,
@@ -60,6 +64,7 @@ pub(crate) struct Ledger {
     pub logged: super::logged::Logged,
     pub explanations: Vec<Explained>,
     pub series: Vec<Tabled>,
+    pub scans: Vec<Scan>,
     pub archives: Vec<Exported>,
     pub(super) writers: Vec<Writer>,
     /// Each change that was confirmed: a wave in which it was in force, and its number.
@@ -69,12 +74,12 @@ pub(crate) struct Ledger {
     pub(super) silences: Vec<Sighting>,
     /// Each wave's `time_ms`, and when that was first heard.
     pub(super) times: BTreeMap<Wave, (u64, Micros)>,
-    /// By reactor: the wave from which it is quarantined, and why.
-    pub(super) quarantines: BTreeMap<String, (Wave, String)>,
-    /// By reactor, the waves that the status calls withheld.
-    pub(super) withheld: BTreeMap<String, Range<Wave>>,
-    /// By reactor, the first wave of a quarantine that withheld nothing. A later one may reach back past it.
-    pub(super) openly_stopped: BTreeMap<String, Wave>,
+    /// The wave from which each is quarantined, and why.
+    pub(super) quarantines: BTreeMap<Stopped, (Wave, String)>,
+    /// The waves that the status calls withheld.
+    pub(super) withheld: BTreeMap<Stopped, Range<Wave>>,
+    /// The first wave of a quarantine that withheld nothing. A later one may reach back past it.
+    pub(super) openly_stopped: BTreeMap<Stopped, Wave>,
     /// The last wave of each stretch that a leader has set out to withhold. A refusal may come before the status.
     pub withheld_ends: Vec<Wave>,
     /// Each receipt that named a newer wave than all before it, and when it came.
@@ -186,10 +191,10 @@ impl Ledger {
         }
     }
 
-    /// How much of this time a writer, or a sink on this node, is excused for pages. A fetch in a loop is still late.
-    pub fn waited_for_pages(&self, mut times: std::ops::Range<Micros>, sinks_node: Option<usize>) -> Micros {
-        const EXCUSED_MAX: Micros = 5 * crate::time::SECOND;
-        let waits = self.page_waits.iter().filter(|(_, node)| node.is_none() || *node == sinks_node);
+    /// How much of this time a sink on this node is excused for pages, which is a known issue.
+    pub fn waited_for_pages(&self, mut times: std::ops::Range<Micros>, sinks_node: usize) -> Micros {
+        const EXCUSED_MAX: Micros = super::LAG_MAX;
+        let waits = self.page_waits.iter().filter(|(_, node)| node.is_none_or(|node| node == sinks_node));
         let within = |(wait, _): &(std::ops::Range<Micros>, _)| {
             let (start, end) = (wait.start.max(times.start), wait.end.min(times.end));
             times.start = times.start.max(end);
@@ -253,7 +258,8 @@ impl Ledger {
 
     /// The status is where users, too, learn from which wave on a reactor is an error.
     pub fn on_quarantines(&mut self, quarantines: &[QuarantineStatus]) {
-        for QuarantineStatus { reactor, from_wave, withheld_through_wave, cause, .. } in quarantines {
+        for QuarantineStatus { reactor, key, from_wave, withheld_through_wave, cause, .. } in quarantines {
+            let reactor = (reactor.clone(), *key);
             self.withheld.extend(withheld_through_wave.map(|end| (reactor.clone(), *from_wave..end)));
             self.openly_stopped.extend(withheld_through_wave.is_none().then(|| (reactor.clone(), *from_wave)));
             self.quarantines.insert(reactor.clone(), (*from_wave, cause.clone()));

@@ -23,7 +23,7 @@ impl<'a> Withheld<'a> {
         let mut withheld = Self::default();
         for (name, (_, cause)) in &ledger.quarantines {
             if ledger.withheld.get(name).is_some_and(|waves| waves.contains(&wave)) {
-                let mut found = Vec::from_iter(graph.find(name));
+                let mut found = Vec::from_iter(graph.find(&name.0));
                 while let Some(signal) = found.pop() {
                     found.extend(graph.readers(signal).iter().filter(|_| !withheld.has(signal)));
                     withheld.signals.insert(signal);

@@ -3,14 +3,12 @@
 use super::{Call, Clients, Purpose, Response, VISITOR};
 use crate::editions::SPARE;
 use crate::report::Promise;
+use crate::scenario::Scenario;
 use crate::time::{MILLISECOND, Micros, SECOND, from_seconds};
-use crate::world::{ClientEnv, Due};
+use crate::world::{ClientEnv, Due, Health};
 use rand::Rng;
 use wavefront_core::{Refusal, Reply, RequestId};
 use wavefront_graph::{Update, Value};
-
-/// The refusals of an edit without a date that end as the clocks go on.
-const TOO_EARLY: [&str; 3] = ["have been set back", "lies ahead of the clocks", "has been removed: make it from"];
 
 const TURN: Micros = 100 * MILLISECOND;
 const PATIENCE: Micros = 4 * SECOND;
@@ -22,6 +20,7 @@ pub(super) struct Operator {
     /// How many changes are known to be in force, and how many may be.
     applied: usize,
     sent: usize,
+    is_misfit_refused: bool,
     /// The open call, and when it was made.
     call: Option<(RequestId, Micros)>,
     /// When a change was last refused as too early, and how many changes were not in force then.
@@ -37,12 +36,22 @@ pub(super) enum Step {
     Apply {
         may_drop: bool,
     },
+    /// A change that needs what no cluster keeps.
+    Misapply,
     /// `since` is the oldest graph that a node which follows the leader could have had.
     Write {
         seq: u64,
         was_saved: bool,
         since: usize,
     },
+}
+
+/// Whether it is a refusal that ends as the clocks go on, and can be true. A removed meter may have a reading ahead.
+fn is_too_early(cause: &str, scenario: &Scenario, health: &Health) -> bool {
+    let has_dates = scenario.traffic.dated + scenario.traffic.odd > 0.0;
+    let is_of_removal =
+        ["lies ahead of the clocks", "has been removed: make it from"].iter().any(|it| cause.contains(it));
+    (is_of_removal && has_dates) || (!health.clocks_trusted && (is_of_removal || cause.contains("have been set back")))
 }
 
 impl Clients<'_> {
@@ -77,6 +86,12 @@ impl Clients<'_> {
     /// The first try may leave out the permission to drop state.
     fn apply(&mut self, env: &mut ClientEnv) {
         let next = self.operator.applied + 1;
+        if let Some(misfit) = self.setup.editions.misfit.as_ref().filter(|_| !self.operator.is_misfit_refused) {
+            let node = self.any_node(env);
+            let id = self.call(env, VISITOR, node, Call::Apply(misfit.clone()), Purpose::Change(Step::Misapply));
+            self.operator.call = Some((id, env.stage.now));
+            return;
+        }
         let mut apply = self.setup.editions.applies[next - 1].clone();
         let may_drop = self.operator.sent == next || self.random.random() || apply.drop_state.pop().is_none();
         self.operator.sent = if may_drop { next } else { next - 1 };
@@ -111,7 +126,7 @@ impl Clients<'_> {
 
     pub(super) fn on_step_answered(&mut self, env: &mut ClientEnv, step: Step, node: usize, response: Response) {
         let (operator, editions) = (&mut self.operator, &self.setup.editions);
-        operator.call.take_if(|_| matches!(step, Step::Apply { .. }));
+        operator.call.take_if(|_| matches!(step, Step::Apply { .. } | Step::Misapply));
         let reply = match &response {
             Response::Lost
             | Response::Reply(Reply::Refused(
@@ -133,9 +148,18 @@ impl Clients<'_> {
             }
             // It is tried again until the clocks have caught up.
             (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause)))
-                if TOO_EARLY.iter().any(|it| cause.contains(it)) =>
+                if is_too_early(cause, self.scenario, env.health) =>
             {
+                env.stage.counters.add("change_put_off");
                 operator.put_off = Some((env.stage.now, self.scenario.graph.changes.len() - operator.applied));
+            }
+            (Step::Misapply, Reply::Refused(Refusal::Invalid(_))) => {
+                env.stage.counters.add("dated_change_refused");
+                operator.is_misfit_refused = true;
+            }
+            (Step::Misapply, _) => {
+                let message = format!("n{node} answered a change that needs what is not kept with \"{response}\"");
+                env.stage.violate(Promise::GlitchFree, message);
             }
             (Step::Apply { .. }, _) => {
                 let message = format!("n{node} answered change {} with \"{response}\"", operator.applied + 1);
@@ -157,6 +181,11 @@ impl Clients<'_> {
                 env.stage.violate(Promise::ExactlyOnce, message);
             }
         }
+    }
+
+    /// Whether a change has come between a scan's request and its wave. A driver then asks again.
+    pub(super) fn is_overtaken(&self, refusal: &Refusal) -> bool {
+        self.operator.sent > 0 && matches!(refusal, Refusal::Invalid(cause) if cause == "the graph has changed")
     }
 
     /// When a change was last refused as too early, and by when it and those behind it are due.

@@ -5,6 +5,7 @@
 mod changes;
 mod guides;
 mod inquiries;
+mod scans;
 mod series;
 mod sinks;
 mod visits;
@@ -31,6 +32,7 @@ pub(crate) struct Clients<'a> {
     scenario: &'a Scenario,
     setup: &'a Setup<'a>,
     random: Random,
+    scan_random: Random,
     batches: Peekable<Batches<'a>>,
     /// When the traffic began, and when it ends.
     traffic_span: [Micros; 2],
@@ -79,6 +81,7 @@ impl<'a> Clients<'a> {
             scenario,
             setup,
             random: stream(seed, "clients", 0),
+            scan_random: stream(seed, "scans", 1),
             batches: setup.batches().peekable(),
             traffic_span: [0, from_seconds(scenario.seconds)],
             seats: Vec::new(),

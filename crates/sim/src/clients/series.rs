@@ -53,6 +53,7 @@ impl Clients<'_> {
     ) {
         match response {
             Response::Lost | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)) => {}
+            Response::Reply(Reply::Refused(refusal)) if self.is_overtaken(&refusal) => {}
             Response::Reply(Reply::Found(Finding::Scanned(scanned)))
                 if scanned.wave == tabled.wave || (scanned.wave > tabled.wave && tabled.pages.is_empty()) =>
             {

@@ -313,15 +313,6 @@ impl Clients<'_> {
             }
         };
         env.stage.counters.add("write_refused_for_a_sink");
-        // A refusal names one sink, and a drain is seldom repeated. Sinks that committed in turn would always be behind.
-        for other in (0..self.sinks.len()).filter(|&other| is_drain && other != index) {
-            let sink = &self.sinks[other];
-            let is_behind =
-                sink.habit == Habit::Named && sink.offered.is_some() && sink.logic.position() > sink.committed();
-            if let Some(wave) = sink.logic.position().filter(|_| is_behind) {
-                self.commit(env, other, wave, node);
-            }
-        }
         let sink = &mut self.sinks[index];
         let first = sink.blamed.filter(|&(_, last)| now < last + LAG_MAX).map_or(now, |(first, _)| first);
         sink.blamed = Some((first, now));
@@ -424,13 +415,14 @@ impl Clients<'_> {
         let Some((wave, acknowledged_at)) = env.ledger.first_receipt_after(sink.logic.position()) else { return };
         let waited = now - acknowledged_at.max(sink.owed_since);
         let graph = &self.scenario.graph;
-        let hangs = (graph.hanging_at.len() + graph.slow_replays.len()).max(1) as Micros;
+        let hangs = (graph.hanging_at.len() + graph.hanging_keys_at.len() + graph.slow_replays.len()).max(1) as Micros;
         let excused = hangs * TIMEOUTS_PER_HANG * self.scenario.settings.reactor_timeout_ms * MILLISECOND;
-        let lag = waited.min(now - sink.hung_until).max(waited.min(now - env.ledger.fault_at).saturating_sub(excused));
+        let lag =
+            waited.min(now - sink.hung_until).max(waited.min(now - env.ledger.hang_struck_at).saturating_sub(excused));
         if waited > LAG_MAX && lag <= LAG_MAX {
             env.stage.counters.add("sink_late_behind_a_hang");
         }
-        let for_pages = if lag > LAG_MAX { env.ledger.waited_for_pages(now - lag..now, Some(sink.node)) } else { 0 };
+        let for_pages = if lag > LAG_MAX { env.ledger.waited_for_pages(now - lag..now, sink.node) } else { 0 };
         if for_pages > 0 {
             env.stage.counters.add("sink_late_behind_small_caches");
         }

@@ -2,16 +2,17 @@
 
 use super::inquiries::Errand;
 use super::{Call, Clients, Purpose, Response, VISITOR};
-use crate::check::Tabled;
+use crate::check::{Scan, Tabled};
 use crate::report::Promise;
 use crate::scenario::node_name;
 use crate::time::{Micros, SECOND, from_seconds};
-use crate::world::{ClientEnv, Due};
+use crate::world::{ClientEnv, Due, Health};
 use rand::Rng;
 use std::sync::Arc;
 use wavefront_core::{Command, Refusal, Reply, RequestId, Wave};
 use wavefront_graph::SignalId;
 
+const NO_SUCH_NODE: &str = "no node is called";
 const CROWD_READS: usize = 40;
 const RETRY_INTERVAL: Micros = 2 * SECOND;
 /// Further ahead than any writer gets in a run.
@@ -47,6 +48,7 @@ pub(super) enum Visit {
     Raise,
     Inquire(Box<Errand>),
     Series(Box<Tabled>),
+    Scan(Scan),
     Vouch {
         may_be_refused: bool,
     },
@@ -90,6 +92,7 @@ impl Clients<'_> {
         for (call, visit) in visit.into_iter().chain(reads) {
             self.call(env, VISITOR, node, call, Purpose::Visit(visit));
         }
+        self.scan_by_chance(env, node);
     }
 
     fn draw_read(&mut self, env: &ClientEnv, at: Option<Wave>) -> (Call, Visit) {
@@ -117,6 +120,7 @@ impl Clients<'_> {
         match visit {
             Visit::Inquire(errand) => return self.on_inquiry_answered(env, *errand, node, response),
             Visit::Series(tabled) => return self.on_series_answered(env, *tabled, node, response),
+            Visit::Scan(scan) => return self.on_scan_answered(env, scan, response),
             _ => {}
         }
         if let (Visit::Read { signals, waves, is_final }, Response::Frame(frame)) = (&visit, &response)
@@ -159,8 +163,11 @@ impl Clients<'_> {
             #[cfg(feature = "rehearsal")]
             (Visit::Raise, Reply::Refused(Refusal::Invalid(_))) => env.stage.counters.add("raise_refused"),
             (Visit::Drain(_), Reply::Done) => {}
-            (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(_))) if !env.health.is_listed(drained) => {}
-            (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(_))) => {
+            (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(cause)))
+                if cause.contains(NO_SUCH_NODE) && !env.health.is_listed(drained) => {}
+            (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(cause)))
+                if self.may_refuse_drain(env.health, drained, &cause) =>
+            {
                 env.stage.counters.add("drain_refused");
                 env.health.set_draining(drained, false);
             }
@@ -173,6 +180,14 @@ impl Clients<'_> {
             }
             (visit, _) => self.on_wrong_answer(env, &visit, node, &response),
         }
+    }
+
+    /// Whether the cause is one of the manual's, and true.
+    fn may_refuse_drain(&self, health: &Health, drained: usize, cause: &str) -> bool {
+        let lacks_room = |[least_kb, _]: [u64; 2]| least_kb * 1_000 < health.room_needed_after_drains();
+        (cause.contains(NO_SUCH_NODE) && !health.has_joined(drained))
+            || (cause.contains("the last node that is staying") && !health.has_untold_member())
+            || (cause.contains("make room") && self.scenario.machines.disk_kb.is_some_and(lacks_room))
     }
 
     fn on_wrong_answer(&self, env: &mut ClientEnv, visit: &Visit, node: usize, response: &Response) {
@@ -191,6 +206,7 @@ impl Clients<'_> {
             Visit::Resend { writer, seq } => batch(writer, format!("a repeat of the saved batch {seq}")),
             Visit::ReuseSeq { writer, seq } => batch(writer, format!("other updates under the saved seq {seq}")),
             Visit::SkipSeq { writer, saved } => batch(writer, format!("a seq far beyond the saved batch {saved}")),
+            Visit::Drain(node) => (Promise::Running, format!("a drain of n{node}")),
             _ => (Promise::Running, "a command".into()),
         }
     }

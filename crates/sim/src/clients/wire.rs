@@ -31,6 +31,7 @@ pub(crate) enum Call {
     Command(Command),
     Inquire(Inquiry),
     Series(Asked),
+    Scan(Arc<[String]>),
     Apply(Apply),
     #[cfg(feature = "rehearsal")]
     Raise(wavefront_core::Version),
@@ -60,6 +61,7 @@ impl Call {
             Self::Command(command) => Request::Command(command),
             Self::Inquire(inquiry) => Request::Inquire(inquiry),
             Self::Series(asked) => Request::Inquire(Inquiry::Series(program?.clone(), asked.query(program?.graph())?)),
+            Self::Scan(names) => Request::Inquire(Inquiry::Values(Selection::lenient(program?.clone(), names))),
             Self::Apply(apply) => Request::Apply(apply),
             #[cfg(feature = "rehearsal")]
             Self::Raise(version) => Request::Raise(version),
@@ -87,6 +89,7 @@ impl fmt::Display for Call {
             Self::Command(command) => write!(f, "command: {command:?}"),
             Self::Inquire(inquiry) => write!(f, "inquire: {inquiry:?}"),
             Self::Series(asked) => write!(f, "series: {asked:?}"),
+            Self::Scan(names) => write!(f, "scan: {names:?}"),
             Self::Apply(apply) => write!(f, "apply: graph {}", apply.graph_id()),
             #[cfg(feature = "rehearsal")]
             Self::Raise(version) => write!(f, "raise: version {version}"),

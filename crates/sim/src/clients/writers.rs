@@ -143,10 +143,7 @@ impl Clients<'_> {
         let owed_since = env.health.duty.owed_by(node).filter(|_| writer.logic.unsettled() > 0);
         writer.waiting_since = writer.waiting_since.max(owed_since.unwrap_or(now));
         let due = writer.waiting_since + SILENCE_MAX;
-        if now > due
-            && now > due + env.ledger.waited_for_pages(writer.waiting_since..now, None)
-            && env.stage.violations.is_empty()
-        {
+        if now > due && env.stage.violations.is_empty() {
             let (name, facts) = (&writer.name, env.health.duty.describe());
             let message = format!("no write was acknowledged by n{node} to {name} for 5 s, though {facts}");
             env.stage.violate(Promise::Timely, message);

@@ -6,6 +6,7 @@
 //! A failure that takes several things at once, in the right order, is too rare by chance. It gets a *pattern*: a
 //! function in a file of its own under `draw/`, and a line in [`PATTERNS`].
 
+mod billing;
 mod changes;
 mod clocks;
 mod cuts;
@@ -94,6 +95,13 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("reactors that err on one node", 8, reactors::that_err_on_one_node),
     ("two runners for compared cells", 10, reactors::on_two_runners),
     (SLEWS, 0, clocks::that_slew),
+    ("invoices", 40, billing::with_invoices),
+    ("latches", 25, billing::with_latches),
+    ("exchanges", 30, billing::with_exchanges),
+    ("scans", 50, keys::with_scans),
+    ("keys that hang", 20, keys::that_hang),
+    ("changes that are refused", 25, changes::that_are_refused),
+    ("reactors that differ beside drains", 15, reactors::that_differ_beside_drains),
 ];
 
 struct Draw(Random);
@@ -223,6 +231,7 @@ impl Draw {
             odd: self.pick(&[0.0, 0.0, 0.0, 0.01, 0.2]),
             dated: 0.0,
             intervals: 0.0,
+            exchanges: 0.0,
             days_per_s: 0.0,
         }
     }

@@ -41,6 +41,8 @@ impl Scenario {
             )])
         });
         let hangs = graph.hanging_at.iter().map(|&at| ("graph.hanging_at", at, 0.0, SECONDS_MAX));
+        let hangs =
+            hangs.chain(graph.hanging_keys_at.iter().map(|&at| ("graph.hanging_keys_at", at, 0.0, SECONDS_MAX)));
         let hangs = hangs.chain(graph.differing_at.iter().map(|&at| ("graph.differing_at", at, 0.0, SECONDS_MAX)));
         let hangs = hangs.chain(graph.erring.iter().map(|it| ("graph.erring.at", it.at, 0.0, SECONDS_MAX)));
         let hangs = hangs.chain(graph.unsavable_at.iter().map(|&at| ("graph.unsavable_at", at, 0.0, SECONDS_MAX)));
@@ -55,6 +57,8 @@ impl Scenario {
             ("graph.retain_days", graph.retain_days.into(), 1.0, 36_500.0),
             ("graph.failing_by_key", graph.failing_by_key as f64, 0.0, 1e3),
             ("graph.keyed", graph.keyed as f64, 0.0, 1e3),
+            ("graph.invoices", graph.invoices as f64, 0.0, 1e3),
+            ("graph.latches", graph.latches as f64, 0.0, 1e3),
             ("graph.panicking", graph.panicking as f64, 0.0, 1e3),
             ("traffic.updates_per_s", traffic.updates_per_s, 0.0, 1e8),
             ("traffic.batch", traffic.batch as f64, 1.0, wavefront_core::BATCH_UPDATES_MAX as f64 - 1.0),
@@ -65,12 +69,14 @@ impl Scenario {
             ("traffic.days_per_s", traffic.days_per_s, 0.0, 100.0),
             ("machines.file_ms", machines.file_ms, 0.0, SECONDS_MAX * 1e3),
             ("traffic.intervals", traffic.intervals, 0.0, 1.0),
+            ("traffic.exchanges", traffic.exchanges, 0.0, 1.0),
             ("traffic.dated", traffic.dated, 0.0, 1.0),
             ("clients.sinks", clients.sinks as f64, 0.0, 1e4),
             ("clients.rewinding", clients.rewinding as f64, 0.0, 1e4),
             ("clients.named", clients.named as f64, 0.0, 1e3),
             ("clients.crowd", clients.crowd as f64, 0.0, 1e4),
             ("clients.visits_per_s", clients.visits_per_s, 0.0, 1e4),
+            ("clients.scans", clients.scans, 0.0, 1.0),
             ("clients.pipelined", clients.pipelined, 0.0, 1.0),
             ("clients.at_leader", clients.at_leader, 0.0, 1.0),
             ("clients.delay_ms", clients.delay_ms, 0.0, DELAY_MS_MAX),

@@ -50,6 +50,8 @@ pub struct GraphPlan {
     pub failing_by_key: usize,
     /// Adds a reactor that loops for ever from each of these seconds on.
     pub hanging_at: Vec<f64>,
+    /// Adds a reactor with `per` of which one key loops for ever from each of these seconds on.
+    pub hanging_keys_at: Vec<f64>,
     /// Adds a reactor that gives another value on each node from each of these seconds on.
     pub differing_at: Vec<f64>,
     pub erring: Vec<Erring>,
@@ -59,10 +61,15 @@ pub struct GraphPlan {
     pub slow_replays: Vec<u64>,
     /// Adds this many reactors with keyed outputs.
     pub keyed: usize,
+    /// Adds this many invoices, and this many latches, to the shapes `accounts` and `keyed`.
+    pub invoices: usize,
+    pub latches: usize,
     /// The size at which tables cut their chunks, in place of the real one.
     pub chunk_bytes: Option<usize>,
     /// An operator applies these in turn, with leave to drop whatever state they drop.
     pub changes: Vec<GraphChange>,
+    /// Before the first of those, the operator may try a dated change that must be refused.
+    pub refused_changes: bool,
 }
 
 /// A reactor of which some runners give another value from a given second on, all the same one.
@@ -106,6 +113,8 @@ pub struct TrafficPlan {
     pub dated: f64,
     /// The share of those that are intervals. If there are any, some readings are withdrawn too.
     pub intervals: f64,
+    /// The share of a meter's readings which say that it was taken out. A generated graph then knows `no_meter`.
+    pub exchanges: f64,
     /// With any, the readings begin 100 days ago, and catch up by so many days in each second.
     pub days_per_s: f64,
 }
@@ -161,6 +170,8 @@ pub struct Clients {
     pub crowd: usize,
     /// Reads, repeats of old batches, and batches with a wrong `seq`.
     pub visits_per_s: f64,
+    /// The share of those that come with a scan of all keys, in a graph with key spaces.
+    pub scans: f64,
     /// The share of writers that have many batches in flight. The others have one, as over HTTP.
     pub pipelined: f64,
     /// The share of clients that start at the leader.
@@ -261,13 +272,17 @@ impl Default for GraphPlan {
             panicking: 0,
             failing_by_key: 0,
             hanging_at: Vec::new(),
+            hanging_keys_at: Vec::new(),
             differing_at: Vec::new(),
             erring: Vec::new(),
             unsavable_at: Vec::new(),
             slow_replays: Vec::new(),
             keyed: 0,
+            invoices: 0,
+            latches: 0,
             chunk_bytes: None,
             changes: Vec::new(),
+            refused_changes: false,
         }
     }
 }
@@ -285,6 +300,7 @@ impl Default for TrafficPlan {
             odd: 0.0,
             dated: 0.0,
             intervals: 0.0,
+            exchanges: 0.0,
             days_per_s: 0.0,
         }
     }
@@ -299,6 +315,7 @@ impl Default for Clients {
             commit_s: 8.0,
             crowd: 0,
             visits_per_s: 1.0,
+            scans: 0.0,
             pipelined: 1.0,
             at_leader: 0.5,
             delay_ms: 0.1,

@@ -117,7 +117,9 @@ impl World<'_> {
 
     fn announce(&mut self, fault: &Fault, nodes: &[usize], from: Option<&[usize]>) {
         self.stage.counters.add_fault(fault.action);
-        self.ledger.fault_at = self.stage.now;
+        if nodes.iter().chain(from.unwrap_or_default()).any(|node| self.ledger.hung_on.contains(node)) {
+            self.ledger.hang_struck_at = self.stage.now;
+        }
         if let Some(event) = &fault.on {
             let harm = if fault.action.loses_disk() { "disk_lost" } else { "struck" };
             self.stage.counters.add(format!("{harm}_on_{event}"));

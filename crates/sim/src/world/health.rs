@@ -338,6 +338,27 @@ impl Health {
         self.nodes[node].draining
     }
 
+    /// By the last roster that a leader made.
+    pub fn has_joined(&self, node: usize) -> bool {
+        self.latest_members.contains(&node)
+    }
+
+    /// Whether some member has surely been neither told to leave nor given up.
+    pub fn has_untold_member(&self) -> bool {
+        self.latest_members.iter().map(|&node| &self.nodes[node]).any(|it| it.is_staying() && !it.told_to_leave)
+    }
+
+    /// By the manual: three times a node's share of the state, and at worst a whole copy of the old readings.
+    pub fn room_needed_after_drains(&self) -> u64 {
+        let staying = self.count(|it| it.member && it.sound && !it.draining);
+        3 * self.share_of_state(staying) + self.members() as u64 * self.view.usage.cold_bytes
+    }
+
+    /// Of the last saved state, by the manual, for each of so many members.
+    pub(super) fn share_of_state(&self, members: usize) -> u64 {
+        self.history.state_bytes / if members <= 3 { 1 } else { (members as u64 / 4).max(2) }
+    }
+
     pub fn is_listed(&self, node: usize) -> bool {
         self.nodes[node].unlisted.is_none()
     }

@@ -209,8 +209,7 @@ impl World<'_> {
 
     /// Only on disks that the last saved state has outgrown, going by the shares in the manual.
     fn make_room_for_state(&mut self) {
-        let members = self.health.members() as u64;
-        let share = self.health.history.state_bytes / if members <= 3 { 1 } else { (members / 4).max(2) };
+        let share = self.health.share_of_state(self.health.members());
         for (node, machine) in self.machines.iter_mut().enumerate() {
             if machine.disk.grow_for_state(share) {
                 self.stage.note("disk_outgrown", || node_name(node));

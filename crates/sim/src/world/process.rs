@@ -564,6 +564,7 @@ impl World<'_> {
         let (now, promised) = (self.stage.now, Settings::default().reactor_timeout_ms * MILLISECOND);
         let has_slow_starts = !self.scenario.graph.slow_replays.is_empty();
         let crawls = |process: &Process| has_slow_starts && process.started > 0 && now < process.started + STARTING;
+        self.ledger.hung_on.insert(node);
         if timeout > promised {
             self.ledger.hang_ends_at = self.ledger.hang_ends_at.max(now + timeout);
         }

@@ -41,6 +41,7 @@ fn drawn_scenarios() {
     assert_reached(&sweep, &["spare_released", "chunks_reused"]);
     assert_reached(&sweep, &["paged_out", "page_read", "page_damaged", "page_fetched"]);
     assert_reached(&sweep, &["stripes_sealed", "stripe_repaired", "stripes_expired", "fragments_deleted"]);
+    assert_reached(&sweep, &["keys_scanned"]);
 }
 
 /// A later change to the node shifts the timing, so the neighbours of the seed that found the bug are played too.

@@ -37,12 +37,25 @@ fn so_it_is_with_ingest_shards() {
     assert!(!ends_its_audit_early(2), "a known issue");
 }
 
-/// A slow replay and a hang look alike until the time is up. The checks hold the wait to eleven time-outs.
+/// A slow replay and a hang look alike until the time is up. A wait of over eleven time-outs fails with another message.
 #[test]
-fn a_sink_waits_only_so_long_for_a_reactor_that_is_given_longer() {
+#[should_panic(expected = "a known issue")]
+fn no_sink_is_late_behind_a_reactor_that_is_given_longer() {
     let scenario = "seconds = 8
         graph.hanging_at = [3]
         clients.sinks = 8
         fault = [{ at = 3.5, do = 'kill', nodes = 'all', for = 0.1 }]";
-    assert!(sweep(scenario, 4).reached.contains_key("sink_late_behind_a_hang"));
+    assert!(!sweep(scenario, 4).reached.contains_key("sink_late_behind_a_hang"), "a known issue");
+}
+
+/// A job fetches its pages one after the other. A wait of over 2 s for those fails with another message.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn no_sink_is_late_behind_small_caches() {
+    let scenario = Scenario::from_toml(include_str!("../../../../scenarios/open/pages-after-a-restart.toml")).unwrap();
+    let simulation = Simulation::new(Kinds::standard()).scenario(scenario);
+    for seed in 363..383 {
+        let counters = simulation.run(seed, Default::default()).unwrap().counters;
+        assert_eq!(counters.get("sink_late_behind_small_caches"), 0, "a known issue");
+    }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use wavefront_graph::{GraphSpec, Kinds, Level, Reactor, Result, View, Wave};
+use wavefront_graph::{GraphSpec, Kinds, Level, Reactor, Result, Value, View, Wave};
 use wavefront_sim::{Scenario, Simulation};
 
 const GRAPH: &str = r#"
@@ -82,4 +82,28 @@ fn sinks_resume_cell_by_cell_where_the_state_is_too_large_for_one_replay() {
         .scenario(Scenario::from_toml(scenario).unwrap())
         .check(0..3);
     assert!(sweep.reached.contains_key("replayed_by_cell"));
+}
+
+#[test]
+fn invoices_latches_exchanges_and_scans_stay_right_beside_a_key_that_hangs() {
+    let scenario = r#"
+        nodes = 3
+        seconds = 10
+        graph = { shape = "keyed", reactors = 20, retain_days = 2, invoices = 1, latches = 1, hanging_keys_at = [2] }
+        traffic = { updates_per_s = 15, batch = 3, keys = 3, dated = 1, exchanges = 0.1 }
+        clients = { visits_per_s = 4, scans = 1 }
+        fault = [{ at = 6, do = "kill", nodes = "leader", for = 1 }]"#;
+    let seen = Arc::new([const { AtomicBool::new(false) }; 2]);
+    let noted = seen.clone();
+    let sweep = Simulation::new(Kinds::standard())
+        .scenario(Scenario::from_toml(scenario).unwrap())
+        .invariant("no other key stops", move |wave| {
+            noted[0].fetch_or(wave.value("sim/invoice/0").to_string().contains("quantity"), Ordering::Relaxed);
+            noted[1].fetch_or(wave.get_key("sim/latch/0", 0) == Some(true), Ordering::Relaxed);
+            let Value::Keys(changed) = wave.value("sim/hostile/poisoned/0/sum") else { return false };
+            changed.iter().all(|(key, value)| key == 0 || !value.is_some_and(|it| it.is_error()))
+        })
+        .check(0..3);
+    assert!(seen.iter().all(|it| it.load(Ordering::Relaxed)));
+    assert!(["keys_scanned", "quarantined"].iter().all(|event| sweep.reached.contains_key(*event)));
 }

@@ -1,6 +1,7 @@
 //! Keeps the facts from wave to wave, and tells what a wave has changed of a sum over them.
 
 use super::keyed::limits_of;
+use super::number::Number;
 use super::revised::Scope;
 use super::rules::definition::Definition;
 use super::rules::edits::EditDate;
@@ -9,6 +10,7 @@ use super::rules::readings::Updates;
 use super::rules::time::{Moment, NEVER, Onset};
 use super::rules::tracks::{Metering, Quantity};
 use super::rules::{Facts, News};
+use super::successions::successions;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -41,6 +43,8 @@ pub struct Books {
     pub is_afresh: bool,
     /// Of the founding, and of each edit.
     pub onsets: Vec<Onset>,
+    /// The clocks have differed from wave time in an earlier wave.
+    pub has_had_skew: bool,
     /// The sources that hold readings, and the signals that this wave has touched.
     holders: BTreeSet<SignalId>,
     touched: Vec<SignalId>,
@@ -107,12 +111,15 @@ impl Books {
                     times(stays, heirs[input.index()]) < times(old.inputs(reader), Some(input));
             }
         }
-        // A sum that replaces another goes on with its wirings.
-        let (namesakes, mut heirs) = (Vec::from_iter(new.ids().map(|id| old.find(new.name(id)))), heirs.to_vec());
-        let mut forebears = new.forebears(old, &namesakes, date.from_ms);
-        forebears.retain(|&id, _| new.kind(id) != "bill");
+        // A total that replaces another goes on with its wirings.
+        let (forebears, mut heirs) = (successions(old, &self.facts, new, date.from_ms.is_some()), heirs.to_vec());
         for (&id, was) in &forebears {
-            (heirs[was.index()], self.facts.definitions[was.index()].was_lost) = (Some(id), true);
+            let mut total = Number::ZERO;
+            if !old.rests_on_keys(*was) {
+                self.facts.growth(*was, Stretch::ALL, &|_| NEVER, &mut |part| total += part.value);
+            }
+            let definition = &mut self.facts.definitions[was.index()];
+            (heirs[was.index()], definition.was_lost, definition.inherited) = (Some(id), true, Some(total));
         }
         // What a removed running total has given stays, so it goes on with copies of the facts that it had.
         let mut copies = BTreeMap::new();
@@ -164,7 +171,7 @@ impl Books {
 
     pub fn release(&mut self, graph: &Graph, now: Moment) {
         for source in std::mem::take(&mut self.holders) {
-            self.facts.written[source.index()].release(graph.merge(source), limits_of(graph, source).1, now.date_ms);
+            self.facts.written[source.index()].release(graph.merge(source), limits_of(graph, source).1, now);
             self.note_writing(source);
         }
     }
@@ -177,7 +184,7 @@ impl Books {
             let (merge, limits) = (graph.merge(sources[place]), limits_of(graph, sources[place]));
             runs[place].iter().cloned().for_each(|update| match update {
                 Update { at_ms: None, key, value: Some(value), .. } => written.write_undated(key, value, now),
-                _ => written.write(update.into_fact().expect("a withdrawal has a date"), merge, limits, now.date_ms),
+                _ => written.write(update.into_fact().expect("a withdrawal has a date"), merge, limits, now),
             });
         });
         sources.into_iter().for_each(|source| self.note_writing(source));
@@ -309,10 +316,10 @@ impl Books {
     }
 
     pub fn end_wave(&mut self, graph: &Graph, now: Moment) {
+        self.has_had_skew |= now.skew_ms() != 0;
         self.touched.sort();
         let sources = &self.touched[..self.touched.partition_point(|&id| graph.is_source(id))];
         for_each_of(&mut self.facts.written, sources, |place, written| {
-            written.has_skewed_reading |= written.has_new_reading && now.date_ms != now.time_ms;
             written.end_wave(limits_of(graph, sources[place]).1, now.date_ms)
         });
         for id in self.touched.drain(..) {

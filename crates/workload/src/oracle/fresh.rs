@@ -16,7 +16,10 @@ pub struct Freshness {
     per_ms: u64,
     /// When each that it has lived through began and ended.
     outages: Vec<(u64, u64)>,
-    /// The oracle does not follow ages across clocks that differ from wave time, or across very many outages.
+    /// It has been added or edited since the last wave.
+    is_edited: bool,
+    /// The oracle does not follow ages across very many outages, or across an edit after the clocks were set back: a
+    /// new input's readings tell only their dates.
     is_open: bool,
 }
 
@@ -32,7 +35,14 @@ struct Heard {
 impl Freshness {
     pub fn new(kind: &str, params: &Json) -> Option<Self> {
         let (ms, per_ms) = (params["ms"].as_u64().unwrap_or(NEVER), params["per_ms"].as_u64().unwrap_or(3_600_000));
-        KINDS.contains(&kind).then(|| Self { kind: kind.into(), ms, per_ms, outages: Vec::new(), is_open: false })
+        KINDS.contains(&kind).then(|| Self {
+            kind: kind.into(),
+            ms,
+            per_ms,
+            outages: Vec::new(),
+            is_edited: true,
+            is_open: false,
+        })
     }
 
     pub fn inherit(&mut self, earlier: Self) {
@@ -52,7 +62,7 @@ impl Freshness {
             let metering = facts.definitions[id.index()].form.newest().metering();
             for &leaf in if metering.is_some() { view.graph.inputs(*id) } else { std::slice::from_ref(id) } {
                 let written = &facts.written[leaf.index()];
-                (view.graph.is_source(leaf) && !written.has_straggler && !written.has_skewed_reading).then_some(())?;
+                (view.graph.is_source(leaf) && !written.has_straggler).then_some(())?;
                 for (&key, meter) in &written.meters {
                     let mut counting = meter.entries.items().iter().filter(|entry| entry.counts);
                     let Some(last) = counting.clone().next_back() else { continue };
@@ -60,11 +70,13 @@ impl Freshness {
                     let value = track.map_or(last.number(), |track| Some(track.newest)).unwrap_or_default();
                     let (is_retired, span_ms) = track.map_or((false, 0), |track| (track.is_retired, track.newest_ms));
                     let now_ms = view.now.time_ms;
-                    let is_fresh = counting.clone().rev().any(|it| self.is_fresh(it.end_ms().min(it.due_ms), now_ms));
+                    let is_fresh = counting.clone().rev().any(|it| self.is_fresh(it.heard_ms(), now_ms));
                     // Once another has been withdrawn, a reading that came early may count from its date.
                     let has_withdrawn = || meter.entries.items().iter().any(|it| it.due_ms != NEVER && !it.counts);
-                    let is_early =
-                        |it: &Entry| it.due_ms < it.end_ms() && self.is_fresh(it.end_ms().min(now_ms), now_ms);
+                    let is_early = |it: &Entry| {
+                        it.due_ms < it.end_ms()
+                            && self.is_fresh(it.end_ms().saturating_add_signed(view.now.skew_ms()).min(now_ms), now_ms)
+                    };
                     (is_fresh || !counting.any(is_early) || !has_withdrawn()).then_some(())?;
                     // What an expired reading has added is known only if it has been the last ever since.
                     let is_uncovered = meter.has_expired(last) && meter.entries.items().last() != Some(last);
@@ -84,7 +96,9 @@ impl Freshness {
         }
         let (now_ms, outage_ms) = (view.now.time_ms, if view.is_start { 0 } else { view.time.outage_ms });
         self.outages.extend((outage_ms > 0).then(|| (now_ms - outage_ms, now_ms)));
-        self.is_open |= view.now.date_ms != now_ms || self.outages.len() > 64;
+        let is_edited = std::mem::replace(&mut self.is_edited, view.is_start);
+        self.is_open |=
+            (is_edited && (view.books().has_had_skew || view.now.skew_ms() != 0)) || self.outages.len() > 64;
         let Some(meters) = (!self.is_open && !view.is_start).then(|| self.meters(view)).flatten() else {
             return Verdict::Open;
         };

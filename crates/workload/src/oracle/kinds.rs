@@ -230,7 +230,8 @@ impl Model {
             _ if view.doubt.is_open => Verdict::Open,
             (Self::Total { total, reach_ms }, Memory::Facts(books)) => {
                 **total = if books.is_afresh { Number::ZERO } else { **total };
-                let mut has_dated = false;
+                let (definition, mut has_dated) = (&books.facts.definitions[view.id.index()], false);
+                let inherited = definition.inherited.filter(|_| !view.is_start);
                 if !view.is_start {
                     books.new_growth(view.id, reach_ms, &|_| NEVER, |part| {
                         **total += part.value;
@@ -239,7 +240,7 @@ impl Model {
                 }
                 match view.doubt.prices_own_reading && has_dated && !books.is_afresh {
                     true => Verdict::Fails,
-                    false => view.unless_failed(books.facts.definitions[view.id.index()].price.iter().len(), **total),
+                    false => view.unless_failed(definition.price.iter().len(), **total - inherited.unwrap_or_default()),
                 }
             }
             (Self::Tariff(tariff), _) => {

@@ -13,8 +13,10 @@ pub struct Latches(BTreeMap<(String, u64), Course>);
 struct Course {
     /// Each change of the alarm, leaving its errors out.
     turns: Vec<(Moment, bool)>,
-    /// By its source's name, its key and its moment, the wave in which each acknowledgement began to count.
-    acknowledgements: BTreeMap<(String, u64, Moment), u64>,
+    /// The readings that counted in the last wave, each as its source's name, its key, its moment and its length.
+    counting: BTreeSet<(String, u64, Moment, u64)>,
+    /// The moment of each acknowledgement, with the wave in which it began to count.
+    acknowledgements: Vec<(Moment, u64)>,
 }
 
 impl Latches {
@@ -50,19 +52,18 @@ impl Course {
         let is_on = if let Some(&Value::Bool(is_on)) = scene.shown_of(alarm, key) { Some(is_on) } else { None };
         self.turns.extend(is_on.map(|is_on| (scene.now, is_on)));
         self.turns.dedup_by_key(|turn| turn.1);
+        let counted = std::mem::take(&mut self.counting);
         for &source in sources {
             let meters = scene.facts.written[source.index()].meters.iter();
             for (&own, meter) in meters.filter(|&(&own, _)| own == key || scene.graph.per(source).is_none()) {
-                for entry in meter.entries.items().iter().filter(|entry| entry.counts && entry.value.is_some()) {
-                    self.acknowledgements
-                        .entry((scene.graph.name(source).into(), own, entry.at))
-                        .or_insert(scene.now.wave);
-                }
+                let entries = meter.entries.items().iter().filter(|entry| entry.counts);
+                self.counting.extend(entries.map(|it| (scene.graph.name(source).into(), own, it.at, it.length_ms)));
             }
         }
+        self.acknowledgements.extend(self.counting.difference(&counted).map(|&(_, _, at, _)| (at, scene.now.wave)));
         let is_unseen = self.turns.iter().rfind(|turn| turn.1).is_some_and(|(rise, _)| {
-            let mut later = self.acknowledgements.iter().filter(|&(_, &wave)| wave > rise.wave);
-            !later.any(|((.., at), _)| !at.is_dated() || at.date_ms >= rise.date_ms)
+            let mut later = self.acknowledgements.iter().filter(|&&(_, wave)| wave > rise.wave);
+            !later.any(|(at, _)| !at.is_dated() || at.date_ms >= rise.date_ms)
         });
         if is_unseen { Some(true) } else { is_on }
     }

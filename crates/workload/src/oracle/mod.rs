@@ -18,6 +18,7 @@ mod recent;
 mod revised;
 mod rules;
 mod sources;
+mod successions;
 mod tallies;
 mod witness;
 
@@ -30,6 +31,7 @@ use kinds::{Model, Verdict, View};
 use rayon::prelude::*;
 use rules::time::Moment;
 use sources::Merged;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tallies::Tallies;
@@ -282,6 +284,11 @@ impl Oracle {
         meter.as_of(Moment::dated(at_ms), revised::Scope::All)?.value.as_ref()
     }
 
+    /// What a group of a running total has from each key that has given it anything. `None` stands for a missing price.
+    pub fn shares(&self, id: SignalId, group: u64) -> BTreeMap<u64, Option<Value>> {
+        self.state.scene().map(|scene| self.keys.shares(scene, id, group)).unwrap_or_default()
+    }
+
     /// Invoices, latches and what rests on keys have the witness's values. This tells of the first that the facts did not allow.
     pub fn fault(&self) -> Option<&str> {
         self.keys.fault.as_deref()
@@ -289,6 +296,10 @@ impl Oracle {
 
     /// Judges the rows, by key, that a signal which rests on keys has told of its past in the last wave.
     pub fn check_series(&self, query: &SeriesQuery, told: &[(u64, Vec<SeriesRow>)]) -> Result<(), String> {
+        if let Some(witness) = self.witness.as_ref().filter(|_| standard_kind(self.graph(), query.signal) == "invoice")
+        {
+            return invoices::check_series(witness, query, told);
+        }
         self.state.scene().map_or(Ok(()), |scene| self.keys.check_series(scene, query, told))
     }
 
@@ -327,6 +338,12 @@ impl Oracle {
             *model = Model::Quarantined(cause.into());
             mark(&mut self.timed, &[reactor]);
         }
+    }
+
+    /// The same for one key of a user's reactor with `per`.
+    pub fn quarantine_key(&mut self, reactor: SignalId, key: u64, cause: &str) {
+        self.witness.iter_mut().for_each(|witness| witness.quarantine_key(reactor, key, cause));
+        self.keys.quarantined.insert((reactor, key));
     }
 
     /// A whole wave. Gives the signals whose value changed, rising.

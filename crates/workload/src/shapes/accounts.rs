@@ -17,7 +17,7 @@ const AMOUNTS: Class = &["in/amount/", "in/event/", "r/use/"];
 const TOTALS: Class = &["in/event/", "r/use/", "r/total/"];
 const PRICES: Class = &["in/price/", "r/price/"];
 
-const ZONES: [&str; 3] = ["UTC", "Europe/Oslo", "Asia/Kathmandu"];
+pub(super) const ZONES: [&str; 3] = ["UTC", "Europe/Oslo", "Asia/Kathmandu"];
 
 /// What such a graph may have, beyond ints that are never forgotten and prices that are formulas.
 #[derive(Clone, Copy, Debug, Default)]

@@ -1,6 +1,7 @@
 //! Graphs of several shapes, each with traffic to match.
 
 mod accounts;
+pub mod billing;
 mod halvard;
 mod keyed;
 mod mesh;

@@ -12,3 +12,7 @@ pub(super) fn with_heavy_cells(draw: &mut Draw, scenario: &mut Scenario) {
 pub(super) fn with_many_writers(draw: &mut Draw, scenario: &mut Scenario) {
     scenario.settings.busy_writers = draw.pick(&[0, 0, 1, 2]);
 }
+
+pub(super) fn that_are_refused(_: &mut Draw, scenario: &mut Scenario) {
+    scenario.graph.refused_changes = !scenario.graph.changes.is_empty();
+}

@@ -1,6 +1,6 @@
 //! Graphs with keys, whose readings span days.
 
-use super::Draw;
+use super::{Draw, reactors};
 use crate::scenario::{Action, Fault, GraphChange, Scenario, Shape, Target};
 
 const DAY_S: f64 = 86_400.0;
@@ -46,5 +46,19 @@ fn date_changes(draw: &mut Draw, scenario: &mut Scenario) {
     for change in &mut scenario.graph.changes {
         let from = (latest_s - draw.between(0.0, kept_s)).round();
         change.from = Some(from).filter(|_| draw.percent(60) && scenario.traffic.dated == 1.0 && from < 1e8);
+    }
+}
+
+pub(super) fn with_scans(draw: &mut Draw, scenario: &mut Scenario) {
+    if scenario.graph.shape == Shape::Keyed {
+        scenario.clients.scans = draw.pick(&[0.3, 1.0]);
+    }
+}
+
+pub(super) fn that_hang(draw: &mut Draw, scenario: &mut Scenario) {
+    if scenario.graph.shape == Shape::Keyed {
+        let at = reactors::onset(draw, scenario, 1.0);
+        scenario.graph.hanging_keys_at.push(at);
+        reactors::with_the_default_timeout(draw, scenario);
     }
 }

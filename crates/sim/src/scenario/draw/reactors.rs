@@ -1,11 +1,11 @@
 //! Users' reactors that misbehave.
 
 use super::Draw;
-use crate::scenario::{Action, Erring, Scenario};
+use crate::scenario::{Action, Count, Erring, Fault, GraphPlan, Scenario, Target};
 use wavefront_core::Settings;
 
 /// At any time, or else within `lead` seconds before a fault.
-fn onset(draw: &mut Draw, scenario: &Scenario, lead: f64) -> f64 {
+pub(super) fn onset(draw: &mut Draw, scenario: &Scenario, lead: f64) -> f64 {
     let (first, last) = (0.1 * scenario.seconds, 0.9 * scenario.seconds);
     let fault_at = draw.pick(&scenario.faults).at.clamp(lead, last.max(lead));
     let (least, most) = draw.pick(&[(first, last), (fault_at - lead, fault_at)]);
@@ -54,7 +54,24 @@ pub(super) fn all_compared(_: &mut Draw, scenario: &mut Scenario) {
 
 /// Nothing is owed during a longer time-out, so it would leave less to check.
 pub(super) fn with_the_default_timeout(_: &mut Draw, scenario: &mut Scenario) {
-    if !scenario.graph.hanging_at.is_empty() || !scenario.graph.slow_replays.is_empty() {
+    let GraphPlan { hanging_at, hanging_keys_at, slow_replays, .. } = &scenario.graph;
+    if hanging_at.len() + hanging_keys_at.len() + slow_replays.len() > 0 {
         scenario.settings.reactor_timeout_ms = Settings::default().reactor_timeout_ms;
+    }
+}
+
+/// Only where the drains and the lost machines leave it a twin.
+pub(super) fn that_differ_beside_drains(draw: &mut Draw, scenario: &mut Scenario) {
+    let leavers = |fault: &Fault| match (fault.count, &fault.nodes) {
+        _ if ![Action::Drain, Action::Destroy, Action::Replace].contains(&fault.action) => 0,
+        (Some(Count::Exactly(count)), _) => count,
+        (Some(Count::Minority), _) => scenario.nodes / 2,
+        (None, Target::Leader | Target::Busiest | Target::Follower | Target::Any | Target::Trigger) => 1,
+        _ => scenario.nodes,
+    };
+    let has_twin =
+        scenario.settings.runners > 1 && scenario.faults.iter().map(leavers).sum::<usize>() + 2 <= scenario.nodes;
+    if let Some(drain) = scenario.faults.iter().find(|it| it.action == Action::Drain && has_twin) {
+        scenario.graph.differing_at.push(draw.between((drain.at - 0.2).max(0.0), drain.at + 1.0));
     }
 }

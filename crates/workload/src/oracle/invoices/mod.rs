@@ -12,7 +12,7 @@ use lines::{Account, Right};
 use serde_json::{Value as Json, json};
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_graph::{Engine, SeriesQuery, SignalId, Value};
+use wavefront_graph::{Engine, SeriesQuery, SeriesRow, SignalId, Value};
 
 /// By the reactor's name and the key.
 #[derive(Default)]
@@ -62,6 +62,18 @@ fn check(told: &Json, right: Option<Right>) -> Result<(), String> {
         (told["complete"] != json!(complete), format!("complete is {complete:?}")),
     ];
     faults.into_iter().find(|fault| fault.0).map_or(Ok(()), |(_, fault)| Err(fault))
+}
+
+/// The witness's rows are judged in every wave, so a series must have just those.
+pub fn check_series(witness: &Engine, query: &SeriesQuery, told: &[(u64, Vec<SeriesRow>)]) -> Result<(), String> {
+    let (page, _) = witness.extract(query).page(Default::default()).map_err(|error| error.to_string())?;
+    let [right, told] = [&page.keys[..], told].map(|keys| {
+        let mut rows =
+            Vec::from_iter(keys.iter().flat_map(|(key, rows)| rows.iter().map(|it| (*key, json!(it.as_json())))));
+        rows.sort_by_key(|&(key, _)| key);
+        rows
+    });
+    if told == right { Ok(()) } else { Err(format!("has wrong rows; they are {}, not {}", json!(right), json!(told))) }
 }
 
 impl Invoices {

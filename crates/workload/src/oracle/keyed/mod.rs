@@ -23,12 +23,13 @@ pub use amounts::{Share, Walk};
 pub use retention::limits_of;
 
 use super::doubts::Doubt;
+use super::number::Number;
 use super::rules::Facts;
-use super::rules::time::{Moment, Onset};
+use super::rules::time::{Moment, NEVER, Onset};
 use retention::Retention;
 use statements::Statements;
 use std::collections::{BTreeMap, BTreeSet};
-use sums::Memo;
+use sums::{Memo, Sums};
 use twins::Twins;
 use wavefront_graph::{Engine, Graph, KeyDelta, SignalId, Update, Value, WaveTime};
 
@@ -60,10 +61,13 @@ pub struct KeyJudge {
     memo: Memo,
     twins: Twins,
     statements: BTreeMap<(SignalId, u64), Statements>,
+    /// What each key had come to in the total that a signal has replaced.
+    inherited: BTreeMap<(SignalId, u64), Number>,
     /// By space, the keys that have been written to or grouped into.
     keys: BTreeMap<String, BTreeSet<u64>>,
     /// Those of all spaces together.
     pub members: BTreeSet<u64>,
+    pub quarantined: BTreeSet<(SignalId, u64)>,
     pub fault: Option<String>,
 }
 
@@ -98,6 +102,17 @@ impl KeyJudge {
         graph.ids().map(|id| self.retention.horizon_ms(graph, id)).max().unwrap_or(0)
     }
 
+    pub fn shares(&self, scene: Scene, id: SignalId, group: u64) -> BTreeMap<u64, Option<Value>> {
+        let walk = Walk { scene, members: &self.members, is_open: false.into() };
+        let share = |&member: &u64| {
+            let sums = Sums::of(&walk, id, group, Share::Member(member), |_| (0, NEVER));
+            let amount = Some(sums.amount(NEVER)).filter(|_| sums.unpriced.is_empty());
+            (!sums.is_open && !amount.is_some_and(|it| it.is_zero()))
+                .then(|| (member, amount.and_then(|it| it.to_value())))
+        };
+        self.members.iter().filter_map(share).collect()
+    }
+
     /// The updates that count as facts, one for each reading. The witness has run the wave.
     pub fn admit(
         &mut self,
@@ -120,6 +135,14 @@ impl KeyJudge {
         let heirs = BTreeMap::from_iter(new.ids().filter_map(|id| Some((new.predecessor(id, old)?, id))));
         let carried = std::mem::take(&mut self.statements).into_iter();
         self.statements = carried.filter_map(|((was, key), it)| Some(((*heirs.get(&was)?, key), it))).collect();
+        self.quarantined = self.quarantined.iter().filter_map(|(was, key)| Some((*heirs.get(was)?, *key))).collect();
+        self.inherited =
+            self.inherited.iter().filter_map(|((was, key), it)| Some(((*heirs.get(was)?, *key), *it))).collect();
+        for (was, id) in
+            old.ids().filter(|was| !heirs.contains_key(was)).filter_map(|was| Some((was, new.find(old.name(was))?)))
+        {
+            self.inherited.extend(self.memo.totals(was).map(|(key, total)| ((id, key), total)));
+        }
         self.twins.carry(old, new);
         self.memo = Memo::default();
     }
@@ -127,7 +150,6 @@ impl KeyJudge {
     pub fn judge(&mut self, scene: Scene) {
         let graph = scene.graph;
         self.memo.forget_what_is_outdated(scene);
-        self.retention.follow_first_prices(graph, scene.facts);
         if self.fault.is_some() {
             return;
         }

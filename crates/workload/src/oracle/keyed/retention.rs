@@ -1,9 +1,8 @@
 //! Which readings are too old to count, in a graph with keys.
 
-use crate::oracle::rules::Facts;
 use crate::oracle::rules::time::Moment;
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_graph::{Cause, Engine, Graph, SignalId, Update, Value};
+use wavefront_graph::{Cause, Engine, Graph, SignalId, Update};
 
 const DAY_MS: u64 = 86_400_000;
 const MAPPING_AHEAD_MS: u64 = 366 * DAY_MS;
@@ -16,34 +15,18 @@ pub fn limits_of(graph: &Graph, source: SignalId) -> (u64, usize) {
 
 #[derive(Default)]
 pub struct Retention {
-    /// The least and the greatest that the clocks have shown.
-    clocks_ms: Option<(u64, u64)>,
+    /// The greatest that the clocks have shown.
+    latest_ms: u64,
     /// The sources that have had readings while they were no price or mapping.
     expiring: BTreeSet<String>,
     /// By source and key, the earliest time that an update has had.
     firsts_ms: BTreeMap<(String, u64), u64>,
-    /// By source and key, the earliest reading of each price that starts empty.
-    first_prices: BTreeMap<(String, u64), Option<Value>>,
-    /// A price has been taken for a time whose amounts may have expired, or a mapping that cannot see those.
-    pub has_late_price: bool,
-    /// The same for a price that had had no reading.
-    pub has_late_first_price: bool,
-    pub has_two_times: bool,
 }
 
 impl Retention {
     /// Whatever is younger is kept.
     pub fn horizon_ms(&self, graph: &Graph, id: SignalId) -> u64 {
-        self.clocks_ms.zip(graph.retain_ms(id)).map_or(0, |((_, most_ms), retain_ms)| most_ms.saturating_sub(retain_ms))
-    }
-
-    /// Amounts expire by whole days of UTC.
-    fn expired_ms(&self, graph: &Graph, id: SignalId) -> u64 {
-        self.horizon_ms(graph, id) / DAY_MS * DAY_MS
-    }
-
-    pub fn may_have_expired(&self) -> bool {
-        self.clocks_ms.is_some_and(|(least_ms, most_ms)| least_ms / DAY_MS < most_ms / DAY_MS)
+        graph.retain_ms(id).map_or(0, |retain_ms| self.latest_ms.saturating_sub(retain_ms))
     }
 
     /// An old reading of a meter must be set aside, and a young one of any source must not, nor a price or a mapping of a
@@ -55,9 +38,7 @@ impl Retention {
         now: Moment,
         updates: Vec<Update>,
     ) -> (Vec<Update>, Option<String>) {
-        let (least_ms, most_ms) = self.clocks_ms.unwrap_or((now.date_ms, now.date_ms));
-        self.clocks_ms = Some((least_ms.min(now.date_ms), most_ms.max(now.date_ms)));
-        self.has_two_times |= now.date_ms != now.time_ms;
+        self.latest_ms = self.latest_ms.max(now.date_ms);
         let (mut listed, mut fault) = (BTreeMap::new(), None);
         let mut counts = |update: &Update| {
             let (source, key) = (update.source, update.key);
@@ -88,29 +69,11 @@ impl Retention {
                 let name = graph.name(source);
                 fault.get_or_insert(format!("key {key} has no old amounts, but {name:?} at {at_ms} was set aside"));
             }
-            let is_harmless = graph.is_mapping(source) && meters.is_some();
-            self.has_late_price |= is_price && is_old && !is_listed && !is_harmless && self.may_have_expired();
             self.expiring.extend((!is_price).then(|| graph.name(source).into()));
             let is_over = update.until_ms.unwrap_or(at_ms + 1) + retain_ms <= now.date_ms;
             !(is_listed || (is_over && !is_price && graph.space(source).is_some()))
         };
         let admitted = updates.into_iter().flat_map(Update::singles).filter(|update| counts(update)).collect();
         (admitted, fault)
-    }
-
-    /// Amounts from before a price's first reading take that, however young it is.
-    pub fn follow_first_prices(&mut self, graph: &Graph, facts: &Facts) {
-        let is_price = |&id: &SignalId| graph.is_source(id) && graph.is_price_source(id) && !graph.is_mapping(id);
-        for source in graph.ids().filter(is_price).filter(|&id| graph.options(id).starts_empty) {
-            for &key in &facts.updates(source).touched {
-                let entries = facts.written[source.index()].meters.get(&key).map_or(&[][..], |it| it.entries.items());
-                let first = entries.iter().filter(|entry| entry.counts).find_map(|entry| entry.value.clone());
-                let before = self.first_prices.insert((graph.name(source).into(), key), first.clone()).flatten();
-                let mut meters = self.firsts_ms.iter().filter(|((name, _), _)| self.expiring.contains(name));
-                let has_expired = meters.any(|(_, &first_ms)| first_ms < self.expired_ms(graph, source));
-                let is_late = before != first && has_expired && self.may_have_expired();
-                *if before.is_some() { &mut self.has_late_price } else { &mut self.has_late_first_price } |= is_late;
-            }
-        }
     }
 }

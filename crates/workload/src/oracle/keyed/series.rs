@@ -63,12 +63,6 @@ impl KeyJudge {
         rows: &[&SeriesRow],
     ) -> Result<(), String> {
         let (scene, id, times) = (walk.scene, query.signal, &query.times);
-        // A series takes an undated amount by its wave's time, and puts it at the clocks' time. Those may differ.
-        let mut entries =
-            scene.facts.written.iter().flat_map(|it| it.meters.values()).flat_map(|it| it.entries.items());
-        if entries.any(|it| times.contains(&it.at.time_ms) != times.contains(&it.at.date_ms)) {
-            return Ok(());
-        }
         let around = |ms: u64| match ms.checked_sub(times.start).map(|since| ms - since % step_ms) {
             None => (0, times.start),
             Some(_) if ms >= times.end => (times.end, NEVER),
@@ -78,8 +72,7 @@ impl KeyJudge {
         let starts = sums.amounts.keys().map(|end_ms| around(end_ms - 1).0).filter(|ms| times.contains(ms));
         let horizon_ms = scene.graph.ids().map(|id| self.retention.horizon_ms(scene.graph, id)).max().unwrap_or(0);
         // Nobody needs a source's undated events, and readers of groups have only the steps that those keep.
-        let may_lack_steps = self.may_lack_facts(scene)
-            || scene.facts.written[id.index()].undated_count > 0
+        let may_lack_steps = scene.facts.written[id.index()].undated_count > 0
             || (scene.graph.space(id).is_none() && says(&scene.values[id.index()], "unknown, since"))
             || scene.graph.inputs(id).iter().any(|&input| rests_on_groups(scene, input));
         for start_ms in starts.chain(rows.iter().map(|row| row.at_ms)).filter(|_| !sums.is_open) {
@@ -101,8 +94,7 @@ impl KeyJudge {
         // Without keys, a reactor cannot tell which periods lack a price.
         let waits = shown.is_some() && scene.graph.space(id).is_none();
         let end_of = |row: &SeriesRow| row.statement.map_or(0, |(end_ms, _)| end_ms);
-        let is_excused = |told: &Value| shown == Some(told) || (told.is_error() && self.may_lack_facts(scene));
-        let is_wrong = |row: &&&SeriesRow| !is_excused(&row.value) && !allows(&sums, end_of(row), &row.value);
+        let is_wrong = |row: &&&SeriesRow| shown != Some(&row.value) && !allows(&sums, end_of(row), &row.value);
         if let Some(row) = rows.iter().filter(|_| !sums.is_open).find(is_wrong) {
             return Err(format!(
                 "the period up to {} has {}, not {}",

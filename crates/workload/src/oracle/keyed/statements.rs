@@ -19,8 +19,6 @@ pub struct Statements {
     idle_waves: usize,
     /// Nothing is owed in the quarter hour of this time, unless the amounts change.
     settled_ms: Option<u64>,
-    /// It has been an error while it had amounts that the oracle does not follow, as of a removed signal. That may stay.
-    pub has_lost_amounts: bool,
 }
 
 fn parse(shown: &Value) -> Option<(Stated, Number)> {
@@ -32,7 +30,6 @@ impl Statements {
     /// For a wave in which the right amounts are not known.
     pub fn skip(&mut self, sums: &Sums, shown: Option<&Value>) {
         self.doubted.extend(sums.amounts.keys().filter(|_| shown.is_some_and(Value::is_error)));
-        self.has_lost_amounts |= sums.is_open && shown.is_some_and(Value::is_error);
         self.stated.extend(shown.and_then(parse).map(|(it, amount)| (it.end_ms, (amount, it.revision))));
         (self.shown, self.settled_ms) = (shown.cloned(), None);
     }
@@ -44,14 +41,12 @@ impl Statements {
         self.shown = statement;
     }
 
-    /// It `may_wait` with a period whose amounts are unknown.
     pub fn follow(
         &mut self,
         scene: Scene,
         id: SignalId,
         (sums, are_new): (&Sums, bool),
         shown: Option<&Value>,
-        (may_lack_facts, may_wait): (bool, bool),
     ) -> Result<(), String> {
         let settle_after_ms = scene.facts.definitions[id.index()].form.newest().params["settle_after_ms"].as_u64();
         let due_ms = scene.now.date_ms.saturating_sub(settle_after_ms.unwrap_or(0));
@@ -76,12 +71,10 @@ impl Statements {
         }
         let is_owed = |end_ms: &u64| match self.stated.get(end_ms) {
             _ if spoilt.contains(end_ms) => !self.doubted.contains(end_ms),
-            // A key closes a period with forgotten amounts as an error, for good.
-            _ if may_lack_facts && scene.graph.space(id).is_some() && self.doubted.contains(end_ms) => false,
             Some((stated, _)) => !sums.amount(*end_ms).agrees_with(*stated),
             None => *end_ms <= due_ms && !sums.amount(*end_ms).agrees_with(Number::ZERO),
         };
-        let owed = sums.amounts.keys().chain(self.stated.keys()).copied().filter(|_| !may_wait).find(is_owed);
+        let owed = sums.amounts.keys().chain(self.stated.keys()).copied().find(is_owed);
         let fault = owed.map(|end_ms| format!("it owes a statement of {} up to {end_ms}", sums.amount(end_ms)));
         let fault = fault.or((is_error && spoilt.is_empty()).then(|| "each period that is due has an amount".into()));
         self.settled_ms = fault.is_none().then_some(due_ms);

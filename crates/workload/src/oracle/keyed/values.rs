@@ -125,6 +125,7 @@ impl KeyJudge {
             return Ok(());
         }
         let right = match (scene.kind(id), inputs, &form.rule) {
+            _ if self.quarantined.contains(&(id, key)) => Right::Fails("it is quarantined"),
             _ if graph.is_source(id) => scene.source(id, key),
             ("lookup", ..) => scene.lookup(inputs, key),
             ("top", &[input], _) => scene.top(input, form.params["n"].as_u64().unwrap_or(0) as usize, shown),
@@ -149,36 +150,13 @@ impl KeyJudge {
         right.check(shown.or(graph.is_total(id).then_some(&Value::Int(0)).filter(|_| !matches!(right, Right::Absent))))
     }
 
-    /// Whether a price has come for amounts that had expired, or an edit may need updates that were not kept.
-    pub(super) fn may_lack_facts(&self, scene: Scene) -> bool {
-        self.retention.has_late_first_price || self.may_lack_priced_facts(scene)
-    }
-
-    /// Whether it is a bill that must have the sums of the amounts that wait for its first price.
-    fn keeps_waiting_sums(&self, scene @ Scene { graph, .. }: Scene, id: SignalId) -> bool {
-        let takes_periods = |&reader: &SignalId| ["close", "so_far"].contains(&scene.kind(reader));
-        (scene.kind(id) == "bill" && graph.space(id).is_some() && !scene.facts.definitions[id.index()].is_float)
-            && graph.is_source(graph.inputs(id)[0])
-            && graph.readers(id).iter().all(takes_periods)
-            && (graph.edits() == 0
-                && graph.rule_set() >= wavefront_graph::RuleSet::Five
-                && !self.retention.has_two_times)
-    }
-
-    fn may_lack_priced_facts(&self, scene: Scene) -> bool {
-        self.retention.has_late_price || scene.facts.written.iter().any(|written| written.kept_from_ms > 0)
-    }
-
     fn is_in_doubt(&mut self, scene: Scene, id: SignalId) -> bool {
-        let may_lack_facts = self.may_lack_facts(scene);
         let sums = self.memo.sums(scene, &self.members, id, 0).0;
-        sums.is_open || !sums.unpriced.is_empty() || may_lack_facts
+        sums.is_open || !sums.unpriced.is_empty()
     }
 
     fn judge_amounts(&mut self, scene: Scene, id: SignalId, key: u64) -> Result<(), String> {
         let (graph, definition, shown) = (scene.graph, &scene.facts.definitions[id.index()], scene.shown_of(id, key));
-        let may_lack_facts =
-            self.may_lack_priced_facts(scene) || (self.may_lack_facts(scene) && !self.keeps_waiting_sums(scene, id));
         let (sums, are_new) = self.memo.sums(scene, &self.members, id, key);
         let read = match (scene.kind(id), graph.inputs(id)) {
             ("group_sum", &[mapping, input]) => scene.members(mapping, input, key),
@@ -191,28 +169,26 @@ impl KeyJudge {
                 inputs.iter().enumerate().filter(matters).map(|(_, &input)| scene.read(input, key)).collect()
             }
         };
-        let has_lost_amounts = self.statements.get(&(id, key)).is_some_and(|it| it.has_lost_amounts);
-        let may_be_unknown = may_lack_facts || has_lost_amounts || read.iter().any(is_unknown);
         // Without keys, a reactor cannot tell which periods lack a price.
         let is_of_former =
             |shown| definition.listings.iter().any(|it| scene.values.get(it.input.index()) == Some(shown));
-        let is_of_input = |shown| read.contains(shown) || is_of_former(shown);
+        let lacks_amounts = sums.is_open || !sums.unpriced.is_empty();
+        let is_of_input = |shown| read.contains(shown) || (lacks_amounts && is_of_former(shown));
         let waits = |shown| graph.space(id).is_none() && says(shown, "unknown, since") && is_of_input(shown);
         if shown.is_some_and(waits) {
             self.statements.entry((id, key)).or_default().wait(sums, shown);
             return Ok(());
         }
-        let is_excused = shown.is_some_and(may_be_forgotten) && may_be_unknown;
+        let is_excused = shown.is_some_and(may_be_forgotten) && read.iter().any(is_unknown);
         if sums.is_open || scene.doubts[id.index()].is_open || is_excused {
             self.statements.entry((id, key)).or_default().skip(sums, shown);
             return Ok(());
         }
         if scene.kind(id) == "close" {
-            let may_wait = may_lack_facts && read.iter().any(may_be_forgotten);
             let statements = self.statements.entry((id, key)).or_default();
-            return statements.follow(scene, id, (sums, are_new), shown, (may_lack_facts, may_wait));
+            return statements.follow(scene, id, (sums, are_new), shown);
         }
-        let end_ms = sums.present_ms;
+        let (end_ms, inherited) = (sums.present_ms, definition.inherited.and(self.inherited.get(&(id, key)).copied()));
         // An amount without a price spoils only its own group and period.
         let is_dated = definition.role != Role::Adds;
         let spoils = |value: &Value| value.is_error() && !(is_dated && says(value, "no price"));
@@ -222,7 +198,7 @@ impl KeyJudge {
                 Right::Open
             }
             _ if sums.unpriced.contains(&end_ms) => Right::Fails("one of its amounts has no price"),
-            _ => Right::Comes(sums.amount(end_ms)),
+            _ => Right::Comes(sums.amount(end_ms) - inherited.unwrap_or_default()),
         };
         right.check(shown.or(Some(&Value::Int(0))))
     }

@@ -21,6 +21,8 @@ pub struct Entry {
     /// The clock at which it became due, or `NEVER`.
     pub due_ms: u64,
     pub counts: bool,
+    /// How far the clocks were behind wave time when it began to count.
+    skew_ms: i64,
 }
 
 /// The updates of one key, in order of time. Those that a cluster lets expire stay here.
@@ -58,8 +60,6 @@ pub struct Updates {
     pub kept_from_ms: u64,
     /// A dated update has come after a cluster may have let go of a later one without identity.
     pub has_straggler: bool,
-    /// A reading has begun to count while the clocks differed from wave time.
-    pub has_skewed_reading: bool,
     /// How many it has set aside as too far ahead or forgotten.
     pub set_aside: u64,
     pub has_intervals: bool,
@@ -68,6 +68,12 @@ pub struct Updates {
 impl Entry {
     pub fn end_ms(&self) -> u64 {
         self.at.time_ms + self.length_ms
+    }
+
+    /// The wave time from which it ages. One that is dated ahead does so from its arrival.
+    pub fn heard_ms(&self) -> u64 {
+        let clock_ms = if self.at.is_dated() { self.end_ms().min(self.due_ms) } else { self.due_ms };
+        clock_ms.saturating_add_signed(self.skew_ms)
     }
 
     pub fn number(&self) -> Option<Number> {
@@ -130,7 +136,7 @@ impl Meter {
     }
 
     /// Decides again which count, of all that a change at this time can concern. Tells whether one has begun to.
-    fn recount(&mut self, ms: u64, merge: Merge) -> bool {
+    fn recount(&mut self, ms: u64, merge: Merge, now: Moment) -> bool {
         let near = |reach_ms: u64| self.place(ms.saturating_sub(reach_ms))..self.place(ms + reach_ms + 1);
         let (concerned, rivals, mut has_begun) = (near(self.longest_ms), near(2 * self.longest_ms), false);
         for place in concerned {
@@ -138,7 +144,8 @@ impl Meter {
             let gives_way = || merge != Merge::Sum && rivals.iter().any(|rival| entry.gives_way_to(rival));
             let counts = entry.due_ms != NEVER && entry.value.is_some() && !gives_way();
             if counts != entry.counts {
-                self.entries.edit_from(place)[place].counts = counts;
+                let entry = &mut self.entries.edit_from(place)[place];
+                (entry.counts, entry.skew_ms) = (counts, now.skew_ms());
                 has_begun |= counts;
             }
         }
@@ -209,15 +216,32 @@ impl Updates {
         let place = meter.place(now.time_ms + 1);
         meter.entries.edit_from(place).insert(
             place,
-            Entry { at: now, length_ms: 0, value: Some(value), revision, due_ms: now.date_ms, counts: true },
+            Entry {
+                at: now,
+                length_ms: 0,
+                value: Some(value),
+                revision,
+                due_ms: now.date_ms,
+                counts: true,
+                skew_ms: now.skew_ms(),
+            },
         );
     }
 
-    pub fn write(&mut self, fact: Fact, merge: Merge, (ahead_ms, remember): (u64, usize), clock_ms: u64) {
+    pub fn write(&mut self, fact: Fact, merge: Merge, (ahead_ms, remember): (u64, usize), now: Moment) {
+        let clock_ms = now.date_ms;
         let Fact { key, at_ms, until_ms, value, revision, .. } = fact;
         let end_ms = until_ms.unwrap_or(at_ms);
         let due_ms = if end_ms <= clock_ms + DUE_LEAD_MS { clock_ms } else { NEVER };
-        let new = Entry { at: Moment::dated(at_ms), length_ms: end_ms - at_ms, value, revision, due_ms, counts: false };
+        let new = Entry {
+            at: Moment::dated(at_ms),
+            length_ms: end_ms - at_ms,
+            value,
+            revision,
+            due_ms,
+            counts: false,
+            skew_ms: 0,
+        };
         let is_forgotten = || self.meters.get(&key).is_some_and(|meter| meter.is_forgotten(&new));
         if at_ms > clock_ms + ahead_ms.max(DUE_LEAD_MS) || is_forgotten() {
             self.set_aside += 1;
@@ -232,11 +256,12 @@ impl Updates {
         } else {
             meter.revise(new)
         }
-        self.recount(key, at_ms, merge, remember);
+        self.recount(key, at_ms, merge, remember, now);
     }
 
     /// Those that were held become due at their end.
-    pub fn release(&mut self, merge: Merge, remember: usize, clock_ms: u64) {
+    pub fn release(&mut self, merge: Merge, remember: usize, now: Moment) {
+        let clock_ms = now.date_ms;
         let later = self.held.split_off(&(clock_ms + 1, 0, 0));
         for (end_ms, key, at_ms) in std::mem::replace(&mut self.held, later) {
             let meter = self.touch(key);
@@ -255,13 +280,13 @@ impl Updates {
                 }
             }
             self.set_aside += forgotten;
-            self.recount(key, at_ms, merge, remember);
+            self.recount(key, at_ms, merge, remember, now);
         }
     }
 
-    fn recount(&mut self, key: u64, at_ms: u64, merge: Merge, remember: usize) {
+    fn recount(&mut self, key: u64, at_ms: u64, merge: Merge, remember: usize, now: Moment) {
         let meter = self.touch(key);
-        let has_begun = meter.recount(at_ms, merge);
+        let has_begun = meter.recount(at_ms, merge, now);
         let later = || meter.entries.items()[meter.place(at_ms.saturating_sub(meter.longest_ms))..].iter();
         let is_before_dropped = at_ms.saturating_sub(meter.longest_ms) < meter.dropped_ms;
         let is_straggler = meter.nameless > remember

@@ -28,6 +28,11 @@ impl Moment {
         Self { time_ms: time.time_ms, wave, date_ms: time.clock_ms(), ..Self::default() }
     }
 
+    /// How far the clocks are behind wave time.
+    pub fn skew_ms(self) -> i64 {
+        self.time_ms.wrapping_sub(self.date_ms) as i64
+    }
+
     pub fn is_dated(self) -> bool {
         self.wave == 0
     }

@@ -1,0 +1,27 @@
+//! What a utility adds to its meters and bills.
+
+use super::Draw;
+use crate::scenario::{Scenario, Shape};
+
+fn has_meters(scenario: &Scenario) -> bool {
+    matches!(scenario.graph.shape, Shape::Accounts | Shape::Keyed)
+}
+
+/// The oracle works out every period in every wave, so there must be few.
+pub(super) fn with_invoices(draw: &mut Draw, scenario: &mut Scenario) {
+    if has_meters(scenario) && scenario.traffic.days_per_s == 0.0 {
+        scenario.graph.invoices = draw.pick(&[1, 1, 2]);
+    }
+}
+
+pub(super) fn with_latches(draw: &mut Draw, scenario: &mut Scenario) {
+    if has_meters(scenario) {
+        scenario.graph.latches = draw.pick(&[1, 2]);
+    }
+}
+
+pub(super) fn with_exchanges(draw: &mut Draw, scenario: &mut Scenario) {
+    if has_meters(scenario) {
+        scenario.traffic.exchanges = draw.pick(&[0.02, 0.15]);
+    }
+}
