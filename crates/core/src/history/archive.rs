@@ -1,5 +1,6 @@
 //! A stretch of the log outside its cluster, with the states of its checkpoints.
 
+use super::doubts::Doubts;
 use super::evaluator::Bench;
 use super::explain::Explainer;
 use super::format::{ArchiveError, Contents, Section, Sections};
@@ -159,12 +160,17 @@ impl<R: Read> Archive<R> {
         let (first, last) = (self.first().wave + 1, self.last().wave);
         let (playback, quarantines) =
             (self.playback(kinds, Scope::Upstream(signal.into(), key)), self.contents.quarantines.clone());
-        let (mut explainer, progress) = (Explainer::new(playback, signal.into(), key, wave), Progress::default());
+        // An archive may be explained with other code than made it.
+        let doubts = Doubts::after(first - 1, false);
+        let (mut explainer, progress) =
+            (Explainer::new(playback, doubts, signal.into(), key, wave), Progress::default());
         while (first..=last).contains(&wave)
             && let Some(blocks) = self.next_blocks(&mut explainer.playback.found)?
         {
             let mut bench = Bench::unlimited(&quarantines, &progress);
-            if let Some(explanation) = reading(|| Ok(explainer.run(blocks, &mut bench)?))? {
+            if let Some(explanation) =
+                reading(|| Ok(explainer.run(blocks, &mut bench).map_err(|it| it.to_string())?))?
+            {
                 return Ok(explanation);
             }
         }

@@ -1,11 +1,12 @@
 //! Why a signal changed in a wave: the inputs that changed, down to the updates and their writers.
 
+use super::doubts::Doubts;
 use super::explain_keys::{ByKey, Focus};
 use super::playback::{Bench, Evaluator, Playback, PlaybackState};
 use crate::program::batch;
 use crate::protocol::block::Block;
 use crate::protocol::findings::{Account, Alarm, Crossing, Explanation, Steady, Written};
-use crate::types::{Moment, Wave};
+use crate::types::{Moment, Refusal, Wave};
 use indexmap::{IndexMap, IndexSet};
 use rustc_hash::FxBuildHasher;
 use serde_json::json;
@@ -19,6 +20,7 @@ const UPDATES_MAX: usize = 100_000;
 /// Its playback starts before the wave, and covers all upstream of the signal.
 pub struct Explainer {
     pub playback: Playback,
+    pub doubts: Doubts<Explanation>,
     signal: String,
     key: Option<u64>,
     wave: Wave,
@@ -28,34 +30,45 @@ pub struct Explainer {
 }
 
 impl Explainer {
-    pub fn new(playback: Playback, signal: String, key: Option<u64>, wave: Wave) -> Self {
-        Self { playback, signal, key, wave, last_change: None, unsearched: None }
+    pub fn new(playback: Playback, doubts: Doubts<Explanation>, signal: String, key: Option<u64>, wave: Wave) -> Self {
+        Self { playback, doubts, signal, key, wave, last_change: None, unsearched: None }
     }
 
-    pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Option<Explanation>, String> {
-        self.playback.feed(blocks)?;
-        while bench.has_time()
-            && let Some((block, state)) = self.playback.advance()?
-        {
-            let (graph, evaluator) = (state.program.graph(), &mut state.evaluator);
-            let followed = self.key.and_then(|key| Some((graph.find(&self.signal)?, key)));
-            let of_part = || followed.and_then(|(signal, key)| evaluator.outputs(graph.id_of_key(signal, key)));
-            self.unsearched.get_or_insert_with(|| of_part().map_or(0, |outputs| outputs.last_change));
-            if block.wave == self.wave {
-                let mut found = explain(&self.signal, self.key, &block, state, bench)?;
-                if self.key.is_some() {
-                    found.last_change = found.changed.then_some(block.wave).or(self.last_change);
-                    found.unsearched = self.unsearched.filter(|&wave| wave > 0 && found.last_change.is_none());
-                }
+    pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Option<Explanation>, Refusal> {
+        self.playback.feed(blocks).map_err(Refusal::Invalid)?;
+        while bench.has_time() && self.step(bench).map_err(Refusal::Invalid)? {
+            if let Some(found) = self.doubts.take()? {
                 return Ok(Some(found));
             }
+        }
+        Ok(None)
+    }
+
+    /// Runs the next wave, if it is here.
+    fn step(&mut self, bench: &mut Bench) -> Result<bool, String> {
+        self.playback.reads_checkpoints = self.doubts.need_evidence();
+        let Some((block, state)) = self.playback.advance()? else { return Ok(false) };
+        let (graph, evaluator, mut found) = (state.program.graph(), &mut state.evaluator, None);
+        let followed = self.key.filter(|_| block.wave <= self.wave);
+        let followed = followed.and_then(|key| Some((graph.find(&self.signal)?, key)));
+        let of_part = || followed.and_then(|(signal, key)| evaluator.outputs(graph.id_of_key(signal, key)));
+        self.unsearched.get_or_insert_with(|| of_part().map_or(0, |outputs| outputs.last_change));
+        if block.wave == self.wave {
+            let found = found.insert(explain(&self.signal, self.key, &block, state, bench)?);
+            if self.key.is_some() {
+                found.last_change = found.changed.then_some(block.wave).or(self.last_change);
+                found.unsearched = self.unsearched.filter(|&wave| wave > 0 && found.last_change.is_none());
+            }
+        } else {
             let value =
                 |evaluator: &Evaluator| followed.and_then(|(signal, key)| evaluator.key_value(signal, key).cloned());
             let before = value(evaluator);
             evaluator.step(&block, bench, |_| {});
             self.last_change = (value(evaluator) != before).then_some(block.wave).or(self.last_change);
         }
-        Ok(None)
+        self.doubts.on_block(block, state)?;
+        found.into_iter().for_each(|found| self.doubts.hold(self.wave, found));
+        Ok(true)
     }
 }
 

@@ -1,8 +1,6 @@
 //! Old frames, computed again.
-//!
-//! A user's reactor may now give other values than it did. So its frames wait until the next checkpoint bears them out.
 
-use super::examiner::Examiner;
+use super::doubts::{Doubts, may_doubt};
 use super::playback::{Bench, Playback, PlaybackState, Scope};
 use crate::protocol::block::Block;
 use crate::protocol::bookmark::Bookmark;
@@ -11,20 +9,13 @@ use crate::protocol::view::ClusterState;
 use crate::protocol::{Frame, Selection};
 use crate::types::{Refusal, Wave};
 use fixedbitset::FixedBitSet;
-use std::collections::VecDeque;
 use wavefront_graph::{Kinds, SignalId};
 
 pub struct FrameReplay {
     pub playback: Playback,
     goal: Goal,
     wanted: Wanted,
-    examiner: Box<Examiner>,
-    /// The last checkpoint that there is to compare with, if it may be needed.
-    evidence: Wave,
-    /// For the program of this epoch, the replay's reactors that run a user's code.
-    doubted: (Option<u64>, FixedBitSet),
-    /// Each with the wave up to which the replay must be borne out first.
-    waiting: VecDeque<(Wave, Frame)>,
+    pub doubts: Doubts<Frame>,
     has_snapshot: bool,
 }
 
@@ -43,21 +34,17 @@ impl FrameReplay {
         bookmark: Bookmark,
         kinds: &Kinds,
     ) -> (Self, Wave) {
-        let may_doubt = bookmark.since != cluster_state.view.since || !cluster_state.program.own_cells.is_empty();
-        let evidence = if may_doubt { cluster_state.marks.checkpoint } else { 0 };
+        let may_doubt = may_doubt(cluster_state, bookmark);
         let (scope, known) = (Scope::Selected(selection.clone()), Some(selection.program.clone()));
         let replay = Self {
             playback: Playback::new(bookmark, kinds.clone(), scope, known),
             goal,
             wanted: Wanted::new(selection),
-            examiner: Examiner::after(bookmark.wave).into(),
-            evidence,
-            doubted: Default::default(),
-            waiting: VecDeque::new(),
+            doubts: Doubts::after(bookmark.wave, may_doubt),
             has_snapshot: false,
         };
         let last = match goal {
-            Goal::SnapshotAt(wave) if wave > evidence => wave.max(bookmark.end),
+            Goal::SnapshotAt(wave) if !may_doubt => wave.max(bookmark.end),
             _ => Wave::MAX,
         };
         (replay, last)
@@ -72,24 +59,21 @@ impl FrameReplay {
                 && !std::mem::replace(&mut self.has_snapshot, true)
             {
                 let selection = self.wanted.selection.on(&state.program);
-                self.hold(frame(&selection, state, true, &selection.signals));
+                self.doubts.hold(wave, frame(&selection, state, true, &selection.signals));
             }
-            while let Some((_, frame)) = self.waiting.pop_front_if(|(wave, _)| *wave <= self.examiner.compared) {
+            while let Some(frame) = self.doubts.take()? {
                 frames.push(frame);
             }
-            let is_done = self.has_snapshot && self.waiting.is_empty();
+            let is_done = self.has_snapshot && self.doubts.awaited().is_none();
             if is_done || !bench.has_time() || !self.step(bench).map_err(Refusal::Invalid)? {
                 return Ok(frames);
-            }
-            if !self.examiner.mismatches.is_empty() {
-                return Err(Refusal::HistoryGone { oldest: self.examiner.compared });
             }
         }
     }
 
     /// Runs the next wave, if it is here.
     fn step(&mut self, bench: &mut Bench) -> Result<bool, String> {
-        self.playback.reads_checkpoints = !self.doubted.1.is_empty() || !self.waiting.is_empty();
+        self.playback.reads_checkpoints = self.doubts.need_evidence();
         let Some((block, state)) = self.playback.advance()? else { return Ok(false) };
         let frame = match self.goal {
             Goal::FramesAfter(wave) if block.wave > wave => Some(self.wanted.step(&block, state, bench)),
@@ -98,22 +82,9 @@ impl FrameReplay {
                 None
             }
         };
-        let (epoch, doubted) = &mut self.doubted;
-        if self.evidence > 0 && epoch.replace(state.program.epoch()) != Some(state.program.epoch()) {
-            let graph = state.program.graph();
-            let held = graph.ids().filter(|&signal| state.evaluator.value(signal).is_some());
-            *doubted = held.filter(|&signal| graph.runs_own_code(signal)).map(SignalId::index).collect();
-        }
-        if !doubted.is_empty() || !self.waiting.is_empty() {
-            self.examiner.on_block(block, state, |signal| doubted.contains(signal.index()))?;
-        }
-        frame.into_iter().for_each(|frame| self.hold(frame));
+        self.doubts.on_block(block, state)?;
+        frame.into_iter().for_each(|frame| self.doubts.hold(frame.wave, frame));
         Ok(true)
-    }
-
-    fn hold(&mut self, frame: Frame) {
-        let is_doubted = frame.wave <= self.evidence && !self.doubted.1.is_empty();
-        self.waiting.push_back((if is_doubted { frame.wave } else { 0 }, frame));
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod archive;
 pub(crate) mod aside;
+pub(crate) mod doubts;
 mod evaluator;
 pub(crate) mod examiner;
 pub(crate) mod explain;

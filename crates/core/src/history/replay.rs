@@ -23,7 +23,8 @@ use crate::protocol::quarantine::Quarantine;
 use crate::protocol::state::{CellState, Entry, Found, Head, Reach};
 use crate::protocol::view::ClusterState;
 use crate::store::StateFetch;
-use crate::types::{Invariant, Progress, Refusal, Wave, holds};
+use crate::types::timeout::{BEHIND, OPERATION_US};
+use crate::types::{Invariant, Micros, Progress, Refusal, Wave, holds};
 use std::sync::Arc;
 
 const REPLAY_STEP_NS: u64 = 1_000_000;
@@ -41,6 +42,8 @@ pub struct Replay {
     after: Wave,
     /// It has failed because its states are.
     pub is_too_large: bool,
+    /// When it first and last asked for a checkpoint to compare with.
+    asked_us: Option<(Micros, Micros)>,
 }
 
 pub enum Subject {
@@ -88,6 +91,7 @@ impl Replay {
             weighed: None,
             after,
             is_too_large: false,
+            asked_us: None,
         }
     }
 
@@ -98,6 +102,25 @@ impl Replay {
     /// Whether it has come to an end of its own.
     pub fn is_done(&self) -> bool {
         matches!(self.subject.as_deref(), Ok(Subject::Passes(passes)) if passes.is_done())
+    }
+
+    /// Gives a wave now and then while what it has found there waits for a checkpoint that has yet to be taken.
+    pub fn wants_checkpoint(&mut self, cx: &Context, cluster_state: &ClusterState) -> Result<Option<Wave>, Refusal> {
+        let awaited = match self.subject.as_deref() {
+            Ok(Subject::Frames(frames)) => frames.doubts.awaited(),
+            Ok(Subject::Explain(explainer)) => explainer.doubts.awaited(),
+            _ => None,
+        };
+        let is_due = self.asked_us.is_none_or(|(_, last_us)| cx.is_past(last_us, BEHIND));
+        let Some(wave) = awaited.filter(|&wave| is_due && wave > cluster_state.marks.checkpoint) else {
+            return Ok(None);
+        };
+        let first_us = self.asked_us.map_or(cx.mono_us(), |(first_us, _)| first_us);
+        if cx.since(first_us) > OPERATION_US {
+            return Err(Refusal::Unavailable(format!("no checkpoint has come in a minute to confirm wave {wave}")));
+        }
+        self.asked_us = Some((first_us, cx.mono_us()));
+        Ok(Some(wave))
     }
 
     pub fn invariant(&self) -> Invariant {
@@ -246,7 +269,7 @@ impl Task for ReplayStep {
             Subject::Frames(replay) => Ok(Yield::Frames(replay.run(blocks, &mut bench)?)),
             Subject::Passes(passes) => Ok(Yield::Frames(passes.run(blocks, &mut bench)?)),
             Subject::Explain(explainer) => {
-                explainer.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::Explanation))
+                Ok(explainer.run(blocks, &mut bench)?.map_or(Yield::Nothing, Yield::Explanation))
             }
             Subject::SetAside(lister) => {
                 lister.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::SetAside))

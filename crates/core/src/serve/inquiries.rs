@@ -5,6 +5,7 @@ use super::scans::{self, Scans};
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::history::aside::Lister;
+use crate::history::doubts::{Doubts, may_doubt};
 use crate::history::explain::Explainer;
 use crate::history::export::Pager;
 use crate::history::playback::{Playback, Scope};
@@ -473,8 +474,11 @@ impl Case {
             }
             (Answer::Located(bookmark), Goal::Explain { signal, key, wave, .. }) => {
                 let (playback, wave) = (playback(bookmark, Scope::Upstream(signal.clone(), *key)), *wave);
-                let explainer = Explainer::new(playback, signal.clone(), *key, wave);
-                self.replay(Subject::Explain(explainer), bookmark.wave, wave.max(bookmark.end))
+                let may_doubt = may_doubt(around.cluster_state, bookmark);
+                let doubts = Doubts::after(bookmark.wave, may_doubt);
+                let explainer = Explainer::new(playback, doubts, signal.clone(), *key, wave);
+                let last = if may_doubt { Wave::MAX } else { wave.max(bookmark.end) };
+                self.replay(Subject::Explain(explainer), bookmark.wave, last)
             }
             (Answer::Fresh { wave, .. }, Goal::SetAside { selection, .. }) => {
                 let goal = Goal::SetAside { selection: selection.clone(), wave: Some(wave.max(1)) };
@@ -572,6 +576,8 @@ impl Case {
             }
             return self.pursue(around, Goal::Seal { from, to });
         }
-        self.replay.as_mut().map_or(Ok(()), |replay| replay.flush(around.cx, around.cluster_state)).map(|()| None)
+        let Some(replay) = &mut self.replay else { return Ok(None) };
+        around.hasten(replay)?;
+        replay.flush(around.cx, around.cluster_state).map(|()| None)
     }
 }

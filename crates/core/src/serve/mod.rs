@@ -12,7 +12,7 @@ mod watch;
 
 use crate::context::job::JobId;
 use crate::context::{Context, Output};
-use crate::history::replay::Replayed;
+use crate::history::replay::{Replay, Replayed};
 use crate::ingest::gateway::{Asker, Gateway};
 use crate::protocol::feeds::{End, FeedId, FeedReply, FeedRequest, FromHub, Notice, ToHub};
 use crate::protocol::fragment::Fragment;
@@ -54,6 +54,15 @@ type Step = Result<(), Option<End>>;
 impl Surroundings<'_> {
     fn ask(&mut self, token: u64, question: Question) {
         self.gateway.ask(self.cx, Asker::Watch(token), question);
+    }
+
+    /// Has the leader take the checkpoint that a replay waits for. That finds it in the log, so the answer is for nobody.
+    fn hasten(&mut self, replay: &mut Replay) -> Result<(), Refusal> {
+        if let Some(wave) = replay.wants_checkpoint(self.cx, self.cluster_state)? {
+            let token = self.cx.rng.random();
+            self.ask(token, Question::Seal(Some(wave)));
+        }
+        Ok(())
     }
 
     fn refuse(&self, refusal: Refusal) -> Option<End> {

@@ -117,6 +117,10 @@ impl Rerun {
     pub fn flush(&mut self, around: &mut Surroundings) -> Step {
         self.send(around)?;
         let Some(lanes) = &mut self.lanes else { return Ok(()) };
+        // From an earlier wave it only needs to reach the frames that the runners keep.
+        if self.goal.wave() >= around.cluster_state.marks.checkpoint {
+            lanes.replays_mut().try_for_each(|replay| around.hasten(replay)).map_err(|it| around.refuse(it))?;
+        }
         // The frames that lead up to a missing wave go first, so that their sinks ask for that one next.
         if let Err(refusal) = lanes.flush(around.cx, around.cluster_state) {
             let is_too_large = lanes.replays().any(|replay| replay.is_too_large);
