@@ -74,6 +74,8 @@ pub struct Cells {
     pub transfers: transfers::Transfers,
     pub extracts: extracts::Extracts,
     pub warming: paging::Warming,
+    /// A cell is in memory twice while it is restored, so large ones then take turns.
+    pub is_memory_tight: bool,
 }
 
 /// Freeing a large cell takes tens of milliseconds, for which the node must not fall silent.
@@ -425,8 +427,10 @@ impl Cells {
     }
 
     pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
+        let mut is_turn_taken = self.is_memory_tight && self.runners.values().any(|it| it.restores_much(cx));
         for runner in self.runners.values_mut() {
-            runner.flush(cx, cluster_state);
+            runner.flush(cx, cluster_state, is_turn_taken);
+            is_turn_taken |= self.is_memory_tight && runner.restores_much(cx);
             runner.orders.hand_over(cx, runner.outlet.last(), &mut self.extracts);
         }
         self.extracts.flush(cx);

@@ -68,6 +68,8 @@ pub struct CellRunner {
     pub orders: Orders,
     readings_set_aside: Option<u64>,
     pub sizes: Arc<Sizes>,
+    /// The last job, if it restores a large state.
+    large_restore: Option<JobId>,
     /// Its place among the cell's runners.
     assignment: usize,
     costs: Costs,
@@ -92,6 +94,11 @@ enum State {
         stuck: Option<Stuck>,
         since_us: Micros,
     },
+}
+
+fn is_large_restore(body: &CellBody) -> bool {
+    const LARGE_BYTES: usize = 1 << 20;
+    matches!(body, CellBody::Saved(saved) if saved.0.states().map(|state| state.bytes).sum::<usize>() >= LARGE_BYTES)
 }
 
 /// The log and the deduplicators feed every cell.
@@ -136,6 +143,7 @@ impl CellRunner {
             assignment: 0,
             readings_set_aside: None,
             sizes: Arc::default(),
+            large_restore: None,
             costs: Costs::default(),
             outlook,
             is_standard: cluster_state.program.own_cells.is_empty(),
@@ -429,7 +437,14 @@ impl CellRunner {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
+    /// A restore has no time-out, so others wait for it only for a while.
+    pub fn restores_much(&self, cx: &Context) -> bool {
+        matches!(self.state, State::Busy { job, since_us, .. }
+            if self.large_restore == Some(job) && cx.since(since_us) < crate::types::timeout::BEHIND.base_us)
+    }
+
+    /// While `is_turn_taken`, it begins to restore no large state.
+    pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState, is_turn_taken: bool) {
         self.release(cx, cluster_state);
         if let State::Idle(CellBody::Reactors(cell)) = &self.state {
             self.snapshots.take_if_few(cell, self.twins.computed(), self.time);
@@ -438,7 +453,9 @@ impl CellRunner {
         self.outlet.lane = Some(self.assignment);
         self.outlet.flush(cx);
         self.fetch(cx);
-        self.dispatch(cx, cluster_state);
+        if !(is_turn_taken && matches!(&self.state, State::Idle(body) if is_large_restore(body))) {
+            self.dispatch(cx, cluster_state);
+        }
         self.fetch(cx);
         self.saves.flush(cx, cluster_state.program.graph());
         self.twins.flush(cx);
@@ -560,7 +577,9 @@ impl CellRunner {
             && !run.waves.is_empty()
             && run.scans.is_empty()
             && run.waves.iter().all(|(share, _)| !share.checkpoint);
-        self.state = State::Busy { job: cx.work(run), since_us: cx.mono_us(), typical: is_typical.then_some(stretch) };
+        let (is_large, job) = (is_large_restore(&run.body), cx.work(run));
+        self.large_restore = is_large.then_some(job);
+        self.state = State::Busy { job, since_us: cx.mono_us(), typical: is_typical.then_some(stretch) };
     }
 
     pub fn report(&self, cx: &Context) -> RunnerReport {

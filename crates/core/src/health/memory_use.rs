@@ -9,3 +9,10 @@ pub struct MemoryUse {
     pub taken: u64,
     pub room: Room,
 }
+
+impl MemoryUse {
+    /// Whether it might not hold all cells reading their states again at once, as they do after an edit.
+    pub fn is_tight(&self) -> bool {
+        self.room.before_exhausted < self.taken / 2
+    }
+}

@@ -157,7 +157,10 @@ impl Node {
             Input::MemoryLimit(bytes) => {
                 self.follower.symptoms.memory_mib = (bytes >> 20).try_into().unwrap_or(u32::MAX)
             }
-            Input::MemoryUse(memory_use) => self.follower.on_memory_use(&mut self.cx, memory_use),
+            Input::MemoryUse(memory_use) => {
+                self.cells.is_memory_tight = memory_use.is_tight();
+                self.follower.on_memory_use(&mut self.cx, memory_use);
+            }
             Input::Memory(memory) => {
                 self.follower.symptoms.memory = memory;
                 match memory {

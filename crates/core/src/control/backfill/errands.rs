@@ -56,8 +56,15 @@ impl Errands {
                 (self.open[place].order.last, self.open[place + 1].order.first) = (first + waves - 1, first + waves);
             }
             let is_busy = |id| id == cx.me || self.open.iter().any(|it| it.member.is_some_and(|(own, _)| own == id));
-            let fit = peers.up().filter(|(_, peer)| peer.health.verdict() == Verdict::Up && peer.gap.is_none());
-            let free = Vec::from_iter(fit.map(|(id, _)| id).filter(|&id| !is_busy(id)));
+            let free = |verdict| {
+                let fit = peers.up().filter(|(_, peer)| peer.health.verdict() == verdict && peer.gap.is_none());
+                Some(Vec::from_iter(fit.map(|(id, _)| id).filter(|&id| !is_busy(id)))).filter(|it| !it.is_empty())
+            };
+            // On busy machines all seem slow, and the leader has least time of all.
+            let free = free(Verdict::Up).or_else(|| free(Verdict::Slow)).unwrap_or_default();
+            if free.is_empty() && self.open.iter().any(|it| it.member.is_some()) {
+                return;
+            }
             let (errand, member) = (&mut self.open[place], self.turn.checked_rem(free.len()).map(|turn| free[turn]));
             errand.member = member.map(|id| (id, cx.mono_us()));
             errand.failures = member.map_or(TRIES_MAX, |_| errand.failures);
@@ -94,11 +101,15 @@ mod tests {
     use super::*;
     use crate::protocol::erasure::Code;
 
+    fn plan() -> Plan {
+        Plan { takers: vec![], code: Code { k: 2, n: 5 }, k_max: 2, positions_since: 1 }
+    }
+
     #[test]
     fn a_stretch_goes_to_other_members_before_all_are_called_off() {
         let (mut cx, mut peers, mut errands) = (Context::for_tests(), Peers::default(), Errands::default());
         (0..5).for_each(|id| peers.insert(NodeId(id), 1, true, cx.mono_us()));
-        errands.push(7, 9, Plan { takers: vec![], code: Code { k: 2, n: 5 }, k_max: 2, positions_since: 1 });
+        errands.push(7, 9, plan());
         let outcomes = [(); 3].map(|()| {
             errands.deal(&mut cx, &peers, Term::default(), 100);
             let (member, token) = (errands.open[0].member.unwrap().0, errands.open[0].order.token);
@@ -106,5 +117,19 @@ mod tests {
             (member.0, errands.call_off(&cx, &peers, 1))
         });
         assert_eq!(outcomes, [(0, None), (1, None), (2, Some(7))]);
+    }
+
+    #[test]
+    fn a_stretch_waits_for_a_member_that_is_busy_or_slow() {
+        let (mut cx, mut peers, mut errands) = (Context::for_tests(), Peers::default(), Errands::default());
+        for id in (0..9).map(NodeId) {
+            peers.insert(id, 1, true, cx.mono_us());
+            peers.get_mut(id).unwrap().gap = (id.0 > 1).then_some((1, 1));
+        }
+        peers.mark_slow(&mut cx, NodeId(0), "node_slow");
+        errands.push(7, 9, plan());
+        errands.deal(&mut cx, &peers, Term::default(), 1);
+        let members = Vec::from_iter(errands.open.iter().map(|it| it.member.map(|(id, _)| id.0)));
+        assert_eq!((members, errands.call_off(&cx, &peers, 1)), (vec![Some(1), Some(0), None], None));
     }
 }

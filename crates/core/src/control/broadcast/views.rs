@@ -100,7 +100,7 @@ impl Leader {
                 wrong_clocks: self.clock.wrong.clone(),
                 failing_disks: self.retention.failing_disks.clone(),
                 has_full_disk: self.retention.has_full_disk || self.reserves.are_in_use(),
-                short_of_memory: crate::control::runners::memory::shortages(&self.peers),
+                short_of_memory: self.placement.occupancy.levels(&self.peers),
                 refuses_writes: self.placement.refuses_writes(cx, &self.peers),
                 holds_waves: self.reserves.are_low(),
                 lacks_room: self.room.refuses_writes || self.credit.is_full,

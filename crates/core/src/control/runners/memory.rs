@@ -25,7 +25,7 @@ pub struct Occupancy {
 }
 
 /// The nodes that are up and short of memory.
-pub fn shortages(peers: &Peers) -> BTreeMap<NodeId, Memory> {
+fn shortages(peers: &Peers) -> BTreeMap<NodeId, Memory> {
     let levels = peers.up().map(|(node, peer)| (node, peer.symptoms.memory));
     levels.filter(|&(_, level)| level > Memory::Ample).collect()
 }
@@ -80,10 +80,13 @@ impl Occupancy {
         for (shape, nodes) in shapes.iter_mut().zip(assignments).filter(|(shape, _)| shape.state_bytes > 0) {
             let bytes = shape.state_bytes;
             let share = |&node: &NodeId| {
-                let taken = peers.get(node)?.memory_use.filter(|_| self.starting_on(node).next().is_none())?.taken;
+                let taken = peers.get(node)?.memory_use?.taken;
                 Some((u128::from(taken) * u128::from(bytes) / u128::from(saved[&node])) as u64)
             };
-            let measured = nodes.iter().filter_map(share).min().unwrap_or(shape.memory_bytes);
+            // Runners that start have yet to take their part. To a new leader, all seem to.
+            let at_least = || nodes.iter().filter_map(share).fold(shape.memory_bytes, u64::max);
+            let settled = nodes.iter().filter(|&&node| self.starting_on(node).next().is_none());
+            let measured = settled.filter_map(share).min().unwrap_or_else(at_least);
             shape.memory_bytes = if bytes < STATE_BYTES_MIN { 0 } else { measured.clamp(bytes, FACTOR_MAX * bytes) };
         }
     }
@@ -122,6 +125,12 @@ impl Occupancy {
             let can_move = shape.memory_bytes == 0 || is_moving(cx, shape, nodes);
             nodes.iter().any(|&node| is_exhausted(peers, node) && !(can_move && self.is_relieved(node)))
         })
+    }
+
+    /// For the status. While some runner fits on no node, all are low.
+    pub fn levels(&self, peers: &Peers) -> BTreeMap<NodeId, Memory> {
+        let low = peers.up().filter(|_| self.is_short).map(|(node, _)| (node, Memory::Low));
+        low.chain(shortages(peers)).collect()
     }
 
     /// Takes the number of runners for which no node had room.
@@ -164,6 +173,14 @@ mod tests {
             occupancy.room(&peers, &shapes, c).unwrap().before_low / MB
         });
         assert_eq!((shapes.map(|shape| shape.memory_bytes / MB), rooms_mb), ([20, 60], [40, 40, 40, 100]));
+    }
+
+    #[test]
+    fn a_new_leader_weighs_cells_whose_runners_have_yet_to_report() {
+        let (peers, mut shapes) = (peers(&[Memory::Ample]), shapes());
+        let assignments = vec![vec![NodeId(0)]; 2];
+        Occupancy::default().review(&Context::for_tests(), &peers, (&mut shapes, &assignments), |_, _| true);
+        assert_eq!(shapes.map(|shape| shape.memory_bytes / MB), [20, 60]);
     }
 
     #[test]

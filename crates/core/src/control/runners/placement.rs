@@ -66,7 +66,7 @@ pub struct Placement {
     pub homes: Homes,
     pub retirements: Retirements,
     moving: Moving,
-    occupancy: Occupancy,
+    pub occupancy: Occupancy,
     shapes: Vec<CellShape>,
     rebalanced_us: Micros,
 }

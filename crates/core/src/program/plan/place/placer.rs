@@ -191,11 +191,12 @@ impl<'a> Placer<'a> {
         self.rooms.spare(open) < cells.map(|cell| self.shapes[cell].memory_bytes).sum()
     }
 
-    /// The lanes that are still empty or on a draining node, of cells that do not fit anywhere.
+    /// The lanes that are still empty or on a draining node, although some node is free for them.
     pub fn unplaced(&self) -> usize {
         let stranded = (0..self.cells()).filter(|&cell| self.draining_lane(cell).is_some());
         let cells = stranded.chain(self.empty_lanes().into_iter().map(|(cell, _)| cell));
-        cells.filter(|&cell| self.shapes[cell].memory_bytes > 0).count()
+        let is_free = |cell: usize, host: usize| !self.hosts[host].draining && !self.rows[cell].uses(host);
+        cells.filter(|&cell| (0..self.hosts.len()).any(|host| is_free(cell, host))).count()
     }
 
     /// As (cell, lane).
