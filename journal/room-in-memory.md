@@ -4,6 +4,8 @@
 
 **What a cell takes.** 26 MB of saved keys took 230 MB in a node that had grown them, and 160 MB in one that had loaded them. The factor depends on the kinds, so no constant would do.
 Each node reports what its process has gained since it started, and the leader divides that among its cells by their saved sizes. Of a cell's runners, the lowest figure counts.
+That was not enough: after a rolling restart, the cluster once did not settle. A node that had kept two of its cells still had 175 MB, which made each seem to need 65.
+So no cell's factor is over one and a half times the lowest of any node.
 
 | Option | Outcome |
 |---|---|

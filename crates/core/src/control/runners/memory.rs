@@ -74,19 +74,20 @@ impl Occupancy {
         self.starting.range((node, 0)..=(node, CellId::MAX)).map(|(&(_, cell), _)| cell as usize)
     }
 
-    /// A node that has given up cells keeps much of their memory, so the lowest factor is the truest.
+    /// A node that has given up cells keeps much of their memory, so the lowest factor is the truest. Where a cell has
+    /// only such nodes, it would else fit nowhere for good.
     fn weigh(&self, peers: &Peers, shapes: &mut [CellShape], assignments: &[Vec<NodeId>]) {
         let saved = held(shapes, assignments, |shape| shape.state_bytes);
+        let percent = |node: &NodeId| peers.get(*node)?.memory_use?.taken.saturating_mul(100).checked_div(saved[node]);
+        let is_settled = |node: &&NodeId| self.starting_on(**node).next().is_none();
+        let lowest = saved.keys().filter(|&&node| peers.is_up(node)).filter(is_settled).filter_map(percent).min();
+        let percent_max = lowest.map_or(u64::MAX, |it| it.saturating_add(it / 2)).clamp(100, 100 * FACTOR_MAX);
         for (shape, nodes) in shapes.iter_mut().zip(assignments).filter(|(shape, _)| shape.state_bytes > 0) {
             let bytes = shape.state_bytes;
-            let share = |&node: &NodeId| {
-                let taken = peers.get(node)?.memory_use?.taken;
-                Some((u128::from(taken) * u128::from(bytes) / u128::from(saved[&node])) as u64)
-            };
+            let share = |node| Some(bytes * percent(node)?.min(percent_max) / 100);
             // Runners that start have yet to take their part. To a new leader, all seem to.
             let at_least = || nodes.iter().filter_map(share).fold(shape.memory_bytes, u64::max);
-            let settled = nodes.iter().filter(|&&node| self.starting_on(node).next().is_none());
-            let measured = settled.filter_map(share).min().unwrap_or_else(at_least);
+            let measured = nodes.iter().filter(is_settled).filter_map(share).min().unwrap_or_else(at_least);
             shape.memory_bytes = if bytes < STATE_BYTES_MIN { 0 } else { measured.clamp(bytes, FACTOR_MAX * bytes) };
         }
     }
@@ -181,6 +182,14 @@ mod tests {
         let assignments = vec![vec![NodeId(0)]; 2];
         Occupancy::default().review(&Context::for_tests(), &peers, (&mut shapes, &assignments), |_, _| true);
         assert_eq!(shapes.map(|shape| shape.memory_bytes / MB), [20, 60]);
+    }
+
+    #[test]
+    fn the_last_cell_of_a_node_is_not_charged_what_its_former_cells_took() {
+        let (peers, mut shapes) = (peers(&[Memory::Ample; 3]), shapes());
+        let assignments = [vec![NodeId(2)], vec![NodeId(0)]];
+        Occupancy::default().review(&Context::for_tests(), &peers, (&mut shapes, &assignments), |_, _| false);
+        assert_eq!(shapes.map(|shape| shape.memory_bytes.div_ceil(MB)), [40, 80]);
     }
 
     #[test]
