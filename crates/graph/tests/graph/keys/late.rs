@@ -207,3 +207,32 @@ fn a_keyed_division_takes_an_amount_for_the_time_of_a_removed_input() {
     rig.write("dial", 7, 1140, Some(THEN + 2 * DAY)).wave(NOW + 2);
     assert_eq!(days(&rig, "days", Some(7)), json!([53, 20]), "an open bug");
 }
+
+/// What `it` shows without keys and with them, if it is added between two sendings of the dial's readings.
+fn added_between(first: &[(u64, i64)], it: &Json, second: &[(u64, i64)]) -> [Json; 2] {
+    let signals = [
+        source("dial"),
+        each("used", "register", &["dial"]),
+        each("net", "sum", &["used"]),
+        each("it", "max", &["dial"]),
+    ];
+    Meter::both(&signals).map(|mut meter| {
+        let shown = meter.send("dial", first).edit(json!({"reactors": [it]}), None).send("dial", second).rig.json("it");
+        shown.get("7").unwrap_or(&shown).clone()
+    })
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn an_added_fresh_of_a_sum_is_the_same_by_key() {
+    let fresh = reactor("it", "fresh", &["net"], json!({"ms": DAY}));
+    let [plain, keyed] = added_between(&[(day(39), 0), (day(40), 5)], &fresh, &[]);
+    assert_eq!(plain, keyed, "an open bug");
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_register_with_one_reading_is_as_unused_by_key() {
+    let [plain, keyed] = added_between(&[(day(38), 0)], &each("it", "total", &["used"]), &[(day(39), 5)]);
+    assert_eq!(plain, keyed, "an open bug");
+}
