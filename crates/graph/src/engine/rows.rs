@@ -9,6 +9,7 @@ use crate::metering::prices::{Price, barring, priced};
 use crate::rows::{FORGOTTEN, RowPage, SeriesQuery, Sheet, UNPRICED};
 use crate::store::Lost;
 use crate::{Data, Result, SignalId, WaveTime};
+use itertools::Itertools;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -62,12 +63,10 @@ impl Circuit {
 impl Facts<'_> {
     fn write_updates(self, sheet: &mut Sheet) {
         let slot = self.held.slot(sheet.query.signal).expect("its owner is asked");
-        let series = self.held.sources.series(slot);
-        let keys = sheet.query.key.map_or_else(|| series.keys().collect(), |key| vec![key]);
-        keys.into_iter().for_each(|key| sheet.read_source(series, key, 0));
-        if let Some(held) = self.held.sources.held(slot) {
-            let keys = sheet.query.key.map_or_else(|| held.keys().collect(), |key| vec![key]);
-            keys.into_iter().for_each(|key| sheet.read_held(held, key, 0));
+        let (series, held) = (self.held.sources.series(slot), self.held.sources.held(slot));
+        let all = || series.keys().merge(held.into_iter().flat_map(|held| held.keys())).dedup().collect();
+        for key in sheet.query.key.map_or_else(all, |key| vec![key]) {
+            sheet.read_source(series, held, key, 0);
         }
         sheet.lose(0, self.with_unkept(slot, series.lost()));
     }

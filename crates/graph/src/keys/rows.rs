@@ -71,8 +71,7 @@ impl KeyedCircuit {
         for key in keys.by_ref() {
             match (&signal.role, &own.body) {
                 (_, Body::Source(source)) => {
-                    sheet.read_source(source.series(), key, key);
-                    source.held().into_iter().for_each(|held| sheet.read_held(held, key, key));
+                    sheet.read_source(source.series(), source.held(), key, key);
                     sheet.lose(key, source.series().lost());
                     sheet.lose(key, Lost { dated: None, undated: source.unkept() });
                 }

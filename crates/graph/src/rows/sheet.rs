@@ -6,7 +6,7 @@ use crate::engine::pieces;
 use crate::metering::amounts::Amounts;
 use crate::metering::piece::Piece;
 use crate::source::HeldFacts;
-use crate::store::{Datum, Lost, Sample, Series, samples};
+use crate::store::{Lost, Sample, Series, samples};
 use crate::{Data, Error, Graph, Result, Value};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
@@ -241,9 +241,14 @@ impl<'a> Sheet<'a> {
         }
     }
 
-    /// Adds a source's updates of one key to the rows of another.
-    pub fn read_source(&mut self, series: &Series, of_key: u64, key: u64) {
+    /// Adds a source's updates of one key to the rows of another. Those that are `held` until their time are no growth yet.
+    pub fn read_source(&mut self, series: &Series, held: Option<&HeldFacts>, of_key: u64, key: u64) {
+        let held = held.filter(|_| self.query.step_ms.is_none());
+        let foreseen = held.and_then(|held| held.foreseen(&series.dated, of_key, self.times()));
+        let has_dated = foreseen.is_some();
+        samples(foreseen.into_iter().flatten()).for_each(|sample| self.push(key, reading(sample)));
         series.kept_of(of_key, self.times(), &mut |kept| match (kept, self.query.step_ms) {
+            (Ok(_) | Err(Sample { arrival: None, .. }), _) if has_dated => {}
             (Ok(run), Some(_)) => {
                 self.amounts += run.ints.len();
                 with_steps!(self, key, |steps| steps.add_run(run, &self.ruler));
@@ -252,16 +257,6 @@ impl<'a> Sheet<'a> {
             (Ok(run), None) => (0..run.ints.len()).for_each(|step| self.push(key, reading(run.sample(step)))),
             (Err(sample), None) => self.push(key, reading(sample)),
         });
-    }
-
-    /// Likewise for the readings that wait for their time. They are no growth yet.
-    pub fn read_held(&mut self, held: &HeldFacts, of_key: u64, key: u64) {
-        if self.query.step_ms.is_none() && !self.query.times.is_empty() {
-            let data = held.within(of_key, self.query.times.start..=self.query.times.end - 1);
-            // A reading's count is decided only when it is due. Until then, its value tells whether it is withdrawn.
-            let data = data.filter(|it| it.value.is_some()).map(|it| Datum { count: it.count.max(1), ..it.clone() });
-            samples(data).for_each(|sample| self.push(key, reading(sample)));
-        }
     }
 
     /// To be called after each key. Tells whether the page has room for another.

@@ -79,20 +79,25 @@ impl Logbook {
         // Whether a neighbour counts depends on its own neighbours.
         let head = self.series.dated.head(key);
         let around = from_ms.saturating_sub(2 * head.span_ms_max)..=to_ms + head.span_ms_max;
-        let mut all = Vec::from_iter(self.series.dated.range((key, head), around, Direction::Rising));
-        let starts = BTreeSet::from_iter(all.iter().filter(|it| it.span_ms > 0).map(|it| it.time_ms));
-        all.retain(|reading| reading.value.is_some());
-        all.sort_by_key(|reading| Reverse(rank(reading)));
-        let mut taken = Cover::default();
-        let judge = |reading: Datum| match reading.span_ms {
-            0 => (!starts.contains(&reading.time_ms), reading),
-            _ => (taken.add(reading.time_ms..reading.end_ms()), reading),
-        };
-        let mut judged = Vec::from_iter(all.into_iter().map(judge).filter(|(_, reading)| times.touches(reading)));
+        let all = Vec::from_iter(self.series.dated.range((key, head), around, Direction::Rising));
+        let mut judged = Vec::from_iter(judge_all(all).filter(|(_, reading)| times.touches(reading)));
         judged.sort_by_key(|(_, reading)| reading.place());
         for (counts, reading) in judged {
             let old = Some(&reading).filter(|it| it.count > 0 || !news.contains(&it.place()));
             self.set_count(old, &reading, counts, head.horizon_ms(), intake);
         }
     }
+}
+
+/// Gives those of one key's readings that have a value, each with whether it counts beside the others.
+pub(super) fn judge_all(mut all: Vec<Datum>) -> impl Iterator<Item = (bool, Datum)> {
+    let starts = BTreeSet::from_iter(all.iter().filter(|it| it.span_ms > 0).map(|it| it.time_ms));
+    all.retain(|reading| reading.value.is_some());
+    all.sort_by_key(|reading| Reverse(rank(reading)));
+    let mut taken = Cover::default();
+    let judge = move |reading: Datum| match reading.span_ms {
+        0 => (!starts.contains(&reading.time_ms), reading),
+        _ => (taken.add(reading.time_ms..reading.end_ms()), reading),
+    };
+    all.into_iter().map(judge)
 }

@@ -1,10 +1,11 @@
 //! Readings and events that wait for their time.
 
-use crate::store::{Datum, Place};
+use super::crowds::judge_all;
+use crate::store::{Datum, Direction, KeyedStore, KnownBy, Place};
 use itertools::Itertools;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 #[derive(Default)]
 pub(crate) struct HeldFacts {
@@ -32,6 +33,22 @@ impl HeldFacts {
 
     pub fn within(&self, key: u64, times: RangeInclusive<u64>) -> impl Iterator<Item = &Datum> {
         self.data.range(Place::first(key, *times.start())..=Place::last(key, *times.end())).map(|(_, datum)| datum)
+    }
+
+    /// What will count of a key's `stored` and held facts that begin in these times, once all are due. `None` if no held
+    /// one concerns them.
+    pub fn foreseen(&self, stored: &KeyedStore, key: u64, times: Range<u64>) -> Option<Vec<Datum>> {
+        let head = stored.head(key);
+        let span_ms = self.within(key, 0..=u64::MAX).map(|it| it.span_ms).max()?.max(head.span_ms_max);
+        let around = times.start.saturating_sub(span_ms)..=times.end.max(times.start).saturating_add(span_ms);
+        let has_events = self.within(key, around.clone()).next()?.known_by == KnownBy::Content;
+        let held = self.within(key, around.clone()).cloned();
+        let mut all = Vec::from_iter(stored.range((key, head), around, Direction::Rising).chain(held));
+        if !has_events {
+            all = judge_all(all).map(|(counts, reading)| Datum { count: counts.into(), ..reading }).collect();
+        }
+        all.retain(|it| times.contains(&it.time_ms));
+        Some(all)
     }
 
     /// Rising.

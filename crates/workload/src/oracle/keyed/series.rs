@@ -5,10 +5,11 @@ use super::sums::Sums;
 use super::{KeyJudge, Scene};
 use crate::oracle::kinds::says;
 use crate::oracle::number::Number;
+use crate::oracle::rules::readings::Entry;
 use crate::oracle::rules::time::NEVER;
 use std::cell::Cell;
 use std::collections::BTreeSet;
-use wavefront_graph::{SeriesQuery, SeriesRow, SignalId, Value};
+use wavefront_graph::{Merge, SeriesQuery, SeriesRow, SignalId, Value};
 
 impl KeyJudge {
     pub fn check_series(
@@ -36,12 +37,15 @@ impl KeyJudge {
         Ok(())
     }
 
-    /// One that waits for its time is a row too. Those that may have expired, and undated updates, may be missing.
+    /// One that waits for its time is a row too, in place of any that it will replace.
+    /// Those that may have expired, and undated updates, may be missing.
     fn check_readings(&self, scene: Scene, query: &SeriesQuery, key: u64, rows: &[&SeriesRow]) -> Result<(), String> {
         let entries =
             scene.facts.written[query.signal.index()].meters.get(&key).map_or(&[][..], |it| it.entries.items());
+        let has_readings = scene.graph.merge(query.signal) != Merge::Sum;
+        let is_replaced = |it: &Entry| has_readings && entries.iter().any(|rival| it.gives_way_to(rival));
         let (mut entries, horizon_ms) = (Vec::from_iter(entries), self.retention.horizon_ms(scene.graph, query.signal));
-        entries.retain(|it| it.counts || (it.due_ms == NEVER && it.value.is_some()));
+        entries.retain(|it| it.value.is_some() && !is_replaced(it));
         entries.retain(|it| [it.at.time_ms, it.at.date_ms].iter().any(|ms| query.times.contains(ms)));
         entries.sort_by_key(|it| !it.at.is_dated());
         for SeriesRow { at_ms, value, .. } in rows {

@@ -90,10 +90,10 @@ impl Entry {
 
     /// A reading without an end stands for the intervals of its time. Of two that overlap, the highest revision counts,
     /// then the shorter, then the later.
-    fn gives_way_to(&self, other: &Self) -> bool {
+    pub fn gives_way_to(&self, other: &Self) -> bool {
         let rank = |it: &Self| (it.revision, Reverse(it.length_ms), it.at);
         let is_beaten = || self.overlaps(other) && other.value.is_some() && rank(other) > rank(self);
-        other.is_due_interval() && if self.length_ms == 0 { other.at == self.at } else { is_beaten() }
+        other.length_ms > 0 && if self.length_ms == 0 { other.at == self.at } else { is_beaten() }
     }
 }
 
@@ -141,7 +141,8 @@ impl Meter {
         let (concerned, rivals, mut has_begun) = (near(self.longest_ms), near(2 * self.longest_ms), false);
         for place in concerned {
             let (entry, rivals) = (&self.entries.items()[place], &self.entries.items()[rivals.clone()]);
-            let gives_way = || merge != Merge::Sum && rivals.iter().any(|rival| entry.gives_way_to(rival));
+            let gives_way =
+                || merge != Merge::Sum && rivals.iter().any(|rival| rival.due_ms != NEVER && entry.gives_way_to(rival));
             let counts = entry.due_ms != NEVER && entry.value.is_some() && !gives_way();
             if counts != entry.counts {
                 let entry = &mut self.entries.edit_from(place)[place];
