@@ -8,10 +8,10 @@ After six hours ahead, a meter could not be moved between two windows for six ho
 **Cause.** An edit without a date holds from the clocks, and so restates what came while they were ahead. Keyed sources were not asked whether they still had that.
 And a `window` or `count` was assumed to have let go of any reading that lay ahead.
 
-**Fix.** Keyed sources are asked, and the edit is refused if its amounts have expired. From cluster version 5 on, a `window` or `count` tells from when it can give readings back.
+**Fix.** Keyed sources are asked, and the edit is refused if its amounts have expired. From cluster version 5 on, a `window`, `peak` or `count` tells from when it can give readings back.
 
-**Still open.** An edit is refused until the clocks have caught up if it does need what is gone: readings that a source has forgotten or a `window` has let go, or undated amounts
-that a quotient has summed. A `peak` is still assumed to have let go. Seeds 310770020, 310770552 and 310771972 show such refusals.
+**Still open.** An edit is refused until the clocks have caught up if it does need what is gone: readings that a source has forgotten or a `window` or `peak` has let go, or undated amounts
+that a quotient has summed. Seeds 310770020, 310770552 and 310771972 showed such refusals.
 Letting the edit hold from the earliest time that works was weighed. It would answer 200, and count live readings by the old graph for hours.
 
 **Cost.** An edit that restates keyed amounts reads those sources' roots, and one that rewires a `window`, `peak` or `count` loads its state once more.

@@ -83,6 +83,11 @@ impl<N: Number> Reactor for Peak<N> {
         Ok(peak.map_or(empty, |(_, peak)| peak))
     }
 
+    fn revocable_from_ms(&self) -> u64 {
+        // A final update that is not among these has expired, or gave way to one that is no earlier.
+        self.dated.list.back().into_iter().chain(&self.dated.dropped).map(|&(at_ms, _)| at_ms + 1).max().unwrap_or(0)
+    }
+
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
         crate::past::upgrade::meters::peak(version, state)
     }

@@ -32,9 +32,20 @@ fn a_meter_is_moved_unless_its_reader_has_let_go_of_a_reading_that_lies_ahead() 
 }
 
 #[test]
-#[should_panic = "refused until the clocks have caught up"]
 fn a_meter_is_moved_between_peaks() {
-    assert_eq!(after_a_move("peak", json!({})), Some([0.0, 1.0]), "refused until the clocks have caught up");
+    for params in [json!({}), json!({"ms": HOUR})] {
+        assert_eq!(after_a_move("peak", params), Some([0.0, 1.0]));
+    }
+}
+
+#[test]
+fn a_peak_keeps_its_input_while_an_event_that_it_has_taken_for_final_lies_ahead() {
+    let mut site =
+        Site::new(&["other"], &[source("events", "sum"), reactor("a", "peak", &["events", "other"], json!({}))]);
+    site.0.wave(NOW + 6 * HOUR);
+    let [first, time] = mended(site.reading("events", 1, NOW + 5 * HOUR).wave().now());
+    let edit = serde_json::from_value(json!({"rewire": [{"name": "a", "remove": ["events"]}]})).unwrap();
+    assert!(site.0.wave(first).try_edit(&edit, None, time).is_err());
 }
 
 #[test]
