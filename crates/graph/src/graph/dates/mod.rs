@@ -15,6 +15,7 @@ mod restating;
 mod shown;
 pub(crate) mod starts;
 pub(crate) mod steps;
+mod unwired;
 mod whole_periods;
 mod wires;
 

@@ -116,6 +116,7 @@ impl Graph {
         time: impl Into<WaveTime>,
         kept: impl Fn(SignalId) -> Kept,
     ) -> Result<Judgement, GraphError> {
+        self.check_unwired_pasts(old)?;
         let time = time.into();
         let reach_ms = |was| {
             let all = old.origins([was].into_iter()).into_iter().chain([was]);
