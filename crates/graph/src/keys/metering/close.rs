@@ -54,12 +54,14 @@ where
     }
 
     fn settle(&self, statements: &mut Self::Periods, doubts: &mut Doubts, now: Now) -> Result<Settled> {
-        let (Now { calendar, clock_ms, input, last_ms }, settle_after_ms) = (now, self.settle_after_ms);
+        let (Now { calendar, clock_ms, expired_ms, input, last_ms }, settle_after_ms) = (now, self.settle_after_ms);
         // A statement would lack an amount that nobody knows, so periods wait until the input is known again.
         input.err().filter(Error::is_unknown).map_or(Ok(()), Err)?;
         let stated = |statements: &Self::Periods, end_ms| StatedPeriods::<N::Sum>::get(&statements.stated, end_ms);
+        let has_no_beginning = doubts.periods.first_key_value().is_some_and(|(_, first)| first.start_ms == 0);
         let due_ms_of = |statements: &Self::Periods, period: &Range<u64>| match stated(statements, period.end) {
             Some(_) => 0,
+            None if has_no_beginning && period.end <= expired_ms => u64::MAX,
             None if period.end <= statements.next.start => period.end.saturating_add(settle_after_ms),
             None => u64::MAX,
         };

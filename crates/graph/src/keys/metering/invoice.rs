@@ -3,6 +3,7 @@
 use super::doubts::is_dated;
 use super::grain::period_of;
 use super::intake::KeyNews;
+use super::periods::expired_ms;
 use super::pull::{ALWAYS, join};
 use super::{Intake, Sought, value_of};
 use crate::engine::widen;
@@ -194,6 +195,7 @@ where
             let unknown = has_errors.then(|| Error::unknown_in(&value_of(part, input, key))).flatten();
             unknown.filter(|error| !is_dated(error, &self.graph, input)).map_or(Ok(()), Err)?;
         }
+        book.pass_over(expired_ms(part.wave), terms);
         let (closed, due_ms) = book.close_one(terms, part.wave.facts.arrival().clock_ms(), self.settle_after_ms, 0);
         let invoice = closed.or_else(|| shown.is_none_or(Value::is_error).then(|| book.last(terms, 0)));
         let value = |it: Invoice<N>| if it.revision.is_none() { self.blank.clone() } else { it.into_value() };

@@ -10,6 +10,7 @@ use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Operators, Output, PartV
 use crate::metering::periods::{Booked, Calendar, Periods, Stated, book};
 use crate::metering::piece::Phase;
 use crate::metering::prices::Version;
+use crate::source::expiry::expired_until_ms;
 use crate::store::Lost;
 use crate::{Error, ExactSum, IntSum, Number, Result, RuleSet, SeriesRow, Value};
 use serde::de::DeserializeOwned;
@@ -48,6 +49,8 @@ pub(crate) trait PeriodKind<N: Number>: Send + 'static {
 pub(crate) struct Now<'a> {
     pub calendar: &'a Calendar,
     pub clock_ms: u64,
+    /// See [`expired_ms`].
+    pub expired_ms: u64,
     /// The input's error, unless the key's doubts tell which periods that concerns.
     pub input: Result<()>,
     /// The time of the last of the wave's amounts.
@@ -170,6 +173,13 @@ impl Row {
     }
 }
 
+/// Of the reactor that runs. A doubt without a beginning covers each period since 1970, and issues no first statement
+/// for those that end by this time.
+pub(super) fn expired_ms(wave: KeyedWave) -> u64 {
+    let retain_ms = wave.graph().retain_ms(wave.facts.reactor()).filter(|_| wave.graph().rule_set() >= RuleSet::Five);
+    retain_ms.map_or(0, |retain_ms| expired_until_ms(wave.facts.arrival().clock_ms(), retain_ms))
+}
+
 /// Adds amounts to their periods, and their doubts to those of the key.
 fn add<N: Number>(
     amounts: &Amounts,
@@ -264,7 +274,7 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
             let later = rows.all.unordered().map(|(_, row)| row.due_ms).filter(|&due_ms| due_ms > clock_ms);
             rows.due_ms = later.min().unwrap_or(u64::MAX);
         }
-        let mut all = rows.all.rows_mut();
+        let (mut all, expired_ms) = (rows.all.rows_mut(), expired_ms(part.wave));
         let remaining = intake.skim(part, |run| {
             let row = all.entry(run.key);
             let has_grown = !is_all_due && clock_ms < row.due_ms && row.grow(run);
@@ -289,7 +299,7 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
                     |it: &Error| is_dated(it, graph, total) || (it.is_unknown() && !doubts.periods.is_empty());
                 let is_dated = input.as_ref().is_err_and(is_dated);
                 let last_ms = news.amounts.times().end.checked_sub(1);
-                let now = Now { calendar, clock_ms, input: if is_dated { Ok(()) } else { input }, last_ms };
+                let now = Now { calendar, clock_ms, expired_ms, input: if is_dated { Ok(()) } else { input }, last_ms };
                 self.kind.settle(&mut periods, &mut doubts, now)
             });
             let failed = |error| Settled { value: Err(error), due_ms: u64::MAX, open: None, closed: None };

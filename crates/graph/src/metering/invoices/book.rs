@@ -320,6 +320,20 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
         Current { statement, stated, is_owed }
     }
 
+    /// If its periods have no beginning, those that end by this time get a first statement only for an amount.
+    pub fn pass_over(&mut self, until_ms: u64, terms: &Terms<N>) {
+        let ends =
+            Vec::from_iter(self.unstated.range(..=until_ms).filter(|(_, has_closed)| !**has_closed).map(|it| *it.0));
+        if ends.is_empty() || self.pages.at_or_after(0).is_none_or(|(_, first)| first.start_ms > 0) {
+            return;
+        }
+        for (end_ms, stated) in Vec::from_iter(self.pages.all().filter(|(it, _)| ends.binary_search(it).is_ok())) {
+            if !self.current(end_ms, stated, terms).statement.is_ok_and(|it| it.amount != N::default()) {
+                self.unstated.remove(&end_ms);
+            }
+        }
+    }
+
     /// Closes at most one period, since a signal has one value a wave. Tells by the clocks when to ask again.
     /// Here and below, the periods that end by `waiting_ms` lack parts of [long spans](LongSpans).
     pub fn close_one(

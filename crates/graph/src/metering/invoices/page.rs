@@ -322,6 +322,15 @@ impl<'a, N: Number> OpenPage<'a, N> {
         let (first, mut sums) = (*earlier.last().unwrap_or(&0), Vec::<N::Sum>::new());
         let mut grown = match &self.page.tallies[line] {
             Tally::RecordsUpTo(_, start, sum) if *start <= first => Some((*start, sum.clone())),
+            // Version 4 tells the growth of a period's last interval only if that ranks.
+            Tally::Records(records) if later.is_empty() && self.terms.rule_set >= RuleSet::Five => {
+                let last = records.last().filter(|it| it.0 == first && N::IS_EXACT && it.1 != N::GREATEST);
+                last.map(|&(start, growth)| {
+                    let mut sum = N::Sum::default();
+                    sum.add(growth);
+                    (start, sum)
+                })
+            }
             _ => None,
         };
         let earlier = grown.take_if(|(start, _)| *start == first).map(|(_, sum)| sum);
