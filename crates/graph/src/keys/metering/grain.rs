@@ -10,6 +10,7 @@ use crate::metering::pile::quarter_hour_of;
 use crate::metering::prices::Version;
 use crate::traits::Purpose;
 use crate::{Data, ExactSum, Feed, Graph, IntSum, Number, RuleSet, SignalId, Sort};
+use itertools::Itertools;
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -98,7 +99,11 @@ impl Grain {
             }
         }
         let recent = vec![Cell::default(); RECENT_LEN].into();
-        Self { recent, cuts: graph.cuts().to_vec(), has_one_time: graph.has_one_time(), ..grain }
+        let cuts = match graph.rule_set() >= RuleSet::Five && !graph.gathers(total) {
+            true => seen.into_iter().flat_map(|(reader, _)| cuts_of(graph, reader)).sorted().dedup().collect(),
+            false => graph.cuts().to_vec(),
+        };
+        Self { recent, cuts, has_one_time: graph.has_one_time(), ..grain }
     }
 
     fn add_calendars(&mut self, graph: &Graph, reader: SignalId) {
@@ -161,6 +166,13 @@ impl Grain {
         };
         work(if self.is_each { None } else { Some(&bounds) })
     }
+}
+
+/// One reactor's share of the graph's [cuts](Graph::cuts).
+fn cuts_of(graph: &Graph, id: SignalId) -> impl Iterator<Item = u64> {
+    let wires = [graph.dated_before(), graph.dated()].into_iter().flat_map(move |dated| dated.wires(id));
+    let bounds = wires.flat_map(|wire| [wire.from_ms, wire.until_ms, wire.undated.start, wire.undated.end]);
+    bounds.chain(graph.restated(id).iter().map(|&(_, from_ms)| from_ms))
 }
 
 fn takes_amounts(graph: &Graph, reader: SignalId, id: SignalId) -> bool {

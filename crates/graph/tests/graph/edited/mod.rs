@@ -5,6 +5,7 @@ mod forgotten;
 mod moves;
 mod prices;
 mod set_back;
+mod unknowns;
 
 use crate::rig::{Rig, reactor};
 use serde_json::{Value as Json, json};

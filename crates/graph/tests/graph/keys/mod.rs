@@ -11,7 +11,7 @@ mod kinds;
 mod late;
 mod regrouped;
 mod regular;
-mod replaced;
+pub mod replaced;
 pub mod rig;
 mod rows;
 mod stopped;
