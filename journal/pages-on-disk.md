@@ -90,6 +90,31 @@ from 534 MB to 808, with pages that were sealed and then merged. The newest days
 - **A job may wait for its own disk.** A stalled disk then stalled a sink (seed 800000046). After 200 ms the node now does without that disk.
 - **The 2 s hold with any cache.** With `page_disk_bytes` of a few pages, each page costs a round trip, and seeds 800000068 and 800000070 had late replays. The simulator now excuses those fetches, only under that setting and for 5 s at most.
 
+## Fewer round trips
+In `checks/run-keyed`, the sum of all bills was up to 15 s late while disks were wiped as fast as `can_lose` allowed. We suspected the busy disk, late warming, cold runners that replace warm ones, and `can_lose` itself.
+None of those had to change. These are single runs on four cores, with the data in memory unless it says otherwise.
+
+| faults | build | the sum's longest wait |
+|---|---|---|
+| none | release, on shared cores | 0.32 s |
+| only the folders `pages` are deleted | the same | 6.2 s |
+| disks are wiped too | the same | 15 s |
+| the same | debug, on its own cores | 6.2 s |
+| the same | debug, with all the changes here | **0.84 s** |
+| the same and full disks, on an idle real disk | the same | **0.70 s** |
+
+The profile was led by the decoding of stripes: the cache [counted on the deleted pages](bugs/a-cache-counted-on-pages-that-were-deleted.md).
+
+A node without room on disk had the opposite fault, and fetched each page alone.
+
+| option | |
+|---|---|
+| fetch a wave's pages at once | a job learns of its next page only when it has the last |
+| always fetch whole stripes | tried above: scattered corrections would each cost 8 MiB |
+| **each round trip earns the job 256 KiB of neighbours,** up to half of what it can hold | so many bytes take about as long as a round trip, so a wrong guess at most doubles the wait |
+
+With that, no sink is late in 40 seeds of `pages-after-a-restart.toml`, and the longest wait is 1.55 s.
+
 ## Left
 - Tables stay in memory, and so do the amounts that a user's kind with `per` has told, which grow with its readings.
 - A restore holds the hot state on its founder, and an offline replay the pages that it makes.

@@ -51,9 +51,10 @@ pub enum Input {
     Done(Done),
     /// A job waits for a page that the driver lacks. One [`Output::Pages`] answers it.
     PageWanted {
+        /// The same for all pages of one job.
         token: u64,
         page: WantedPage,
-        /// Whether it can keep the page's neighbours too.
+        /// Whether it can keep the page's neighbours for later jobs.
         has_room: bool,
     },
     /// An author's code ran out of time or crashed. Its job must never be reported done.

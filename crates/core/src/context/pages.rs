@@ -19,6 +19,8 @@ use xxhash_rust::xxh3::xxh3_128;
 pub const DISK_PATIENCE_US: Micros = 200_000;
 /// A cell may come back to a node, so its pages stay there this long.
 pub const GRACE_US: Micros = 300_000_000;
+/// A job may hold so much beside the caches: the pages of one key's days, for well over a year.
+pub const JOB_BYTES_MAX: usize = 32 << 20;
 
 /// A driver's copies of pages. It is only a cache, and may lose any.
 pub trait PageStore {

@@ -4,9 +4,12 @@
 //! the first miss. A runner's pages may be newer than those, or have been written again since, and it then asks the
 //! leader for its cell's latest checkpoint.
 
+#[cfg(test)]
+mod tests;
+
 use super::{EntryFetch, StateFetch};
 use crate::context::blob_cache::Lost;
-use crate::context::pages::{Home, WantedPage};
+use crate::context::pages::{Home, JOB_BYTES_MAX, WantedPage};
 use crate::context::{Context, Output};
 use crate::protocol::message::{FollowerMessage, Seed};
 use crate::protocol::state::{CellState, Entry, Found, Hash, Reach};
@@ -21,20 +24,39 @@ use std::sync::Arc;
 
 /// So many misses in one stripe each fetch only their page. Further ones suggest that the others will be read too.
 const LONE_MISSES_MAX: u32 = 2;
-/// A small stripe costs a round trip like any other, so neighbours come together, up to so many bytes and stripes.
+/// A small stripe or blob costs a round trip like any other, so neighbours come together, up to this size and number.
 const TOGETHER_MAX: (usize, usize) = (256 << 10, 64);
 
 #[derive(Default)]
 pub struct PageFetches {
     searches: Vec<Search>,
     directories: Vec<Directory>,
+    /// By the job's token.
+    read_aheads: BTreeMap<u64, ReadAhead>,
+}
+
+/// Neighbours that the driver has no room for serve only one job, and may be wasted. So each of its round trips earns it
+/// as many bytes as take about that long, until it could not hold more.
+#[derive(Default)]
+struct ReadAhead {
+    earned: usize,
+    spent: usize,
+    used_us: Micros,
+}
+
+impl ReadAhead {
+    /// Gives the bytes that may come with this page.
+    fn on_miss(&mut self, now_us: Micros) -> usize {
+        (self.earned, self.used_us) = ((self.earned + TOGETHER_MAX.0).min(JOB_BYTES_MAX / 2), now_us);
+        self.earned.saturating_sub(self.spent)
+    }
 }
 
 struct Search {
     token: u64,
     page: WantedPage,
-    /// Whether the driver has room for its neighbours,
-    has_room: bool,
+    /// How many bytes of neighbours may come with it,
+    room: usize,
     /// and whether the page has been sought in another way than with its own container, or is being so now.
     was_alone: bool,
     is_with_others: bool,
@@ -69,10 +91,11 @@ type Step<T> = Result<Option<T>, &'static str>;
 
 impl PageFetches {
     pub fn on_wanted(&mut self, cx: &Context, token: u64, page: WantedPage, has_room: bool) {
+        let earned = self.read_aheads.entry(token).or_default().on_miss(cx.mono_us());
         self.searches.push(Search {
             token,
             page,
-            has_room,
+            room: if has_room { usize::MAX } else { earned },
             was_alone: false,
             is_with_others: false,
             began_us: cx.mono_us(),
@@ -93,7 +116,7 @@ impl PageFetches {
     }
 
     pub fn flush(&mut self, cx: &mut Context, cluster_state: Option<&ClusterState>) {
-        let Self { searches, directories } = self;
+        let Self { searches, directories, read_aheads } = self;
         searches.retain_mut(|search| {
             let home = search.page.home.clone();
             let place = directories.iter().position(|it| Arc::ptr_eq(&it.home, &home)).unwrap_or_else(|| {
@@ -107,6 +130,9 @@ impl PageFetches {
                 Ok(Some(pages)) => Ok(pages),
                 Err(cause) => Err(cause),
             };
+            let neighbours = pages.iter().flatten().filter(|(hash, _)| *hash != search.page.hash);
+            let bytes: usize = neighbours.map(|(_, bytes)| bytes.len()).sum();
+            read_aheads.entry(search.token).and_modify(|it| it.spent += bytes);
             let pages = pages.map_err(|cause| format!("a page of readings could not be fetched: {cause}"));
             cx.output(Output::Pages { token: search.token, pages });
             false
@@ -115,6 +141,7 @@ impl PageFetches {
 
     pub fn tick(&mut self, cx: &Context) {
         self.directories.retain(|it| Arc::strong_count(&it.home) > 1 && cx.since(it.used_us) < OPERATION_US);
+        self.read_aheads.retain(|_, it| cx.since(it.used_us) < LASTING_US);
     }
 }
 
@@ -148,14 +175,17 @@ impl Search {
     fn begin(&mut self, entries: Vec<Entry>, directory: &mut Directory) -> EntryFetch {
         let own = entries.iter().find(|entry| entry.hash() == Some(self.page.hash.to_le_bytes()));
         let own = own.expect("its container has it").clone();
+        if !self.was_alone
+            && self.room >= TOGETHER_MAX.0
+            && let Some(together) = directory.small_containers_with(&own)
+        {
+            (self.was_alone, self.is_with_others) = (true, true);
+            return EntryFetch::new(together.to_vec());
+        }
         if let Some(place) = own.cold().filter(|_| !self.was_alone) {
-            if let Some(together) = directory.small_stripes_with(place.stripe).filter(|_| self.has_room) {
-                (self.was_alone, self.is_with_others) = (true, true);
-                return EntryFetch::new(together.to_vec());
-            }
             let misses = directory.misses.entry(place.stripe).or_default();
-            *misses += u32::from(self.has_room);
-            if !self.has_room || *misses <= LONE_MISSES_MAX {
+            *misses = misses.saturating_add(1);
+            if self.room < own.container_len() || *misses <= LONE_MISSES_MAX {
                 self.was_alone = true;
                 return EntryFetch::alone(own);
             }
@@ -214,20 +244,21 @@ impl Directory {
         }
     }
 
-    /// The entries of the stripes that come together with this one. `None` if it is large.
-    fn small_stripes_with(&self, stripe: StripeId) -> Option<&[Entry]> {
+    /// The entries of the stripes, or else of the blobs, that come together with this one's. `None` if that is large.
+    fn small_containers_with(&self, own: &Entry) -> Option<&[Entry]> {
         let Listing::Read(entries, _) = &self.listing else { return None };
+        let (cold, hot) = entries.split_at(entries.partition_point(|entry| entry.cold().is_some()));
+        let entries = if own.cold().is_some() { cold } else { hot };
         let (mut group, mut size, mut has_it) = (0..0, (0, 0), false);
         for one in entries.chunk_by(|one, next| one.container() == next.container()) {
-            let Some(place) = one[0].cold() else { break };
-            let len = place.stripe_len as usize;
+            let len = one[0].container_len();
             match (size.0 + len > TOGETHER_MAX.0 || size.1 == TOGETHER_MAX.1, has_it) {
                 (true, true) => break,
                 (true, false) => (group.start, size) = (group.end, (0, 0)),
                 (false, _) => {}
             }
             (group.end, size) = (group.end + one.len(), (size.0 + len, size.1 + 1));
-            has_it |= place.stripe == stripe;
+            has_it |= one[0].container() == own.container();
         }
         (has_it && size.0 <= TOGETHER_MAX.0).then(|| &entries[group])
     }

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::{ReadWriteFlags, preadv2};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, DirEntry, File};
 use std::io::{self, ErrorKind, IoSliceMut, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -73,15 +73,19 @@ impl Index {
     }
 }
 
+fn list(path: &Path) -> impl Iterator<Item = (u128, DirEntry)> + use<> {
+    let files = fs::read_dir(path).into_iter().flatten().flatten();
+    files.filter_map(|file| Some((u128::from_str_radix(file.file_name().to_str()?, 16).ok()?, file)))
+}
+
 impl PageFiles {
     /// The folder is made with the first page.
     pub fn open(data_folder: &Path) -> Self {
         let (path, setting) = (data_folder.join(FOLDER), u64::MAX);
         let mut index =
             Index { files: FxHashMap::default(), bytes: 0, limit: setting, setting, uses: 0, is_failing: false };
-        for file in fs::read_dir(&path).into_iter().flatten().flatten() {
-            let hash = file.file_name().to_str().and_then(|name| u128::from_str_radix(name, 16).ok());
-            hash.zip(file.metadata().ok()).into_iter().for_each(|(hash, it)| index.add(hash, it.len()));
+        for (hash, file) in list(&path) {
+            file.metadata().into_iter().for_each(|it| index.add(hash, it.len()));
         }
         index.files.values_mut().for_each(|held| held.is_doubtful = true);
         Self { path, index: index.into(), warned_at: None.into() }
@@ -131,17 +135,33 @@ impl PageFiles {
         self.note_use(hash)?;
         let cause = match fs::read(self.path_of(hash)) {
             Ok(bytes) if is_sound(&bytes) => return Some(bytes.into()),
-            Ok(_) => Some("it is damaged".into()),
-            // It may have just made way for another.
-            Err(error) => (error.kind() != ErrorKind::NotFound).then(|| error.to_string()),
+            Ok(_) => "it is damaged".into(),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.on_missing(hash);
+                return None;
+            }
+            Err(error) => error.to_string(),
         };
-        if let Some(cause) = cause.filter(|_| self.warned_at.lock().is_none_or(|at| at.elapsed() > WARN_EVERY)) {
+        if self.warned_at.lock().is_none_or(|at| at.elapsed() > WARN_EVERY) {
             *self.warned_at.lock() = Some(Instant::now());
             tracing::warn!(event = %"page_damaged", "fetching {} again: {cause}", self.path_of(hash).display());
         }
         self.index.lock().remove(hash);
         self.delete([hash]);
         None
+    }
+
+    /// Unless it has just made way for another, someone has deleted it, and likely more. A page that is wrongly counted
+    /// on would be neither warmed, nor kept when it comes with a neighbour.
+    fn on_missing(&self, hash: u128) {
+        if !self.has(hash) {
+            return;
+        }
+        let uses = self.index.lock().uses;
+        let listed = FxHashSet::from_iter(list(&self.path).map(|(hash, _)| hash));
+        let mut index = self.index.lock();
+        let gone = index.files.iter().filter(|(hash, held)| held.used <= uses && !listed.contains(hash));
+        Vec::from_iter(gone.map(|(&hash, _)| hash).chain([hash])).into_iter().for_each(|hash| index.remove(hash));
     }
 
     /// Tells whether it has the page now.
@@ -164,14 +184,20 @@ impl PageFiles {
     /// Another thread may be writing the same bytes, and a third reading them, so nothing is cut off first.
     fn write(&self, hash: u128, bytes: &[u8]) -> io::Result<()> {
         let open = || File::options().write(true).create(true).truncate(false).mode(0o600).open(self.path_of(hash));
-        open().or_else(|_| DirBuilder::new().mode(0o700).create(&self.path).and_then(|()| open()))?.write_all(bytes)
+        let make_folder = |_: &io::Error| _ = DirBuilder::new().mode(0o700).create(&self.path);
+        open().inspect_err(make_folder).or_else(|_| open())?.write_all(bytes)
     }
 
     fn delete(&self, hashes: impl IntoIterator<Item = u128>) {
         hashes.into_iter().for_each(|hash| _ = fs::remove_file(self.path_of(hash)));
     }
 
+    /// It also notices that the folder was emptied, by the page that was used longest ago.
     pub fn retain(&self, live: &FxHashSet<u128>) {
+        let oldest = self.index.lock().files.iter().min_by_key(|(_, held)| held.used).map(|(&hash, _)| hash);
+        if let Some(hash) = oldest.filter(|&hash| matches!(fs::exists(self.path_of(hash)), Ok(false))) {
+            self.on_missing(hash);
+        }
         self.retain_at(live, Instant::now());
     }
 
@@ -252,6 +278,22 @@ mod tests {
             harm(&files.path_of(1)).unwrap();
             assert!(files.read(1, |bytes| bytes == PAGE).is_none() && !files.has(1));
             assert!(files.keep(1, &PAGE) && files.read(1, |bytes| bytes == PAGE).is_some());
+        }
+    }
+
+    #[test]
+    fn one_miss_or_one_survey_finds_all_pages_that_were_deleted() {
+        let looks: [fn(&PageFiles); 2] =
+            [|files| assert!(files.read(5, |_| true).is_none()), |files| files.retain(&(0..=20).collect())];
+        for look in looks {
+            let dir = tempfile::tempdir().unwrap();
+            let files = PageFiles::open(dir.path());
+            assert!((0..20).all(|hash| files.keep(hash, &PAGE)));
+            fs::remove_dir_all(dir.path().join(FOLDER)).unwrap();
+            assert!(files.keep(20, &PAGE));
+            look(&files);
+            assert_eq!(Vec::from_iter((0..=20).filter(|&hash| files.has(hash))), [20]);
+            assert!((0..20).all(|hash| files.keep(hash, &PAGE)) && on_disk(dir.path()) == 21);
         }
     }
 

@@ -1,6 +1,7 @@
 //! The pages of readings that this node's jobs read: a few in memory, more on disk, and the rest from the cluster.
 
 mod files;
+mod writer;
 
 pub use files::{FOLDER, PageFiles};
 
@@ -16,12 +17,11 @@ use std::cell::{OnceCell, RefCell};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::Duration;
-use wavefront_core::{DISK_PATIENCE_US, Input, PageStore, WantedPage};
+use wavefront_core::{DISK_PATIENCE_US, Input, JOB_BYTES_MAX, PageStore, WantedPage};
+use writer::{BACKLOG_BYTES_MAX, PageWriter};
 use xxhash_rust::xxh3::xxh3_128;
 
 const USUAL_PAGE_BYTES: u64 = 32 << 10;
-/// The pages of one key's days, for well over a year.
-const JOB_BYTES_MAX: u64 = 32 << 20;
 const DISK_THREADS: usize = 4;
 /// The first is for what a wave may wait for.
 const READ_PATIENCE: Duration = Duration::from_micros(DISK_PATIENCE_US);
@@ -38,6 +38,7 @@ pub struct Pages(Arc<Shared>);
 /// One job's view of them.
 pub struct JobPages {
     shared: Arc<Shared>,
+    token: OnceCell<u64>,
     /// What it has fetched while the disk had no room, or has had to read twice. A wave goes through all days of one key
     /// after another, and would else get the same pages again for each.
     own: OnceCell<Cache<u128, Bytes, ByLen>>,
@@ -47,6 +48,7 @@ pub struct JobPages {
 struct Shared {
     memory: Cache<u128, Bytes, ByLen>,
     files: Arc<PageFiles>,
+    writer: PageWriter,
     /// They start with the first page. The work that the disk is late with holds the other.
     disk_threads: OnceLock<Option<ThreadPool>>,
     overdue: Mutex<Weak<()>>,
@@ -71,13 +73,13 @@ fn cache_of(bytes: u64) -> Cache<u128, Bytes, ByLen> {
 
 impl Pages {
     pub fn new(memory_bytes: u64, files: Arc<PageFiles>, mailbox: Arc<Mailbox>) -> Self {
-        let memory = cache_of(memory_bytes);
+        let (memory, writer) = (cache_of(memory_bytes), PageWriter::new(files.clone()));
         let (disk_threads, overdue, askers, tokens) = Default::default();
-        Self(Arc::new(Shared { memory, files, disk_threads, overdue, mailbox, askers, tokens }))
+        Self(Arc::new(Shared { memory, files, writer, disk_threads, overdue, mailbox, askers, tokens }))
     }
 
     pub fn for_job(self) -> JobPages {
-        JobPages { shared: self.0, own: OnceCell::new(), missed: RefCell::default() }
+        JobPages { shared: self.0, token: OnceCell::new(), own: OnceCell::new(), missed: RefCell::default() }
     }
 
     pub fn on_fetched(&self, token: u64, pages: Fetched) {
@@ -114,8 +116,9 @@ impl Shared {
     }
 
     fn read(&self, page: &WantedPage) -> Option<Bytes> {
-        let cached = self.files.read_cached(page.hash, page.len).filter(|bytes| page.is(bytes));
-        cached.or_else(|| (!self.is_disk_late()).then(|| self.read_within(READ_PATIENCE, page))?)
+        let cached = || self.files.read_cached(page.hash, page.len).filter(|bytes| page.is(bytes));
+        let at_hand = self.writer.unwritten(page.hash).or_else(cached);
+        at_hand.or_else(|| (!self.is_disk_late()).then(|| self.read_within(READ_PATIENCE, page))?)
     }
 
     fn read_within(&self, patience: Duration, page: &WantedPage) -> Option<Bytes> {
@@ -124,8 +127,8 @@ impl Shared {
     }
 
     /// Maybe with its neighbours.
-    fn fetch(&self, page: &WantedPage, has_room: bool) -> Fetched {
-        let (token, (asker, answer)) = (self.tokens.fetch_add(1, Relaxed), mpsc::sync_channel(1));
+    fn fetch(&self, token: u64, page: &WantedPage, has_room: bool) -> Fetched {
+        let (asker, answer) = mpsc::sync_channel(1);
         self.askers.lock().insert(token, asker);
         self.mailbox.send(Message::Input(Input::PageWanted { token, page: page.clone(), has_room }));
         let mut pages = answer.recv().map_err(|_| "the node has stopped")??;
@@ -134,13 +137,13 @@ impl Shared {
     }
 
     fn has_room(&self) -> bool {
-        self.files.has_room() && !self.is_disk_late()
+        self.files.has_room() && !self.is_disk_late() && self.writer.backlog_bytes() < BACKLOG_BYTES_MAX / 2
     }
 }
 
 impl JobPages {
     fn hold(&self, hash: u128, bytes: Bytes) {
-        self.own.get_or_init(|| cache_of(JOB_BYTES_MAX)).insert(hash, bytes);
+        self.own.get_or_init(|| cache_of(JOB_BYTES_MAX as u64)).insert(hash, bytes);
     }
 
     fn on_missed(&self, hash: u128, bytes: &Bytes) {
@@ -157,14 +160,14 @@ impl JobPages {
 
     fn fetch(&self, page: &WantedPage) -> Result<Bytes, String> {
         let has_room = self.shared.has_room();
-        let mut pages = self.shared.fetch(page, has_room)?;
+        let token = *self.token.get_or_init(|| self.shared.tokens.fetch_add(1, Relaxed));
+        let mut pages = self.shared.fetch(token, page, has_room)?;
         let own = pages.iter().find(|&&(hash, _)| hash == page.hash).ok_or("a page of readings came damaged")?.clone();
         if !has_room {
             pages.drain(..).for_each(|(hash, bytes)| self.hold(hash, bytes));
             pages.push(own.clone());
         }
-        let keep = move |files: &PageFiles| pages.iter().for_each(|(hash, bytes)| _ = files.keep(*hash, bytes));
-        self.shared.on_disk(READ_PATIENCE, keep);
+        pages.into_iter().for_each(|(hash, bytes)| self.shared.writer.push(hash, bytes));
         Ok(own.1)
     }
 }
@@ -182,12 +185,15 @@ impl PageStore for JobPages {
     fn keep(&self, hash: u128, bytes: Bytes) {
         let own = bytes.clone();
         if waiting(|| self.shared.on_disk(WRITE_PATIENCE, move |files| files.keep(hash, &own))) != Some(true) {
+            if self.shared.is_disk_late() {
+                self.shared.writer.push(hash, bytes.clone());
+            }
             self.shared.memory.insert(hash, bytes);
         }
     }
 
     fn has(&self, hash: u128) -> bool {
-        self.shared.files.has(hash)
+        self.shared.writer.unwritten(hash).is_some() || self.shared.files.has(hash)
     }
 
     fn has_room(&self) -> bool {
@@ -205,6 +211,7 @@ impl PageStore for JobPages {
 mod tests {
     use super::*;
     use crate::mailbox::testing::Reader;
+    use std::sync::Barrier;
 
     #[test]
     fn a_disk_that_hangs_is_left_alone_until_it_answers() {
@@ -212,10 +219,28 @@ mod tests {
         let pages = Pages::new(1 << 20, PageFiles::open(dir.path()).into(), Reader::new().mailbox.clone()).for_job();
         assert_eq!(pages.shared.on_disk(Duration::ZERO, move |_| released.recv()), None);
         pages.keep(1, "page".into());
-        assert!(!pages.has_room() && !pages.has(1) && pages.shared.memory.contains_key(&1));
+        assert!(!pages.has_room() && pages.shared.memory.contains_key(&1));
         drop(release);
-        while !pages.has(2) {
-            pages.keep(2, "page".into());
+        while !pages.has_room() {
+            std::thread::yield_now();
         }
+        pages.keep(2, "page".into());
+        assert!(pages.shared.files.has(2));
+    }
+
+    #[test]
+    fn pages_wait_for_a_disk_that_hangs_in_a_bounded_backlog() {
+        let (dir, hang) = (tempfile::tempdir().unwrap(), Arc::new(Barrier::new(3)));
+        let pages = Pages::new(0, PageFiles::open(dir.path()).into(), Reader::new().mailbox.clone()).for_job();
+        let [read, write] = [hang.clone(), hang.clone()].map(|hang| move || _ = hang.wait());
+        assert_eq!(pages.shared.on_disk(Duration::ZERO, move |_| read()), None);
+        pages.shared.writer.thread().unwrap().spawn(write);
+        (0..9).for_each(|hash| pages.keep(hash, vec![7; BACKLOG_BYTES_MAX / 8].into()));
+        let held = Vec::from_iter((0..9).filter(|&hash| pages.has(hash)));
+        assert!(pages.shared.files.is_empty());
+        hang.wait();
+        assert_eq!(held, Vec::from_iter(0..8));
+        pages.shared.writer.thread().unwrap().install(|| ());
+        assert!((0..8).all(|hash| pages.shared.files.has(hash)) && pages.shared.writer.backlog_bytes() == 0);
     }
 }

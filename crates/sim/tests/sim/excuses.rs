@@ -48,14 +48,13 @@ fn no_sink_is_late_behind_a_reactor_that_is_given_longer() {
     assert!(!sweep(scenario, 4).reached.contains_key("sink_late_behind_a_hang"), "a known issue");
 }
 
-/// A job fetches its pages one after the other. A wait of over 2 s for those fails with another message.
 #[test]
-#[should_panic(expected = "a known issue")]
 fn no_sink_is_late_behind_small_caches() {
-    let scenario = Scenario::from_toml(include_str!("../../../../scenarios/open/pages-after-a-restart.toml")).unwrap();
+    let scenario =
+        Scenario::from_toml(include_str!("../../../../scenarios/regressions/pages-after-a-restart.toml")).unwrap();
     let simulation = Simulation::new(Kinds::standard()).scenario(scenario);
     for seed in 363..383 {
         let counters = simulation.run(seed, Default::default()).unwrap().counters;
-        assert_eq!(counters.get("sink_late_behind_small_caches"), 0, "a known issue");
+        assert_eq!(counters.get("sink_late_behind_small_caches"), 0, "seed {seed}");
     }
 }
