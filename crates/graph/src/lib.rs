@@ -122,7 +122,7 @@ pub use kinds::Kinds;
 #[doc(hidden)]
 pub use kinds::{Code, check_code};
 #[doc(hidden)]
-pub use metering::prices::{BarredKeys, PriceBar};
+pub use metering::prices::{BarMark, BarredKeys, PriceBar};
 #[doc(hidden)]
 pub use paging::{ChunkSource, NewPage, Prospect, with_pages};
 #[doc(hidden)]

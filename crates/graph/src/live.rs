@@ -54,6 +54,7 @@ pub struct Board {
     pub rule_set: crate::RuleSet,
     /// Set when a reactor asks what is new in the wave, or what was before it.
     pub(crate) has_looked_back: std::cell::Cell<bool>,
+    pub(crate) has_read_time: std::cell::Cell<bool>,
     /// For the reactor that runs: what it has [asked](crate::author::former_inputs).
     pub(crate) asked: std::cell::Cell<u8>,
     /// By input, the places of its `amends`.

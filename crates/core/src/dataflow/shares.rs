@@ -11,7 +11,7 @@ use wavefront_graph::{IdRuns, SignalId, WaveTime};
 
 /// A record with one part for each cell, and then the references for each shard's deduplicator.
 pub fn deal(program: &Program, shards: usize, block: &Block, quarantines: &[Quarantine]) -> Record {
-    let blows = quarantines.iter().flat_map(|quarantine| quarantine.blows(program, block.wave));
+    let blows = quarantines.iter().flat_map(|quarantine| quarantine.blows(program, block.wave, block.time_ms));
     let notices = blows.flat_map(|blow| notices(program, blow));
     let blob_refs = block
         .blobs

@@ -266,7 +266,7 @@ impl Evaluator {
         mut changed: impl FnMut(SignalId, &Value),
     ) {
         for quarantine in bench.quarantines {
-            for Blow { struck, key, cause } in quarantine.blows(&self.program, block.wave) {
+            for Blow { struck, key, cause } in quarantine.blows(&self.program, block.wave, block.time_ms) {
                 for struck in struck {
                     let (own, theirs) = (self.graph(), self.program.graph());
                     let namesake = || own.find(theirs.name(struck));

@@ -6,7 +6,7 @@ use crate::types::Wave;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
-use wavefront_graph::{Engine, Graph, PriceBar, SignalId};
+use wavefront_graph::{BarMark, Engine, Graph, PriceBar, SignalId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quarantine {
@@ -28,7 +28,7 @@ pub struct Blow {
 
 impl Quarantine {
     pub fn new(reactor: String, from: Wave, logged: Wave, cause: String, is_withheld: bool) -> Self {
-        let marks = Marks { is_lifted: false, is_withheld, extent: Extent::Whole, bars: vec![] };
+        let marks = Marks { is_lifted: false, is_withheld, extent: Extent::Whole, bars: vec![], stood_through: 0 };
         Self { reactor, from, logged, cause, marks }
     }
 
@@ -52,10 +52,11 @@ impl Quarantine {
 
     /// Ends the bars of prices that the graph after this wave has no trace of, so that they bar no later namesake.
     pub fn end_bars(&mut self, graph: &Graph, wave: Wave) {
+        if self.stands() && !self.marks.bars.is_empty() {
+            self.marks.stood_through = wave;
+        }
         for (bar, last) in &mut self.marks.bars {
-            let price = bar.price.as_deref().and_then(|name| graph.find(name));
-            let is_there = price.is_some_and(|it| graph.has_own_kind(it) && graph.kind(it) == bar.kind);
-            if !is_there && graph.runners_of(bar).next().is_none() {
+            if !has_price(graph, bar) && graph.runners_of(bar).next().is_none() {
                 *last = wave.min(*last);
             }
         }
@@ -114,7 +115,7 @@ impl Quarantine {
 
     /// All that run a barred price give it up. Cells that do not wait for the reactor's may have released the waves
     /// before `logged`, so theirs do so only then. Each later edit may bring more.
-    pub fn blows(&self, program: &Program, wave: Wave) -> Vec<Blow> {
+    pub fn blows(&self, program: &Program, wave: Wave, time_ms: u64) -> Vec<Blow> {
         let (graph, mut blows) = (program.graph(), vec![]);
         if !self.strikes_in(graph, wave) {
             return blows;
@@ -128,7 +129,14 @@ impl Quarantine {
         for (bar, _) in self.marks.bars.iter().filter(|&&(_, last)| wave <= last) {
             let is_due = |&id: &SignalId| wave >= self.logged || waiting.contains(&program.cell_of(id));
             let struck = graph.runners_of(bar).flat_map(|it| graph.units_of(it)).filter(is_due).collect();
-            blows.push(Blow { struck, key: None, cause: bar.to_string() });
+            let mark = match self.faulty_price() {
+                None if wave == self.from => BarMark::Stops(time_ms, wave),
+                None if self.is_lifted() && wave > self.marks.stood_through && has_price(graph, bar) => {
+                    BarMark::Resumes(time_ms, wave)
+                }
+                _ => bar.mark,
+            };
+            blows.push(Blow { struck, key: None, cause: PriceBar { mark, ..bar.clone() }.to_string() });
         }
         blows.iter_mut().for_each(|blow| blow.struck.sort_unstable());
         blows
@@ -156,7 +164,7 @@ impl Quarantine {
 
     /// The plain reactors and the parts whose waves from `from` on it changes, rising.
     pub fn struck(&self, program: &Program) -> Vec<SignalId> {
-        let struck = self.blows(program, self.from).into_iter().flat_map(|blow| blow.struck);
+        let struck = self.blows(program, self.from, 0).into_iter().flat_map(|blow| blow.struck);
         BTreeSet::from_iter(struck).into_iter().collect()
     }
 
@@ -177,6 +185,11 @@ impl Quarantine {
     pub fn lift(&mut self) {
         self.marks.is_lifted = true;
     }
+}
+
+fn has_price(graph: &Graph, bar: &PriceBar) -> bool {
+    let price = bar.price.as_deref().and_then(|name| graph.find(name));
+    price.is_some_and(|it| graph.has_own_kind(it) && graph.kind(it) == bar.kind)
 }
 
 /// The cells of these plain reactors or parts, and all that wait for those.
@@ -257,6 +270,8 @@ struct Marks {
     extent: Extent,
     /// Each with the last wave in which it is handed out.
     bars: Vec<(PriceBar, Wave)>,
+    /// With bars: the last wave before the latest edit that found it standing.
+    stood_through: Wave,
 }
 
 /// Format 1 has a bool here, and the next two have flags.
@@ -267,13 +282,13 @@ enum StoredMarks {
     Withheld,
     Both,
     Keyed(bool, bool, Extent),
-    Barring(bool, bool, Extent, Vec<(PriceBar, Wave)>),
+    Barring(bool, bool, Extent, Vec<(PriceBar, Wave)>, Wave),
 }
 
 impl From<Marks> for StoredMarks {
-    fn from(Marks { is_lifted, is_withheld, extent, bars }: Marks) -> Self {
+    fn from(Marks { is_lifted, is_withheld, extent, bars, stood_through }: Marks) -> Self {
         match (is_lifted, is_withheld) {
-            _ if !bars.is_empty() => Self::Barring(is_lifted, is_withheld, extent, bars),
+            _ if !bars.is_empty() => Self::Barring(is_lifted, is_withheld, extent, bars, stood_through),
             _ if extent != Extent::Whole => Self::Keyed(is_lifted, is_withheld, extent),
             (false, false) => Self::None,
             (true, false) => Self::Lifted,
@@ -291,11 +306,11 @@ impl From<StoredMarks> for Marks {
             StoredMarks::Withheld => (false, true, Extent::Whole),
             StoredMarks::Both => (true, true, Extent::Whole),
             StoredMarks::Keyed(is_lifted, is_withheld, extent) => (is_lifted, is_withheld, extent),
-            StoredMarks::Barring(is_lifted, is_withheld, extent, bars) => {
-                return Self { is_lifted, is_withheld, extent, bars };
+            StoredMarks::Barring(is_lifted, is_withheld, extent, bars, stood_through) => {
+                return Self { is_lifted, is_withheld, extent, bars, stood_through };
             }
         };
-        Self { is_lifted, is_withheld, extent, bars: vec![] }
+        Self { is_lifted, is_withheld, extent, bars: vec![], stood_through: 0 }
     }
 }
 

@@ -86,6 +86,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
 
 impl<P> Wave<'_, P> {
     pub(crate) fn arrival(&self) -> Arrival {
+        self.board.has_read_time.set(true);
         Arrival::new(self.moment.number, self.moment.time)
     }
 

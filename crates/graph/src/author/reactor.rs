@@ -179,12 +179,14 @@ impl<'a, P> Wave<'a, P> {
 
     /// Unix time, for measuring how long things take. It never falls, and stands still while the wave runs.
     pub fn time_ms(&self) -> u64 {
+        self.board.has_read_time.set(true);
         self.moment.time.time_ms
     }
 
     /// The median of the nodes' clocks, for calendars and the age of readings. It differs from
     /// [`time_ms`](Self::time_ms) only after most clocks have jumped, and it falls when they are set back.
     pub fn clock_ms(&self) -> u64 {
+        self.board.has_read_time.set(true);
         self.moment.time.clock_ms()
     }
 
@@ -269,7 +271,7 @@ impl<'a, P> Wave<'a, P> {
 }
 
 const MISSING: &str = "no value, for lack of a reading";
-const UNKNOWN: &str = "give it a fallback_price to go on with an estimate";
+pub(crate) const UNKNOWN: &str = "give it a fallback_price to go on with an estimate";
 const WITHOUT_DATES: &str = "it has no right value, since dated readings move ";
 const UNPRICED: &str = "unknown, since an amount has no price: send the price or the mapping of its time";
 const IN_DOUBT: &str = "unknown, since an amount in it has no price, or was forgotten before it could be counted anew";

@@ -6,7 +6,6 @@ use super::circuit::Circuit;
 use super::passing::Tidings;
 use super::{Facts, Passed};
 use crate::guard::on_signal;
-use crate::metering::prices::barring;
 use crate::{SignalId, Value};
 use bytes::Bytes;
 
@@ -28,8 +27,8 @@ impl Circuit {
     pub(super) fn run_keyed(&mut self, changed: &mut dyn FnMut(SignalId, &Value)) {
         let id = self.keyed.next_id().expect("one is next");
         self.held.running = id;
-        let (barred, facts) = (self.keyed.next_barred(), Facts::of(&self.held, &self.board));
-        let ran = on_signal(id, || barring(&barred, || self.keyed.run_next(facts)));
+        let facts = Facts::of(&self.held, &self.board);
+        let ran = on_signal(id, || self.keyed.run_next(facts));
         ran.delta.into_iter().for_each(|delta| changed(id, &Value::Keys(delta)));
         self.passed_on.extend(ran.told.into_iter().map(|told| (id, Passed(Tidings::Keyed(told.into())))));
         self.passed_on.extend(ran.starts.into_iter().map(|(part, starts)| (id, Passed(Tidings::Starts(part, starts)))));

@@ -7,7 +7,7 @@ use super::queue::WriteQueue;
 use super::source::{SourceRules, Writing};
 use super::{KeyDelta, KeyMap, KeyedWave, News, Output, PartView, Reach, Run, Shape, SourcePart, Starts, Told};
 use crate::engine::Facts;
-use crate::metering::prices::Barred;
+use crate::metering::prices::{Barred, add_bar, barring};
 use crate::store::{Series, keeping_pages_open};
 use crate::time::BY_CLOCKS;
 use crate::{Fact, KeySpace, Part, RuleSet, Sender, SetAside, SignalId, Value, WaveTime};
@@ -28,6 +28,8 @@ pub(crate) struct KeyedCircuit {
     time: WaveTime,
     given: Vec<(u64, Option<Value>)>,
     queue: WriteQueue,
+    /// By signal, the bars of all its parts. Empty until it is needed, and after a quarantine.
+    bars: Vec<Option<Barred>>,
 }
 
 /// The parts of one signal, or of its partial side.
@@ -186,6 +188,16 @@ impl KeyedSignal {
         indexes
     }
 
+    /// Cells get a bar in different waves, and a replay has the parts of them all.
+    fn bars(&self) -> Option<Barred> {
+        let mut all = None;
+        for (_, part) in self.owned_parts() {
+            let Body::Reactor(running) = &part.body else { continue };
+            running.quarantine.price_kinds.iter().flat_map(|it| it.iter()).for_each(|it| add_bar(&mut all, it.clone()));
+        }
+        all
+    }
+
     fn is_stopping(&self, index: u32) -> bool {
         let body = self.parts[index as usize].as_ref().map(|part| &part.body);
         matches!(body, Some(Body::Reactor(running)) if running.quarantine.is_stopping())
@@ -215,7 +227,8 @@ impl KeyedSignal {
         let (News { amounts, changes, .. }, wakes) = (&mut *news, &mut Vec::new());
         if !running.quarantine.stops_all() {
             let out = &mut Output { shown, ledger: ledger.as_deref(), amounts, changes, values, wakes };
-            keeping_pages_open(|| reactor.operator.run(&mut running.state, view, out));
+            let run = || keeping_pages_open(|| reactor.operator.run(&mut running.state, view, out));
+            barring(&running.quarantine.price_kinds, run);
         }
         let inputs = reactor.aligned.iter().filter_map(|&place| before[place].parts[index as usize].as_deref());
         running.quarantine.overrule(shown, inputs.map(|input| &input.news), values);
@@ -359,16 +372,11 @@ impl KeyedCircuit {
             parts[part.index as usize].as_deref_mut()
         {
             running.quarantine.add(name, key, cause);
+            self.bars.clear();
             running.wakes.push(0);
             wakes.insert((0, part.index));
             *is_unsaved = true;
         }
-    }
-
-    /// The kinds that the next signal does not run as prices. A quarantine gives them to all of an engine's parts at once.
-    pub fn next_barred(&self) -> Option<Barred> {
-        let (_, part) = self.signals.get(self.next)?.owned_parts().next()?;
-        if let Body::Reactor(running) = &part.body { running.quarantine.price_kinds.clone() } else { None }
     }
 
     /// The signal that is to run next in the open wave.
@@ -380,13 +388,17 @@ impl KeyedCircuit {
     /// All plain signals before it have run.
     pub fn run_next(&mut self, facts: Facts) -> Ran {
         self.write_queued();
+        if self.bars.is_empty() {
+            self.bars.extend(self.signals.iter().map(KeyedSignal::bars));
+        }
+        let bars = &self.bars[self.next];
         let (before, [signal, ..]) = self.signals.split_at_mut(self.next) else { unreachable!("one is next") };
         self.next += 1;
         if facts.is_edit_wave() && facts.graph().rule_set() >= RuleSet::Five {
             signal.touch_readings();
         }
         let indexes = if matches!(signal.role, Role::Reactor(_)) {
-            signal.parts_to_run(before, facts, self.time)
+            barring(bars, || signal.parts_to_run(before, facts, self.time))
         } else {
             Vec::new()
         };
@@ -414,7 +426,7 @@ impl KeyedCircuit {
         signal.keep_ledgers(facts);
         match &mut signal.role {
             Role::Reactor(Reactor { operator, plain, .. }) => {
-                ran.gathered = operator.finish(KeyedWave { facts, signals: before, plain });
+                ran.gathered = barring(bars, || operator.finish(KeyedWave { facts, signals: before, plain }));
             }
             _ => signal.settle_source(self.wave, self.time, &mut self.given, &mut delta),
         }

@@ -41,6 +41,13 @@ impl<N: Number> Pile<N> {
         self.first_exact().map(|window| window.start).into_iter().chain(self.lumps.first_key()).min()
     }
 
+    /// One of the earliest among those that are no lumps.
+    pub fn first(&self) -> Option<Piece> {
+        let mut pieces = Vec::from_iter(self.spans.first().map(|(_, span)| span));
+        self.points.first().into_iter().for_each(|((at_ms, _), point)| point.pieces::<N>(at_ms, &mut pieces));
+        pieces.into_iter().min_by_key(|piece| piece.from_ms)
+    }
+
     /// The window that ends first among those that are no lumps.
     pub fn first_exact(&self) -> Option<Range<u64>> {
         let point = self.points.first_key().map(|(at_ms, _)| at_ms..at_ms + 1);

@@ -120,6 +120,7 @@ impl<N: Number, P: Fallback<N>> Bill<N, P> {
         if let Some(times) = pricing.restated_ms.and(old_amounts).and_then(|old| old.unrecorded()) {
             (pricing.emit)(Piece::unknown(times));
         }
+        account.begin(price);
         match wave.is_passing_on() {
             true => meters.pieces().iter().for_each(|piece| account.take(piece, pricing)),
             false => account.take_together(meters.pieces(), pricing),

@@ -3,6 +3,7 @@
 mod alone;
 mod annals;
 mod authoring;
+mod barred_prices;
 mod bills;
 mod calendar;
 mod cases;

@@ -65,8 +65,8 @@ fn a_field_that_is_saved_only_at_times_is_state_to_lose() {
 }
 
 #[test]
-fn a_bill_that_gives_up_a_price_kind_goes_by_what_was_shown_or_is_unknown() {
-    let mut rig = Rig::of(billed_by("same"));
+fn a_bill_that_gives_up_a_price_kind_goes_by_what_was_shown_or_is_unknown_in_version_4() {
+    let mut rig = Rig::of(billed_by("same").under(RuleSet::Four));
     rig.write("spot", 3).write("meter", 100).wave(1000).reading("spot", 0, 7, Some(1500)).wave(2000);
     rig.engine.quarantine(rig.id("bill"), "the price kind \"same\" overflowed its stack");
     assert_eq!(rig.wave(3000).reading("meter", 0, 10, Some(1200)).wave(4000).get("bill"), 330);
@@ -174,4 +174,39 @@ fn a_users_price_holds_over_a_span_as_its_sources_change() {
     rig.reading("meter", 0, 300, Some(0)).updates[0].until_ms = Some(300_000);
     rig.reading("spot", 0, 1, Some(0)).wave(400_000);
     assert_eq!(rig.reading("spot", 0, 10, Some(100_000)).wave(400_001).get("bill"), 2100);
+}
+
+thread_local!(static RUNS: std::cell::Cell<u32> = const { std::cell::Cell::new(0) });
+
+/// Its input, and if it is timed also the minute, for which it asks for no wake-up.
+#[derive(Default, Serialize, Deserialize)]
+struct Counted<const IS_TIMED: bool>(());
+
+impl<const IS_TIMED: bool> Reactor for Counted<IS_TIMED> {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+        RUNS.set(RUNS.get() + 1);
+        Ok(input.value()? + if IS_TIMED { wave.clock_ms() as i64 / 60_000 } else { 0 })
+    }
+}
+
+#[test]
+fn only_a_price_that_reads_the_time_runs_for_each_minute_of_a_span() {
+    let billed = |kinds: Kinds| {
+        let reactors = [
+            reactor("price", "counted", &["spot"], json!({})),
+            reactor("bill", "bill", &["price", "meter"], json!({})),
+        ];
+        let mut rig =
+            Rig::of(graph(&kinds, &[[source("spot", "last"), source("meter", "last")], reactors].concat()).unwrap());
+        rig.reading("spot", 0, 2, Some(0)).wave(7_000_000);
+        rig.reading("meter", 0, 100, Some(0)).updates[0].until_ms = Some(6_000_000);
+        RUNS.set(0);
+        (rig.wave_without_failover(7_000_001).get("bill"), RUNS.get())
+    };
+    assert_eq!(billed(kinds().kind::<Counted<false>>("counted")), (json!(200), 1));
+    assert_eq!(billed(kinds().kind::<Counted<true>>("counted")), (json!(200 + 4950), 100));
 }

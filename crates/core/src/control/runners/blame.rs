@@ -5,7 +5,7 @@ use crate::program::plan::CellId;
 use crate::protocol::message::Failure;
 use crate::protocol::quarantine::{Extent, Quarantine};
 use crate::types::Wave;
-use wavefront_graph::{BarredKeys, PriceBar, RuleSet, SignalId};
+use wavefront_graph::{BarMark, BarredKeys, PriceBar, RuleSet, SignalId};
 
 /// Each key that hangs holds up its cell for a time-out. Past this many of one reactor, all keys of that cell stop.
 const KEYS_MAX: usize = 32;
@@ -62,9 +62,9 @@ impl<'a> Scene<'a> {
     }
 
     /// For a wave that the cell cannot release.
-    pub fn blame(self, failure: &Failure) -> Blame {
+    pub fn blame(self, failure: &Failure, wave: Wave) -> Blame {
         let Failure::Unfinished { cause, .. } = failure else {
-            return self.differing_prices().unwrap_or_else(|| self.whole_reactor(DISAGREED));
+            return self.differing_prices(wave).unwrap_or_else(|| self.whole_reactor(DISAGREED));
         };
         if let Some(mut bar) = PriceBar::blamed_by(cause) {
             if self.bars().filter(|it| it.shares_price(&bar) && matches!(it.keys, BarredKeys::One(_))).count()
@@ -72,7 +72,7 @@ impl<'a> Scene<'a> {
             {
                 bar = self.for_cell(bar);
                 // A lookup runs it for other keys than the cell's.
-                bar.keys = if self.is_barred(&bar) { BarredKeys::All } else { bar.keys };
+                bar.keys = if self.bars().any(|known| covers(known, &bar)) { BarredKeys::All } else { bar.keys };
             }
             return self.only_prices(cause.clone(), vec![bar]);
         }
@@ -89,9 +89,9 @@ impl<'a> Scene<'a> {
         if graph.has_own_kind(self.reactor) {
             return Some(self.whole_reactor(DISAGREED));
         }
-        let mut since = self.quarantines.iter().filter(|it| it.from > wave).flat_map(Quarantine::bars);
+        let mut since = self.quarantines.iter().filter(|it| it.logged > wave).flat_map(Quarantine::bars);
         let is_explained = since.any(|bar| graph.runners_of(bar).any(|it| it == self.reactor));
-        self.differing_prices().filter(|_| !is_explained)
+        self.differing_prices(wave).filter(|_| !is_explained)
     }
 
     /// Stops all that the cell runs of the reactor.
@@ -113,10 +113,19 @@ impl<'a> Scene<'a> {
     }
 
     /// A standard kind differs by the users' prices that it still runs. No ballot tells by which.
-    fn differing_prices(self) -> Option<Blame> {
+    fn differing_prices(self, wave: Wave) -> Option<Blame> {
         let graph = self.program.graph();
         let prices = graph.prices_run_by(self.reactor).filter(|_| !graph.has_own_kind(self.reactor));
-        let bars = Vec::from_iter(prices.map(|it| self.for_cell(it)).filter(|it| !self.is_barred(it)));
+        // Before the wave that logs a bar, only the cells that it has struck have it.
+        let is_struck =
+            |it: &Quarantine| it.struck(self.program).iter().any(|&id| self.program.cell_of(id) == self.cell);
+        let known = self.quarantines.iter().filter(|it| it.logged <= wave || (it.from <= wave && is_struck(it)));
+        let known = Vec::from_iter(known.flat_map(Quarantine::bars));
+        let next = |bar: PriceBar| {
+            let steps = [BarMark::None, BarMark::Final].map(|mark| PriceBar { mark, ..bar.clone() });
+            steps.into_iter().find(|bar| !known.iter().any(|known| covers(known, bar)))
+        };
+        let bars = Vec::from_iter(prices.map(|it| self.for_cell(it)).filter_map(next));
         Some(self.only_prices(format!("{} gave other values in other copies", bars.first()?), bars))
     }
 
@@ -134,10 +143,10 @@ impl<'a> Scene<'a> {
     fn bars(self) -> impl Iterator<Item = &'a PriceBar> {
         self.quarantines.iter().flat_map(Quarantine::bars)
     }
+}
 
-    fn is_barred(self, bar: &PriceBar) -> bool {
-        self.bars().any(|known| known.shares_price(bar) && (known.keys == bar.keys || known.keys == BarredKeys::All))
-    }
+fn covers(known: &PriceBar, bar: &PriceBar) -> bool {
+    known.shares_price(bar) && known.mark == bar.mark && (known.keys == bar.keys || known.keys == BarredKeys::All)
 }
 
 #[cfg(test)]
@@ -196,7 +205,7 @@ mod tests {
     /// Who gets a bar in this wave.
     fn barred<'a>(program: &'a Program, quarantine: &Quarantine, wave: Wave) -> Vec<&'a str> {
         let saved: Quarantine = postcard::from_bytes(&encode(quarantine)).unwrap();
-        let bars = saved.blows(program, wave).into_iter().filter(|it| PriceBar::blamed_by(&it.cause).is_some());
+        let bars = saved.blows(program, wave, 0).into_iter().filter(|it| PriceBar::blamed_by(&it.cause).is_some());
         let names = bars.flat_map(|it| it.struck).map(|id| program.graph().name(program.graph().visible(id)));
         BTreeSet::from_iter(names).into_iter().collect()
     }
@@ -205,7 +214,7 @@ mod tests {
     fn a_quarantined_price_is_barred_for_all_that_run_it_or_come_to() {
         let program = program();
         let hung = Failure::Unfinished { cause: "it hung".into(), was_patient: false, key: Some(7) };
-        let of_key = scene(&program, &[], "price").blame(&hung).dated(5, 9, false);
+        let of_key = scene(&program, &[], "price").blame(&hung, 5).dated(5, 9, false);
         assert!(of_key.stands() && of_key.bars().eq([&PriceBar::new("price", "same", BarredKeys::One(7))]));
         assert_eq!(barred(&program, &of_key, 5), ["bill", "gross"]);
         let of_plan = scene(&program, &[], "plan").outvoted(5).unwrap().dated(9, 9, false);
@@ -218,14 +227,28 @@ mod tests {
     }
 
     #[test]
+    fn a_price_that_differs_in_two_cells_in_one_wave_is_barred_in_both() {
+        let program = program();
+        let own = scene(&program, &[], "planned");
+        let first = [own.blame(&Failure::Disagreed, 5).dated(5, 9, false)];
+        let cell = (0..).map(|key| program.cell_of_key(own.reactor, key)).find(|&cell| cell != own.cell).unwrap();
+        let second = Scene { quarantines: &first, cell, ..own }.blame(&Failure::Disagreed, 5).dated(5, 10, false);
+        assert!(!second.stands() && second.bars().eq(first[0].bars()));
+    }
+
+    #[test]
     fn a_bill_is_compared_and_gives_up_its_price_where_it_differs() {
         let program = program();
         assert!(program.own_cells.contains(&scene(&program, &[], "planned").cell));
-        let first = [scene(&program, &[], "bill").blame(&Failure::Disagreed).dated(5, 9, false)];
+        let first = [scene(&program, &[], "bill").blame(&Failure::Disagreed, 5).dated(5, 9, false)];
         let keys = keys_of(first[0].extent());
         assert!(!first[0].stands() && first[0].bars().eq([&PriceBar::new("price", "same", keys)]));
-        assert!(scene(&program, &first, "bill").outvoted(12).is_none());
-        assert!(scene(&program, &first, "bill").blame(&Failure::Disagreed).dated(12, 14, false).stands());
+        assert!(scene(&program, &first, "bill").outvoted(7).is_none());
+        let again = scene(&program, &first, "bill").blame(&Failure::Disagreed, 10).dated(10, 11, false);
+        assert!(!again.stands() && again.bars().map(|it| it.mark).eq([BarMark::Final]));
+        let both = [first[0].clone(), again];
+        assert!(scene(&program, &both, "bill").outvoted(12).is_none());
+        assert!(scene(&program, &both, "bill").blame(&Failure::Disagreed, 12).dated(12, 14, false).stands());
         assert!(scene(&program, &[], "used").outvoted(5).is_none());
     }
 }

@@ -166,7 +166,7 @@ impl Inspector {
                     if is_withheld {
                         cx.warn("waves_withheld", format!("{} to {wave}", stuck.wave));
                     }
-                    let blame = scene(overview, stuck.reactor, cell).blame(&stuck.failure);
+                    let blame = scene(overview, stuck.reactor, cell).blame(&stuck.failure, stuck.wave);
                     return Some(blame.dated(stuck.wave, wave, is_withheld));
                 }
             }

@@ -13,7 +13,7 @@ use crate::engine::widen;
 use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
 use crate::metering::piece::Piece;
 use crate::metering::pile::Pile;
-use crate::metering::prices::{Price, Schedule, UnitCost, Version, parts};
+use crate::metering::prices::{Barred, Price, Schedule, UnitCost, Version, barred, parts};
 use crate::store::Lost;
 use crate::{Error, ExactSum, Number, Result, RuleSet, SignalId, Value};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,8 @@ pub(crate) struct KeyedBill<N> {
     setup: Option<(Setup, Plans)>,
     /// From when the open wave may have changed the price of every key.
     moved_ms: u64,
+    /// The bars by which that was worked out.
+    barred: Option<Barred>,
     /// By part, how far its amounts reach, as far as is known here.
     until_ms: Vec<u64>,
     number: PhantomData<fn(N)>,
@@ -146,6 +148,9 @@ struct Unknown<N: Number> {
     lost_ms: Option<u64>,
     /// The times of both, for which it has told a doubt.
     doubted: Option<Range<u64>>,
+    /// Those that a bar has added in the open wave.
+    #[serde(skip)]
+    held: Option<Range<u64>>,
 }
 
 impl Setup {
@@ -162,6 +167,20 @@ impl Setup {
         Self { intake, grain, costs, plans, has_only_plans, can_doubt, own, foreign, shown_price }
     }
 
+    /// From when the open wave may have changed the price of every key.
+    fn moved_ms(&self, wave: KeyedWave, is_first: bool) -> u64 {
+        let has_new_mark = Price::new(wave.facts, &self.costs.schedule).has_new_mark();
+        let has_plain_news = wave.has_plain_news() || has_new_mark;
+        let has_news = has_plain_news || self.foreign.iter().any(|&id| !wave.touched(id).is_empty());
+        let mut moved_ms = if wave.facts.is_edit_wave() || (has_news && !self.has_only_plans) { 0 } else { u64::MAX };
+        for plan in self.plans.iter().take_while(|_| is_first || has_plain_news) {
+            let plan = Price::new(wave.facts, plan);
+            plan.keep_columns();
+            moved_ms = plan.moved().first().map_or(u64::MAX, |times| times.start).min(moved_ms);
+        }
+        moved_ms
+    }
+
     /// Prices anew a key's amounts of the times whose price this wave has changed. Tells which were lost, and
     /// apart from those, the lost times that had no price before.
     fn reprice<N: Number>(
@@ -174,13 +193,21 @@ impl Setup {
         for times in price.moved().iter().map(|it| common(it.clone(), sought.times.clone())).filter(|it| !it.is_empty())
         {
             amounts.clear();
-            let gone =
-                self.intake.puller.pull_inputs(self.intake.id, Version::Present, &Sought { times, ..*sought }, amounts);
+            let gone = self.intake.puller.pull_inputs(
+                self.intake.id,
+                Version::Present,
+                &Sought { times: times.clone(), ..*sought },
+                amounts,
+            );
             charging.charge_anew(amounts);
+            if price.has_bars() {
+                charging.unpriced.holding.note_pull(times, &gone);
+            }
             for times in gone.dated.into_iter().chain(gone.undated) {
                 let all = Piece::span(times.start, times.end, 0);
-                let changed =
-                    parts(&all, price, [Version::Former, Version::Present]).filter(|(_, [old, new])| old != new);
+                let changed = parts(&all, price, [Version::Former, Version::Present]).filter(|(part, [old, new])| {
+                    old != new || (*old == UnitCost::Barred && price.may_have_moved(part, &price.own_moves()))
+                });
                 for (part, [old, _]) in changed {
                     let hull = if old == UnitCost::Awaited { &mut awaited } else { &mut lost.dated };
                     widen(hull, Some(part.window()), &ALWAYS);
@@ -233,15 +260,10 @@ impl<N: Number> Operator for KeyedBill<N> {
         if is_first {
             self.until_ms = vec![u64::MAX; wave.graph().parts_of(setup.intake.id, false).len()];
         }
-        let (is_edit, has_plain_news) = (wave.facts.is_edit_wave(), wave.has_plain_news());
-        let has_news = has_plain_news || setup.foreign.iter().any(|&id| !wave.touched(id).is_empty());
-        self.moved_ms = if is_edit || (has_news && !setup.has_only_plans) { 0 } else { u64::MAX };
-        for plan in setup.plans.iter().take_while(|_| is_first || has_plain_news) {
-            let plan = Price::new(wave.facts, plan);
-            plan.keep_columns();
-            self.moved_ms = plan.moved().first().map_or(u64::MAX, |times| times.start).min(self.moved_ms);
-        }
-        if setup.intake.has_plain_amounts(wave) || setup.intake.has_plain_values(wave, true) {
+        (self.moved_ms, self.barred) = (setup.moved_ms(wave, is_first), barred());
+        // It begins with the bars of all its parts, and the price may move further for one that has fewer.
+        let may_move_more = self.barred.is_some() && wave.has_plain_news() && wave.graph().rule_set() >= RuleSet::Five;
+        if may_move_more || setup.intake.has_plain_amounts(wave) || setup.intake.has_plain_values(wave, true) {
             return Reach::All;
         }
         let parts = (0..).zip(&self.until_ms).take_while(|_| self.moved_ms < u64::MAX);
@@ -259,6 +281,10 @@ impl<N: Number> Operator for KeyedBill<N> {
 
     fn run(&mut self, accounts: &mut Accounts<N>, part: PartView, out: &mut Output) {
         let (setup, plans) = self.setup.as_mut().expect("the wave has begun");
+        if self.barred != barred() {
+            (self.moved_ms, self.barred) = (setup.moved_ms(part.wave, false), barred());
+            plans.forget();
+        }
         let Setup { intake, grain, costs, .. } = &*setup;
         let (wave, shown, name) = (part.wave, out.shown, part.wave.graph().name(intake.id));
         let mut remapped = Vec::new();
@@ -336,6 +362,9 @@ impl<N: Number> Operator for KeyedBill<N> {
                         join(&mut news.lost, lost);
                         expired = awaited;
                     }
+                    if !charging.unpriced.holding.is_empty() {
+                        accounts.unknown.entry(key).or_default().settle_held(&mut charging);
+                    }
                     let lost = follow_waiting(&mut accounts.waiting, &accounts.awaited, expired, bounds, &mut charging);
                     widen(&mut news.lost.dated, lost, &ALWAYS);
                     let Unpriced { awaited, priceless, .. } = std::mem::take(&mut charging.unpriced);
@@ -350,7 +379,8 @@ impl<N: Number> Operator for KeyedBill<N> {
                 });
             }
             let value = || {
-                accounts.unknown.get(&key).map_or(Ok(()), Unknown::check)?;
+                let price = || Price::new(wave.facts, &costs.schedule).of_key(&wave, key);
+                accounts.unknown.get(&key).map_or(Ok(()), |unknown| unknown.check(price()))?;
                 check_price(key)?;
                 intake.check(part, key)?;
                 match (accounts.awaited.has(key), accounts.doubts.has(key)) {
@@ -366,14 +396,29 @@ impl<N: Number> Operator for KeyedBill<N> {
 }
 
 impl<N: Number> Unknown<N> {
-    fn check(&self) -> Result<()> {
-        self.lost_ms.or(self.priceless.first_ms()).map_or(Ok(()), |at_ms| Err(Error::unknown(at_ms)))
+    fn first_ms(&self) -> Option<u64> {
+        self.lost_ms.or(self.priceless.first_ms())
+    }
+
+    fn check(&self, price: Price) -> Result<()> {
+        self.first_ms().map_or(Ok(()), |at_ms| Err(price.unknown(at_ms, self.priceless.first())))
+    }
+
+    /// [`Self::follow`] must come after it.
+    fn settle_held(&mut self, charging: &mut Charging<N>) {
+        let settled = std::mem::take(&mut charging.unpriced.holding).settle(&mut self.priceless, charging.price);
+        for (part, cost) in settled.charges {
+            charging.book(part.of_key(charging.teller.key()), cost);
+        }
+        self.lost_ms = self.lost_ms.or(settled.unknown.first().map(|times| times.start));
+        settled.held.into_iter().chain(settled.unknown).for_each(|times| widen(&mut self.held, Some(times), &ALWAYS));
     }
 
     /// Takes what a wave could not price or find, and tells by how much the times in doubt have changed.
     fn follow(&mut self, priceless: Vec<Piece>, lost: Vec<Piece>, charging: &mut Charging<N>) {
         let (before, key) = (self.doubted.clone(), charging.teller.key());
         priceless.iter().chain(&lost).for_each(|piece| widen(&mut self.doubted, Some(piece.window()), &ALWAYS));
+        widen(&mut self.doubted, self.held.take(), &ALWAYS);
         self.lost_ms = self.lost_ms.or(lost.first().map(|lost| lost.from_ms));
         for piece in priceless {
             let from_ms = piece.from_ms;
@@ -383,11 +428,17 @@ impl<N: Number> Unknown<N> {
             }
         }
         if charging.costs.fallback.is_some() {
-            let priceless = std::mem::take(&mut self.priceless).since(0);
-            priceless.into_iter().for_each(|piece| charging.book(piece.of_key(key), UnitCost::Forgotten));
+            let (priceless, price) = (std::mem::take(&mut self.priceless).since(0), charging.price);
+            for (piece, cost) in priceless.iter().flat_map(|piece| price.estimates(piece)) {
+                if cost == UnitCost::Barred {
+                    self.priceless.add(piece)
+                } else {
+                    charging.book(piece.of_key(key), cost)
+                }
+            }
             self.lost_ms = None;
         }
-        self.doubted = self.doubted.take().filter(|_| self.check().is_err());
+        self.doubted = self.doubted.take().filter(|_| self.first_ms().is_some());
         if self.doubted != before {
             let doubts = before.iter().map(|times| doubt_in(times).undone()).chain(self.doubted.iter().map(doubt_in));
             doubts.for_each(|doubt| charging.teller.doubt(&doubt));

@@ -4,7 +4,7 @@ use super::Teller;
 use super::doubts::doubt_about;
 use crate::keys::{Amounts, KeyedWave, Run};
 use crate::metering::piece::{Original, Piece, Scalar};
-use crate::metering::prices::{IRREGULAR, Price, Schedule, UnitCost, Version, is_nothing, parts};
+use crate::metering::prices::{Holding, IRREGULAR, Price, Schedule, UnitCost, Version, is_nothing, parts};
 use crate::{IntSum, Number, SignalId};
 use std::cell::RefCell;
 use std::ops::Range;
@@ -28,6 +28,7 @@ pub(super) struct Unpriced {
     pub waiting: Vec<[Piece; 2]>,
     /// The amounts whose price is forgotten.
     pub priceless: Vec<Piece>,
+    pub holding: Holding,
 }
 
 /// Prices one key's amounts.
@@ -145,7 +146,7 @@ impl<N: Number> Charging<'_, N> {
 
     fn charge_piece(&mut self, piece: &Piece, version: Version) {
         let version = if self.is_of_this_wave(piece) { Version::Present } else { version };
-        parts(piece, self.price, [version]).for_each(|(part, [cost])| self.book(part, cost));
+        parts(piece, self.price, [version]).for_each(|(part, [cost])| self.book_by(version, part, cost));
     }
 
     fn charge_piece_anew(&mut self, piece: &Piece) {
@@ -153,20 +154,26 @@ impl<N: Number> Charging<'_, N> {
             return;
         }
         for (part, [old, new]) in parts(piece, self.price, [Version::Former, Version::Present]) {
-            if old != new {
-                self.book(part.clone().undone(), old);
+            if old != new || old == UnitCost::Barred {
+                self.book_by(Version::Former, part.clone().undone(), old);
                 self.book(part, new);
             }
         }
     }
 
     pub fn book(&mut self, part: Piece, cost: UnitCost) {
+        self.book_by(Version::Present, part, cost);
+    }
+
+    /// At the cost by this version of the price.
+    fn book_by(&mut self, version: Version, part: Piece, cost: UnitCost) {
         let is_cut_lump = matches!(part.original, Original::Lump(_)) && part.window() != (part.at_ms..part.until_ms);
         let price = match (cost, self.costs.fallback) {
             _ if is_cut_lump && self.costs.fallback.is_none() => return self.unpriced.priceless.push(part),
             _ if is_nothing::<N>(&part) => return,
             (UnitCost::Known(price), _) | (UnitCost::Forgotten, Some(price)) => price,
             (UnitCost::Forgotten, None) => return self.unpriced.priceless.push(part),
+            (UnitCost::Barred, _) => return self.unpriced.holding.add(part, version == Version::Former),
             (UnitCost::Awaited, _) => {
                 let doubt = doubt_about(part.clone());
                 self.unpriced.waiting.push([part, doubt.clone()]);

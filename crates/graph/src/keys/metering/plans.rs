@@ -64,6 +64,11 @@ impl Plans {
         Self { lookup, all: vec![(!price.is_keyed).then(|| Plan::new(price.clone()))] }
     }
 
+    /// Parts that have other bars share nothing.
+    pub fn forget(&mut self) {
+        self.all.iter_mut().flatten().for_each(|plan| (plan.moved, plan.asked) = (None, None));
+    }
+
     pub fn mapping(&self) -> Option<&Mapping> {
         self.lookup.as_ref().map(|(_, mapping, _)| mapping)
     }

@@ -151,7 +151,8 @@ impl Puller {
         let costs = all.entry(bill).or_insert_with(|| Costs::of(part.wave, bill));
         let mut charging = costs.charging(&part.wave, key, Teller::<N>::new(key, bounds, out));
         charging.charge(&amounts, Version::Present);
-        charging.unpriced.priceless.iter().for_each(|it| widen(&mut lost.dated, Some(it.wired_times()), &ALWAYS));
+        let priceless = charging.unpriced.priceless.iter().chain(&charging.unpriced.holding.after);
+        priceless.for_each(|it| widen(&mut lost.dated, Some(it.wired_times()), &ALWAYS));
         charging.teller.finish();
         lost
     }

@@ -2,7 +2,7 @@
 
 use super::price::UnitCost;
 use super::quarterly::Quarterly;
-use super::{Price, Stamp, Version, When};
+use super::{Holding, Price, Stamp, Version, When};
 use crate::metering::piece::{Original, Phase, Piece, Scalar};
 use crate::metering::pile::Pile;
 use crate::store::Lost;
@@ -35,6 +35,17 @@ struct Unpriced<N: Number> {
     priceless: Pile<N>,
     /// A time for which it needed amounts that were forgotten.
     unknown_ms: Option<u64>,
+    /// These two are of the open wave.
+    #[serde(skip)]
+    holding: Holding,
+    #[serde(skip)]
+    error: Option<Error>,
+}
+
+impl<N: Number> Unpriced<N> {
+    fn first_unknown_ms(&self) -> Option<u64> {
+        self.unknown_ms.or(self.priceless.first_ms())
+    }
 }
 
 /// What all accounts of one bill have in common in a wave.
@@ -96,17 +107,29 @@ impl<N: Number> Account<N> {
 
     /// Fails if no number would be right.
     pub fn check(&self) -> Result<()> {
-        let unknown_ms = self.unpriced.as_ref().and_then(|it| it.unknown_ms.or(it.priceless.first_ms()));
-        unknown_ms.map_or(Ok(()), |at_ms| Err(Error::unknown(at_ms)))
+        let Some(unpriced) = &self.unpriced else { return Ok(()) };
+        unpriced.error.clone().or_else(|| unpriced.first_unknown_ms().map(Error::unknown)).map_or(Ok(()), Err)
     }
 
     pub fn make_unknown(&mut self, at_ms: u64) {
         self.unpriced.get_or_insert_default().unknown_ms.get_or_insert(at_ms);
     }
 
+    /// Comes first in a wave. What has waited for a price that is now barred was never billed, and so is held.
+    pub fn begin(&mut self, price: Price) {
+        let Some(Unpriced { waiting, holding, .. }) = self.unpriced.as_deref_mut() else { return };
+        let is_barred = |piece: &Piece| parts(piece, price, [Version::Former]).any(|(_, [it])| it == UnitCost::Barred);
+        if price.has_bars() && waiting.first().as_ref().is_some_and(is_barred) {
+            for piece in std::mem::take(waiting).since(0) {
+                if is_barred(&piece) { holding.add(piece, true) } else { waiting.add(piece) }
+            }
+        }
+    }
+
     /// Takes one of a wave's amounts. [`Self::settle`] must follow the last, and brings them to the present price.
     pub fn take(&mut self, piece: &Piece, pricing: &mut Pricing<N>) {
         if piece.is_unknown() {
+            self.note_pull(0..0, &Lost { dated: Some(piece.window()), undated: Some(piece.window()) }, pricing);
             return (pricing.emit)(piece.clone());
         }
         if piece.arrival.is_none() {
@@ -118,7 +141,7 @@ impl<N: Number> Account<N> {
             _ if piece.phase == Phase::Former => Version::Former,
             _ => Version::Edited,
         };
-        parts(piece, pricing.price, [version]).for_each(|(part, [cost])| self.charge(part, cost, pricing));
+        parts(piece, pricing.price, [version]).for_each(|(part, [cost])| self.charge_by(version, part, cost, pricing));
     }
 
     /// The same for a bill whose costs nobody reads one by one. Ints in a row that have one price are added up first.
@@ -163,6 +186,7 @@ impl<N: Number> Account<N> {
                 // The meters' series are then not held here.
                 false => Lost { dated: Some(0..self.dated_until_ms), undated: None },
             };
+            self.note_pull(times.clone(), &lost, pricing);
             let dated = lost.dated.map(|lost| lost.start..lost.end.max(self.stranded_until_ms));
             self.check_lost(dated, &times, price, |_| true);
             let (undated, has_cost) = (lost.undated.filter(|_| start < now), |old| old != UnitCost::Awaited);
@@ -175,6 +199,12 @@ impl<N: Number> Account<N> {
         }
         if self.unpriced.is_some() {
             self.settle_unpriced(!shifted.is_empty() || price.is_edited() || pricing.now.is_some(), pricing);
+        }
+    }
+
+    fn note_pull(&mut self, times: Range<u64>, lost: &Lost, pricing: &Pricing<N>) {
+        if pricing.price.has_bars() {
+            self.unpriced.get_or_insert_default().holding.note_pull(times, lost);
         }
     }
 
@@ -198,8 +228,8 @@ impl<N: Number> Account<N> {
         }
         for piece in phased(piece, pricing.restated_ms) {
             for (part, [old, new]) in parts(&piece, pricing.price, [Version::Edited, Version::Present]) {
-                if old != new {
-                    self.charge(part.clone().undone(), old, pricing);
+                if old != new || old == UnitCost::Barred {
+                    self.charge_by(Version::Edited, part.clone().undone(), old, pricing);
                     self.charge(part, new, pricing);
                 } else if new == UnitCost::Forgotten && !is_nothing::<N>(&part) {
                     self.make_unknown(part.from_ms);
@@ -219,10 +249,29 @@ impl<N: Number> Account<N> {
         let lost = lost.filter(|lost| !lost.is_empty());
         let Some(lost) = lost.and_then(|lost| Piece::span(lost.start, lost.end, 0).clip(times.clone())) else { return };
         let mut parts = parts(&lost, price, [Version::Edited, Version::Present]);
-        if let Some((part, _)) =
-            parts.find(|&(_, [old, new])| (old != new || new == UnitCost::Forgotten) && matters(old))
-        {
+        let may_differ = |part: &Piece, old, new| match new {
+            UnitCost::Forgotten => true,
+            UnitCost::Barred if old == new => price.may_have_moved(part, &price.own_moves()),
+            _ => old != new,
+        };
+        if let Some((part, _)) = parts.find(|(part, [old, new])| matters(*old) && may_differ(part, *old, *new)) {
             self.make_unknown(part.from_ms);
+        }
+    }
+
+    /// At the cost by this version of the price.
+    fn charge_by(&mut self, version: Version, part: Piece, cost: UnitCost, pricing: &mut Pricing<N>) {
+        if cost != UnitCost::Barred || version == Version::Present {
+            return self.charge(part, cost, pricing);
+        }
+        let edited_ms = pricing.price.edited_ms(part.arrival.is_some()).filter(|_| version == Version::Edited);
+        for own in phased(&part, edited_ms) {
+            let is_before = own.phase == Phase::Now;
+            // It stays billed, at a cost that a new reader cannot be told.
+            if is_before && part.phase == Phase::Restated {
+                (pricing.emit)(Piece::unknown(own.window()));
+            }
+            self.unpriced.get_or_insert_default().holding.add(own, is_before);
         }
     }
 
@@ -240,6 +289,7 @@ impl<N: Number> Account<N> {
             (UnitCost::Forgotten, Some(fallback)) => fallback.into(),
             (UnitCost::Forgotten, None) => return self.keep_priceless(part),
             (UnitCost::Awaited, _) => return self.keep_waiting(part),
+            (UnitCost::Barred, _) => return self.unpriced.get_or_insert_default().holding.add(part, false),
         };
         if price.to_float() != 0.0 {
             let cost = part.times(price);
@@ -270,18 +320,52 @@ impl<N: Number> Account<N> {
 
     #[cold]
     fn settle_unpriced(&mut self, may_have_prices: bool, pricing: &mut Pricing<N>) {
+        if pricing.price.has_bars() {
+            self.settle_held(pricing);
+        }
         if may_have_prices {
             self.end_waits(pricing);
         }
         if let (Some(unpriced), Some(_)) = (&mut self.unpriced, pricing.fallback) {
             for piece in std::mem::take(&mut unpriced.priceless).since(0) {
-                phased(&piece, pricing.restated_ms).for_each(|part| self.charge(part, UnitCost::Forgotten, pricing));
+                for (piece, cost) in pricing.price.estimates(&piece) {
+                    match cost {
+                        UnitCost::Barred => self.unpriced.get_or_insert_default().priceless.add(piece),
+                        _ => phased(&piece, pricing.restated_ms).for_each(|part| self.charge(part, cost, pricing)),
+                    }
+                }
             }
             self.unpriced.iter_mut().for_each(|unpriced| unpriced.unknown_ms = None);
         }
         self.unpriced.take_if(|it| {
             it.waiting_dates.is_none() && it.unknown_ms.or(it.waiting.first_ms()).or(it.priceless.first_ms()).is_none()
         });
+        if let Some(it) = &mut self.unpriced {
+            it.error = it.first_unknown_ms().map(|at_ms| pricing.price.unknown(at_ms, it.priceless.first()));
+        }
+    }
+
+    fn settle_held(&mut self, pricing: &mut Pricing<N>) {
+        let (price, Unpriced { priceless, holding, .. }) =
+            (pricing.price, &mut **self.unpriced.get_or_insert_default());
+        // An edit of the price takes back all amounts from its date on.
+        let [dated_ms, undated_ms] = [false, true].map(|is_undated| price.edited_ms(is_undated).unwrap_or(u64::MAX));
+        let edited_ms = dated_ms.min(undated_ms);
+        holding.note_pull(
+            edited_ms..u64::MAX,
+            &Lost { dated: Some(edited_ms..dated_ms), undated: Some(edited_ms..undated_ms) },
+        );
+        let settled = std::mem::take(holding).settle(priceless, price);
+        for (part, cost) in settled.charges {
+            let phase = if part.wired_times().start < edited_ms { Phase::Now } else { Phase::Former };
+            self.charge(part.in_phase(phase), cost, pricing);
+        }
+        for times in settled.unknown {
+            self.make_unknown(times.start);
+            if edited_ms < times.end {
+                (pricing.emit)(Piece::unknown(times));
+            }
+        }
     }
 
     /// Prices what has waited and no series has given back.
@@ -293,7 +377,8 @@ impl<N: Number> Account<N> {
             for (part, [cost]) in parts(&piece, price, [Version::Present]) {
                 // It has waited until now, so whatever is forgotten was an error.
                 let now = || price.cost(When::undated(price.arrival), Version::Present).0;
-                self.charge(part, if cost == UnitCost::Forgotten { now() } else { cost }, pricing);
+                let cost = if cost == UnitCost::Forgotten { now() } else { cost };
+                self.charge(part, if cost == UnitCost::Barred { UnitCost::Forgotten } else { cost }, pricing);
             }
         }
         let Some(dates) = dates.map(|dates| Piece::span(dates.start, dates.end, 0)) else { return };
@@ -301,7 +386,7 @@ impl<N: Number> Account<N> {
             match cost {
                 UnitCost::Known(_) => {}
                 UnitCost::Awaited => self.keep_waiting(part),
-                UnitCost::Forgotten => self.make_unknown(part.from_ms),
+                UnitCost::Forgotten | UnitCost::Barred => self.make_unknown(part.from_ms),
             }
         }
     }

@@ -1,5 +1,6 @@
 //! What keeps readers from running a user's price. It travels in a quarantine's cause, and is saved, as text.
 
+use super::Stamp;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::ops::Range;
@@ -11,6 +12,28 @@ pub struct PriceBar {
     pub price: Option<String>,
     pub kind: String,
     pub keys: BarredKeys,
+    pub mark: BarMark,
+}
+
+/// What a bar says beyond that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BarMark {
+    None,
+    /// It has failed again, and does not even run to take back what it has billed.
+    Final,
+    /// It is quarantined, and so an error, from the wave of this time and number on.
+    Stops(u64, u64),
+    /// Its quarantine has ended with that wave.
+    Resumes(u64, u64),
+}
+
+impl BarMark {
+    pub(super) fn stamp(self) -> Option<Stamp> {
+        match self {
+            Self::Stops(time_ms, wave) | Self::Resumes(time_ms, wave) => Some(Stamp { time_ms, wave }),
+            Self::None | Self::Final => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,11 +45,11 @@ pub enum BarredKeys {
 
 impl PriceBar {
     pub fn new(price: &str, kind: &str, keys: BarredKeys) -> Self {
-        Self { price: Some(price.into()), kind: kind.into(), keys }
+        Self { price: Some(price.into()), kind: kind.into(), keys, mark: BarMark::None }
     }
 
     pub(super) fn of_kind(kind: &str) -> Self {
-        Self { price: None, kind: kind.into(), keys: BarredKeys::All }
+        Self { price: None, kind: kind.into(), keys: BarredKeys::All, mark: BarMark::None }
     }
 
     /// What a quarantine's cause blames in place of its reactor, which then only gives up running that.
@@ -36,14 +59,25 @@ impl PriceBar {
         }
         // No name has a comma.
         let (price, rest) = cause.strip_prefix("the price \"")?.split_once("\", ")?;
-        let (keys, rest) = rest.split_once("of kind \"")?;
-        let keys = match Vec::from_iter(keys.trim_end_matches(", ").split_whitespace())[..] {
-            [] => BarredKeys::All,
-            ["for", "key", key] => BarredKeys::One(key.parse().ok()?),
-            ["in", "parts", start, "until", end] => BarredKeys::Parts(start.parse().ok()?..end.parse().ok()?),
-            _ => return None,
-        };
-        Some(Self::new(price, rest.rsplit_once('"')?.0, keys))
+        let (clauses, rest) = rest.split_once("of kind \"")?;
+        let mut bar = Self::new(price, rest.rsplit_once('"')?.0, BarredKeys::All);
+        for clause in clauses.split_terminator(", ") {
+            match Vec::from_iter(clause.split(' '))[..] {
+                ["for", "key", key] => bar.keys = BarredKeys::One(key.parse().ok()?),
+                ["in", "parts", start, "until", end] => {
+                    bar.keys = BarredKeys::Parts(start.parse().ok()?..end.parse().ok()?)
+                }
+                ["run", "again"] => bar.mark = BarMark::Final,
+                ["stopped", "at", time, "in", wave] => {
+                    bar.mark = BarMark::Stops(time.parse().ok()?, wave.parse().ok()?)
+                }
+                ["resumed", "at", time, "in", wave] => {
+                    bar.mark = BarMark::Resumes(time.parse().ok()?, wave.parse().ok()?)
+                }
+                _ => return None,
+            }
+        }
+        Some(bar)
     }
 
     pub fn is_of(&self, price: &str, kind: &str) -> bool {
@@ -76,6 +110,12 @@ impl fmt::Display for PriceBar {
             BarredKeys::One(key) => write!(out, "for key {key}, ")?,
             BarredKeys::Parts(parts) => write!(out, "in parts {} until {}, ", parts.start, parts.end)?,
         }
+        match self.mark {
+            BarMark::None => {}
+            BarMark::Final => write!(out, "run again, ")?,
+            BarMark::Stops(time_ms, wave) => write!(out, "stopped at {time_ms} in {wave}, ")?,
+            BarMark::Resumes(time_ms, wave) => write!(out, "resumed at {time_ms} in {wave}, ")?,
+        }
         write!(out, "of kind \"{}\"", self.kind)
     }
 }
@@ -100,8 +140,9 @@ mod tests {
     fn a_bar_reads_back_from_a_cause_and_from_a_state_and_no_piece_of_one_panics() {
         let texts = ["a", "a\"", "\"", "of kind \"b\"", "for key 7", "ø ø"];
         let keys = [BarredKeys::All, BarredKeys::One(u64::MAX), BarredKeys::Parts(3..7)];
-        for (price, kind, keys) in itertools::iproduct!(texts, texts, keys) {
-            for bar in [PriceBar::new(price, kind, keys), PriceBar::of_kind(kind)] {
+        let marks = [BarMark::None, BarMark::Final, BarMark::Stops(5, 1), BarMark::Resumes(9, 2)];
+        for (price, kind, keys, mark) in itertools::iproduct!(texts, texts, keys, marks) {
+            for bar in [PriceBar { mark, ..PriceBar::new(price, kind, keys) }, PriceBar::of_kind(kind)] {
                 let cause = format!("{bar} overflowed its stack");
                 assert_eq!(PriceBar::blamed_by(&cause).as_ref(), Some(&bar));
                 assert_eq!(PriceBar::from(String::from(bar.clone())), bar);

@@ -1,14 +1,15 @@
 //! A price as a function of time and of sources, so that it can be worked out as of any time.
 
+use super::barred::barred_value;
 use super::source::SourceTerm;
-use super::{BarredKeys, PriceBar};
+use super::{BarMark, BarredKeys, PriceBar, Stamp};
 use crate::author::reactor::Moment;
 use crate::graph::Setup;
 use crate::guard::as_a_price;
 use crate::live::{Board, Live, Role, SlotNames, Wires};
 use crate::runner::{Call, Outcome, Runner};
 use crate::time::BY_CLOCKS;
-use crate::{Graph, KeySpace, RuleSet, SignalId, Term, Value};
+use crate::{Error, Graph, KeySpace, RuleSet, SignalId, Term, Value};
 use std::cell::RefCell;
 use std::sync::Arc;
 
@@ -38,7 +39,10 @@ pub(crate) type Barred = Arc<Vec<PriceBar>>;
 
 pub(crate) fn add_bar(barred: &mut Option<Barred>, bar: PriceBar) {
     let bars = Arc::make_mut(barred.get_or_insert_default());
-    if !bars.contains(&bar) {
+    let last = bars.iter().rfind(|it| it.shares_price(&bar) && it.keys == bar.keys && it.mark.stamp().is_some());
+    let is_idle =
+        matches!(bar.mark, BarMark::Resumes(..)) && !last.is_some_and(|it| matches!(it.mark, BarMark::Stops(..)));
+    if !bars.contains(&bar) && !is_idle {
         bars.push(bar);
     }
 }
@@ -57,8 +61,35 @@ pub(crate) fn barring<T>(kinds: &Option<Barred>, run: impl FnOnce() -> T) -> T {
 }
 
 /// Those of the reader that runs.
-pub(super) fn barred() -> Option<Barred> {
+pub(crate) fn barred() -> Option<Barred> {
     BARRED.with_borrow(Clone::clone)
+}
+
+pub(super) fn has_bars() -> bool {
+    BARRED.with_borrow(Option::is_some)
+}
+
+/// Those of its bars that are for this reactor and key, oldest first.
+fn marks_of(name: &str, setup: &Setup, key: Option<(u64, u32)>) -> Vec<BarMark> {
+    let is_own =
+        |bar: &&PriceBar| setup.kind.codec.is_authors() && bar.is_of(name, &setup.kind.name) && bar.keys.has(key);
+    BARRED.with_borrow(|bars| bars.iter().flat_map(|it| it.iter()).filter(is_own).map(|bar| bar.mark).collect())
+}
+
+fn with_part(key: Option<u64>, space: &Option<KeySpace>) -> Option<(u64, u32)> {
+    key.zip(space.as_ref()).map(|(key, space)| (key, space.part_of(key)))
+}
+
+/// For whom and as of when a formula runs.
+#[derive(Clone, Copy)]
+pub(super) struct Occasion {
+    pub key: Option<u64>,
+    /// The quarantines up to this count.
+    pub stamp: Stamp,
+    /// Whether it has given this result before, so that only a final bar keeps it from running.
+    pub is_rerun: bool,
+    /// What a user's kind gives after reading the time holds no further than this.
+    pub timed_until_ms: u64,
 }
 
 impl Formula {
@@ -84,6 +115,10 @@ impl Formula {
         Some(Self(operands, graph.rule_set()))
     }
 
+    pub fn rule_set(&self) -> RuleSet {
+        self.1
+    }
+
     pub fn sources(&self) -> impl Iterator<Item = &SourceTerm> {
         self.0.iter().filter_map(|(_, operand)| if let Operand::Source(source) = operand { Some(source) } else { None })
     }
@@ -105,18 +140,39 @@ impl Formula {
         self.0.iter().any(|(_, operand)| matches!(operand, Operand::Reactor(it, ..) if it.kind.codec.is_authors()))
     }
 
+    /// When one of its reactors was quarantined, or ran again.
+    pub fn marks(&self, key: Option<u64>) -> Vec<Stamp> {
+        let of_operand = |(name, operand): &(String, Operand)| match operand {
+            Operand::Reactor(setup, _, space) => marks_of(name, setup, with_part(key, space)),
+            _ => Vec::new(),
+        };
+        self.0.iter().flat_map(of_operand).filter_map(BarMark::stamp).collect()
+    }
+
     /// Its value at that time for these values of its sources and lookups, and when time alone may change that.
-    pub fn at(&self, sources: Vec<Value>, key: Option<u64>, clock_ms: u64) -> Result<(Value, u64), Unworked> {
+    pub fn at(&self, sources: Vec<Value>, occasion: Occasion, clock_ms: u64) -> Result<(Value, u64), Unworked> {
         let (mut board, mut sources) = (Board { rule_set: self.1, ..Board::default() }, sources.into_iter());
         let mut wakes = Vec::<u64>::new();
-        for (_, operand) in &self.0 {
+        for (name, operand) in &self.0 {
             let Operand::Reactor(setup, inputs, space) = operand else {
                 board.signals.extend(sources.next().map(|value| Live::new(value, Role::Readings)));
                 wakes.push(u64::MAX);
                 continue;
             };
-            let key = key.zip(space.as_ref()).map(|(key, space)| (key, space.part_of(key)));
-            let (value, own_ms) = run_afresh(setup, inputs, &board, self, key, clock_ms)?;
+            let key = with_part(occasion.key, space);
+            let marks = marks_of(name, setup, key);
+            board.has_read_time.set(false);
+            let (value, own_ms) = match marks.iter().rfind(|it| it.stamp().is_some_and(|it| it <= occasion.stamp)) {
+                _ if self.1 < RuleSet::Five => run_afresh(setup, inputs, &board, self, key, clock_ms)?,
+                Some(BarMark::Stops(..)) => (Error::new("it is quarantined").into_value(name), u64::MAX),
+                _ if marks.is_empty() => run(setup, inputs, &board, self, key, clock_ms, BarMark::None)?,
+                _ if !occasion.is_rerun || marks.contains(&BarMark::Final) => {
+                    return Ok((barred_value(name), u64::MAX));
+                }
+                _ => run(setup, inputs, &board, self, key, clock_ms, BarMark::Final)?,
+            };
+            let is_timed = setup.kind.codec.is_authors() && board.has_read_time.get();
+            let own_ms = if is_timed { own_ms.min(occasion.timed_until_ms) } else { own_ms };
             // A standard kind that passes on an error does so for as long as that lasts.
             let may_pass_on = value.is_error() && !setup.kind.codec.is_authors();
             let cause = inputs.iter().find(|&&input| may_pass_on && board.signals[input as usize].value == value);
@@ -137,11 +193,24 @@ pub(crate) fn run_afresh(
     key: Option<(u64, u32)>,
     clock_ms: u64,
 ) -> Result<(Value, u64), Unworked> {
+    match marks_of(names.name(board.signals.len() as u32), setup, key)[..] {
+        [] => run(setup, slots, board, names, key, clock_ms, BarMark::None),
+        _ => Err(Unworked::Barred),
+    }
+}
+
+/// If it fails, its bar gets this mark.
+fn run(
+    setup: &Setup,
+    slots: &[u32],
+    board: &Board,
+    names: &dyn SlotNames,
+    key: Option<(u64, u32)>,
+    clock_ms: u64,
+    mark: BarMark,
+) -> Result<(Value, u64), Unworked> {
     let (kind, is_authors, unset) = (&setup.kind, setup.kind.codec.is_authors(), Value::Int(0));
     let name = names.name(board.signals.len() as u32);
-    if is_authors && barred().is_some_and(|bars| bars.iter().any(|it| it.is_of(name, &kind.name) && it.keys.has(key))) {
-        return Err(Unworked::Barred);
-    }
     let wires = Wires { board, names, slots, changed: &[], first_edge: 0, has_errors: true };
     let moment = Moment { inputs_are_new: true, ..Moment::wave(0, clock_ms.into()) };
     let mut call = Call { wires, moment, shown: &unset, other: None, passed: None };
@@ -151,7 +220,10 @@ pub(crate) fn run_afresh(
     };
     board.has_looked_back.set(false);
     let culprit = || match board.rule_set >= RuleSet::Five {
-        true => PriceBar::new(name, &kind.name, key.map_or(BarredKeys::All, |(key, _)| BarredKeys::One(key))),
+        true => PriceBar {
+            mark,
+            ..PriceBar::new(name, &kind.name, key.map_or(BarredKeys::All, |(key, _)| BarredKeys::One(key)))
+        },
         false => PriceBar::of_kind(&kind.name),
     };
     let (outcome, wake) = if is_authors { as_a_price(culprit(), run) } else { run() };

@@ -141,7 +141,9 @@ impl<'a> Price<'a> {
     /// Gives the price that a mapping's value names.
     fn with_plan<T>(&self, lookup: SignalId, to: u64, work: impl FnOnce(Price) -> T) -> T {
         let plan = self.facts.prices().plan(self.facts.graph(), lookup, to);
-        work(Price::new(self.facts, &plan).of_key(self.scope().0, to))
+        let mut price = Price::new(self.facts, &plan).of_key(self.scope().0, to);
+        price.way = self.way;
+        work(price)
     }
 
     /// Where its plan is an error, it has that plan's next good price.
@@ -151,13 +153,14 @@ impl<'a> Price<'a> {
             return Quote { value: mapped.value.map(|_| UNMAPPED.clone()), ..mapped };
         };
         self.with_plan(lookup, to, |plan| {
-            let mut quote = plan.quote(when, version);
-            if quote.is_error() {
+            let mut quote = plan.quote_or_bar(when, version);
+            if quote.is_error() && !self.way.is_literal {
                 quote.value = match plan.cost(when, version).0 {
                     UnitCost::Known(Scalar::Int(int)) => Some(Value::Int(int)),
                     UnitCost::Known(Scalar::Float(float)) => Some(Value::Float(float)),
                     UnitCost::Awaited => Some(UNMAPPED.clone()),
                     UnitCost::Forgotten => None,
+                    UnitCost::Barred => plan.bar_from(when, version),
                 };
             }
             quote.narrow(mapped.since, mapped.next);

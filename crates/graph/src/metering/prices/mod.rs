@@ -5,8 +5,10 @@
 
 mod account;
 mod bar;
+mod barred;
 mod columns;
 mod formula;
+mod held;
 mod keyed;
 mod price;
 mod quarterly;
@@ -16,9 +18,10 @@ mod schedule;
 mod source;
 
 pub(crate) use account::{Account, Pricing, Pull, is_nothing, parts, priced};
-pub use bar::{BarredKeys, PriceBar};
+pub use bar::{BarMark, BarredKeys, PriceBar};
 pub(crate) use columns::IRREGULAR;
-pub(crate) use formula::{Barred, Unworked, add_bar, barring, run_afresh};
+pub(crate) use formula::{Barred, Unworked, add_bar, barred, barring, run_afresh};
+pub(crate) use held::Holding;
 pub(crate) use keyed::{KeyedFacts, KeyedSource, Mapped, NewestReadings};
 pub(crate) use price::{Price, UnitCost, Version};
 pub(crate) use record::Record;
@@ -134,7 +137,11 @@ impl Quote {
     }
 
     fn is_error(&self) -> bool {
-        self.value.as_ref().is_some_and(Value::is_error)
+        self.value.as_ref().is_some_and(Value::is_error) && !self.is_barred()
+    }
+
+    fn is_barred(&self) -> bool {
+        self.value.as_ref().is_some_and(barred::is_barred)
     }
 }
 

@@ -1,6 +1,7 @@
 //! One reader's price in one wave.
 
-use super::formula::{Barred, Formula, Operand, Unworked, barred};
+use super::barred::is_barred;
+use super::formula::{Barred, Formula, Occasion, Operand, Unworked, barred};
 use super::keyed::{KeyedFacts, is_unmapped};
 use super::remains::Leaf;
 use super::schedule::{Basis, Schedule};
@@ -20,6 +21,17 @@ use std::sync::Arc;
 /// In place of a schedule's number, for the results that the reader which runs shares with no other.
 const OWN: usize = usize::MAX;
 
+/// The number of a schedule or a basis, and how it is asked.
+type Asked = (usize, Way);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Way {
+    /// It runs in spite of its bar.
+    pub reruns: bool,
+    /// A lookup keeps its plan's error, and a barred time does not count as one that may take a later price.
+    pub is_literal: bool,
+}
+
 /// A wave takes a price through these in turn.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Version {
@@ -38,6 +50,8 @@ pub(crate) enum UnitCost {
     /// The price has been an error ever since, or a mapping names none.
     Awaited,
     Forgotten,
+    /// The amount is [held](super::held).
+    Barred,
 }
 
 /// Each result is the same for every reader, so only the first works it out.
@@ -50,11 +64,11 @@ pub(super) struct Worked {
     /// By plain source, and by whether it is before the wave.
     terms: BTreeMap<(SignalId, bool), KeyTerms>,
     /// By basis, by whether it is before the wave, by whether it is for one moment only, and by the time asked.
-    quotes: BTreeMap<(usize, bool, bool, u64), Quote>,
+    quotes: BTreeMap<(Asked, bool, bool, u64), Quote>,
     /// By schedule: the last run of errors that was gone through, and what follows it.
-    errors: BTreeMap<(usize, Version, bool), (Range<Stamp>, UnitCost)>,
-    shifts: BTreeMap<usize, Arc<[Range<Stamp>]>>,
-    moves: BTreeMap<usize, Arc<[Range<u64>]>>,
+    errors: BTreeMap<(Asked, Version, bool), (Range<Stamp>, UnitCost)>,
+    shifts: BTreeMap<Asked, Arc<[Range<Stamp>]>>,
+    moves: BTreeMap<Asked, Arc<[Range<u64>]>>,
 }
 
 #[derive(Clone, Copy)]
@@ -64,26 +78,28 @@ pub(crate) struct Price<'a> {
     /// Only of a price that differs from key to key. Nothing that is worked out for it is shared.
     pub(super) key: Option<(&'a dyn KeyedFacts, u64)>,
     pub arrival: Arrival,
+    pub(super) way: Way,
     inherited: Option<&'a InheritedPrice<'a>>,
 }
 
 impl<'a> Price<'a> {
     pub fn new(facts: Facts<'a>, schedule: &'a Schedule) -> Self {
-        Self { facts, schedule, key: None, arrival: facts.arrival(), inherited: None }
+        Self { facts, schedule, key: None, arrival: facts.arrival(), way: Way::default(), inherited: None }
     }
 
     /// With what only this reader knows of the times before an upgrade.
     pub fn inheriting(self, inherited: Option<&'a InheritedPrice<'a>>) -> Self {
         if inherited.is_some() {
             let mut worked = self.worked();
-            worked.shifts.remove(&OWN);
-            worked.errors.split_off(&(OWN, Version::Former, false));
+            worked.shifts.split_off(&(OWN, Way::default()));
+            worked.moves.split_off(&(OWN, Way::default()));
+            worked.errors.split_off(&((OWN, Way::default()), Version::Former, false));
         }
         Self { inherited, ..self }
     }
 
-    fn number(&self) -> usize {
-        if self.inherited.is_some() { OWN } else { self.schedule.number }
+    fn number(&self) -> Asked {
+        (if self.inherited.is_some() { OWN } else { self.schedule.number }, self.way)
     }
 
     fn worked(&self) -> RefMut<'a, Worked> {
@@ -143,8 +159,14 @@ impl<'a> Price<'a> {
         self.facts.is_edit_wave().then(|| self.schedule.edited_ms(is_undated))?
     }
 
-    /// The signal's value, which may be an error.
+    /// The signal's value, which may be an error. A barred one counts as forgotten.
     pub fn quote(&self, when: When, version: Version) -> Quote {
+        let mut quote = self.quote_or_bar(when, version);
+        quote.value.take_if(|it| is_barred(it));
+        quote
+    }
+
+    pub(super) fn quote_or_bar(&self, when: When, version: Version) -> Quote {
         let is_former = version == Version::Former && self.facts.is_edit_wave();
         if let Some(quote) = self.inherited.and_then(|it| it.quote(when, is_former, version != Version::Present)) {
             return quote;
@@ -162,7 +184,7 @@ impl<'a> Price<'a> {
             return self.work_out(basis, when, version);
         }
         let is_momentary = when.is_point && basis.formula.as_ref().is_some_and(Formula::has_authors);
-        let place = |time_ms| (basis.number, is_before, is_momentary, time_ms);
+        let place = |time_ms| ((basis.number, self.way), is_before, is_momentary, time_ms);
         let places = place(if is_momentary { time_ms } else { 0 })..=place(time_ms);
         if let Some((_, quote)) = self.worked().quotes.range(places).next_back()
             && (quote.since..quote.next.unwrap_or(Stamp::NEVER)).contains(&when.stamp)
@@ -191,16 +213,25 @@ impl<'a> Price<'a> {
             values.push(own.value);
         }
         let Some(values) = values.into_iter().collect::<Option<Vec<_>>>() else { return quote };
-        match value_at(formula, values, self.key.map(|(_, key)| key), quote.since, when) {
+        if let Some(barred) = values.iter().find(|it| is_barred(it)) {
+            return Quote { value: Some(barred.clone()), ..quote };
+        }
+        let last = Stamp::from(self.arrival).before().filter(|_| is_before).unwrap_or(Stamp::NEVER);
+        for mark in self.marks(formula).into_iter().filter(|&mark| mark <= last) {
+            if mark <= when.stamp { quote.narrow(mark, None) } else { quote.narrow(Stamp::default(), Some(mark)) }
+        }
+        let occasion = Occasion {
+            key: self.key.map(|(_, key)| key),
+            stamp: when.stamp.min(last),
+            is_rerun: self.way.reruns,
+            timed_until_ms: u64::MAX,
+        };
+        match value_at(formula, values, occasion, quote.since, when) {
             Ok((value, wake_ms)) => Quote { value: Some(value), wake_ms: wake_ms.min(quote.wake_ms), ..quote },
-            // What it showed is its value only if no reading can have come late.
+            // Version 4 takes what it showed for its value, unless a reading may have come late.
             Err(Unworked::Barred) if has_dates => quote,
-            Err(unworked) => {
+            Err(_) => {
                 let mut shown = self.shown(basis, when.stamp, is_before);
-                // A key shows nothing until a source has it, and yet has a price by their initial values.
-                let is_unshown =
-                    basis.is_keyed && shown.since == Stamp::default() && matches!(unworked, Unworked::Barred);
-                shown.value.take_if(|_| is_unshown && self.facts.graph().rule_set() >= RuleSet::Five);
                 shown.narrow(quote.since, quote.next);
                 shown
             }
@@ -238,7 +269,7 @@ impl<'a> Price<'a> {
         let (time_ms, is_undated) = (when.stamp.time_ms, when.clock_ms.is_some());
         let edited_ms = self.edited_ms(is_undated).filter(|&from_ms| version == Version::Edited && time_ms < from_ms);
         let version = if edited_ms.is_some() { Version::Former } else { version };
-        let quote = self.quote(when, version);
+        let quote = self.quote_or_bar(when, version);
         let until_ms = quote.until_ms().min(edited_ms.unwrap_or(u64::MAX)).max(time_ms + 1);
         let cost = if quote.is_error() { self.next_good(when, quote, version) } else { cost_of(&quote.value) };
         (self.fitted(cost), until_ms)
@@ -282,7 +313,7 @@ impl<'a> Price<'a> {
         }
         let (end, cost) = loop {
             let Some(next) = quote.next else { break (Stamp::NEVER, UnitCost::Awaited) };
-            quote = self.quote(when.moved_to(next), version);
+            quote = self.quote_or_bar(when.moved_to(next), version);
             if !quote.is_error() {
                 break (next, cost_of(&quote.value));
             }
@@ -305,6 +336,9 @@ impl<'a> Price<'a> {
             for &lookup in &basis.lookups {
                 let note = |it: Range<u64>| note(Stamp::start_of(it.start), Some(Stamp::start_of(it.end)));
                 self.each_time_behind(lookup, |mapping| mapping.remapped(), |plan| plan.moved(), note);
+            }
+            if basis.formula.as_ref().is_some_and(|formula| self.marks(formula).contains(&now)) {
+                note(now, None);
             }
             // A price that replaces another has its first value already, and only its record shows the step.
             let has_changed = |(price, record): (SignalId, &Record)| {
@@ -346,7 +380,7 @@ impl<'a> Price<'a> {
         let doubted =
             self.own_doubts().into_iter().map(|times| Stamp::start_of(times.start)..Stamp::start_of(times.end));
         let widen = |Range { start, end }: Range<Stamp>| {
-            self.borrowing_from(start)..Stamp::start_of(end.time_ms + u64::from(end.wave > 0))
+            self.may_borrow_from(start)..Stamp::start_of(end.time_ms + u64::from(end.wave > 0))
         };
         let shifted = Arc::<[_]>::from(joined(changed.map(widen).chain(doubted).collect()));
         self.worked().shifts.insert(self.number(), shifted.clone());
@@ -364,7 +398,7 @@ impl<'a> Price<'a> {
         let mut moved = Vec::from_iter(self.shifted().iter().map(|it| it.start.time_ms..it.end.time_ms).chain(edited));
         moved.sort_unstable_by_key(|times| times.start);
         moved.dedup_by(|later, earlier| {
-            let is_near = later.start <= earlier.end.saturating_add(GAP_MS);
+            let is_near = later.start <= earlier.end.saturating_add(if self.way.is_literal { 0 } else { GAP_MS });
             earlier.end = if is_near { earlier.end.max(later.end) } else { earlier.end };
             is_near
         });
@@ -433,9 +467,33 @@ impl<'a> Price<'a> {
         }
     }
 
+    /// Its plans take later prices themselves.
+    fn is_only_looked_up(&self) -> bool {
+        self.key.is_some() && self.schedule.all_bases().all(|it| matches!(it.sole(), Some(Operand::Lookup(_))))
+    }
+
+    /// As [`Self::borrowing_from`], where a barred price may have been an error too. If nothing has followed that, its
+    /// amounts have taken no price yet.
+    fn may_borrow_from(&self, start: Stamp) -> Stamp {
+        let mut stamp = self.borrowing_from(start);
+        let is_followed = |last| self.quote(When::at(last), Version::Former).next.is_some();
+        if self.has_bars()
+            && !self.way.is_literal
+            && !self.is_only_looked_up()
+            && start.before().is_some_and(is_followed)
+        {
+            while let Some(quote) = stamp.before().map(|last| self.quote_or_bar(When::at(last), Version::Present))
+                && quote.is_barred()
+            {
+                stamp = self.borrowing_from(quote.since);
+            }
+        }
+        stamp
+    }
+
     /// The start of the errors before this stamp, whose amounts have a later price.
     fn borrowing_from(&self, mut stamp: Stamp) -> Stamp {
-        if self.key.is_some() && self.schedule.all_bases().all(|it| matches!(it.sole(), Some(Operand::Lookup(_)))) {
+        if self.is_only_looked_up() {
             return stamp;
         }
         while let Some(before) = stamp.before() {
@@ -457,7 +515,7 @@ impl<'a> Price<'a> {
 fn value_at(
     formula: &Formula,
     sources: Vec<Value>,
-    key: Option<u64>,
+    occasion: Occasion,
     since: Stamp,
     when: When,
 ) -> Result<(Value, u64), Unworked> {
@@ -467,24 +525,28 @@ fn value_at(
     let time_ms = when.stamp.time_ms;
     if when.is_point || when.clock_ms.is_some() || !formula.has_authors() {
         let clock_ms = when.clock_ms.unwrap_or(time_ms);
-        let (value, wake_ms) = formula.at(sources, key, clock_ms)?;
+        let (value, wake_ms) = formula.at(sources, occasion, clock_ms)?;
         return Ok((value, if wake_ms == u64::MAX { wake_ms } else { time_ms.saturating_add(wake_ms - clock_ms) }));
     }
     // A user's kind may read the time without saying when that matters. Over a span it runs at each whole minute too,
     // so that the parts do not depend on where the span was cut.
     let minute_ms = time_ms - time_ms % MINUTE_MS;
     let mut from_ms = since.time_ms.max(minute_ms);
+    let occasion = Occasion { timed_until_ms: minute_ms + MINUTE_MS, ..occasion };
+    // Version 4 does so even for a kind that has not read it.
+    let until_ms = if formula.rule_set() >= RuleSet::Five { u64::MAX } else { occasion.timed_until_ms };
     loop {
-        let (value, wake_ms) = formula.at(sources.clone(), key, from_ms)?;
+        let (value, wake_ms) = formula.at(sources.clone(), occasion, from_ms)?;
         if wake_ms > time_ms {
-            return Ok((value, wake_ms.min(minute_ms + MINUTE_MS)));
+            return Ok((value, wake_ms.min(until_ms)));
         }
         from_ms = wake_ms;
     }
 }
 
 fn cost_of(value: &Option<Value>) -> UnitCost {
-    value.as_ref().and_then(Scalar::of_value).map_or(UnitCost::Forgotten, UnitCost::Known)
+    let unknown = if value.as_ref().is_some_and(is_barred) { UnitCost::Barred } else { UnitCost::Forgotten };
+    value.as_ref().and_then(Scalar::of_value).map_or(unknown, UnitCost::Known)
 }
 
 /// The same times as few ranges, rising, of which no two share a millisecond.
