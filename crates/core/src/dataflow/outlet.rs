@@ -8,7 +8,7 @@ use crate::program::plan::CellId;
 use crate::program::{Program, codec};
 use crate::protocol::message::Message;
 use crate::protocol::stream::{Consumer, Flow, Pull, Slice, Stream};
-use crate::types::timeout::{GIVE_UP_US, LASTING_US};
+use crate::types::timeout::{GIVE_UP_US, LASTING_US, OVERDUE};
 use crate::types::{Invariant, Micros, NodeId, Wave, holds};
 use fixedbitset::FixedBitSet;
 use std::collections::{BTreeMap, VecDeque};
@@ -211,7 +211,9 @@ impl Outlet {
                 }
             }
             *sent += frames.len() as Wave;
-            let more = *sent < last;
+            // Behind a full link, a consumer of a hub's cell asks for each burst too. Else writes would queue behind them.
+            let is_jammed = self.is_hub && self.lane.is_some() && cx.bus.net.is_jammed(node, cx.mono_us(), OVERDUE);
+            let more = *sent < last || is_jammed;
             (*is_paused, *told_us) = (more, cx.mono_us());
             let flow = Flow::Frames { pull: puller.pull, first, frames, more };
             cx.bus.send_by(route(self.lane, self.is_hub, *is_crowded), node, Message::Flow(*stream, flow));

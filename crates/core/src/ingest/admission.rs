@@ -20,6 +20,8 @@ pub enum Size {
     Large,
 }
 
+pub type BySize<T> = enum_map::EnumMap<Size, T>;
+
 impl Size {
     pub fn of(batch_bytes: usize) -> Self {
         if batch_bytes <= SMALL_BYTES_MAX { Self::Small } else { Self::Large }

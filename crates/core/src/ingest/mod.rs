@@ -8,9 +8,14 @@
 
 pub mod admission;
 pub mod gateway;
+pub mod gauge;
+pub mod inflows;
+mod lane;
 pub mod primary;
 mod refusals;
+pub mod unanswered;
 pub mod valve;
+mod waiting;
 
 /// A writer's first batch, with so many bytes for its updates.
 #[cfg(test)]

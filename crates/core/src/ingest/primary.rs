@@ -1,26 +1,25 @@
 //! Makes blobs for the shards that this node runs. A primary tries nothing twice: whatever goes wrong, the gateways ask
 //! again.
 
-use super::admission::{BYTES_MAX, Gate, Size};
-use super::refusals::Refusals;
+use super::admission::{BYTES_MAX, BySize, Gate, Size};
+use super::gauge::Progress;
+use super::lane::Lane;
 use super::valve::Links;
+use super::waiting::{Asked, Asker, Waiting, writers};
 use crate::context::Context;
-use crate::context::bus::Route;
 use crate::dataflow::deduplicator::{self, Answers};
 use crate::program::regions::Regions;
 use crate::program::{Program, batch};
 use crate::protocol::blob::{BlobRef, Kept, Key};
-use crate::protocol::message::{Answer, FollowerMessage, Heartbeat, Message, Offer, Tempo, ToPrimary};
+use crate::protocol::message::{FollowerMessage, Heartbeat, Offer, Tempo, ToPrimary};
 use crate::protocol::sharding::{Shard, Stamp};
 use crate::protocol::view::ClusterState;
 use crate::store::Deposit;
 use crate::types::recent::Recent;
 use crate::types::roster::{Incarnation, Roster, RosterVersion};
-use crate::types::timeout::{GIVE_UP_US, Timeout};
+use crate::types::timeout::{BEHIND, GIVE_UP_US, OVERDUE, Timeout};
 use crate::types::window::Window;
-use crate::types::{Invariant, Micros, NodeId, Refusal, Wave, holds};
-use bytes::Bytes;
-use std::cmp::Reverse;
+use crate::types::{Invariant, Micros, NodeId, Wave, holds};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
@@ -41,39 +40,55 @@ pub struct Primaries {
     /// The serial of the latest heartbeat to all nodes, and whether it has come since the last flush.
     heartbeat: u64,
     has_heartbeat: bool,
+    cells: Cells,
     /// When to flush again, as of the last flush.
     pub deadline_us: Option<Micros>,
 }
 
+/// What heartbeats tell of how far the cells have got.
+#[derive(Default)]
+struct Cells {
+    /// The last wave that all have released, and when that was first heard.
+    released: (Wave, Micros),
+    /// The same for saved waves. The first is so old that a region which lacks it takes no large batches.
+    saved: VecDeque<(Wave, Micros)>,
+    round_trip_us: Micros,
+    has_news: bool,
+}
+
+impl Cells {
+    fn on_heartbeat(&mut self, cx: &Context, heartbeat: &Heartbeat) {
+        if let Some((wave, _)) = heartbeat.output.filter(|&(wave, _)| wave > self.released.0) {
+            self.released = (wave, cx.mono_us());
+        }
+        self.saved.push_back((heartbeat.marks.saved, cx.mono_us()));
+        while self.saved.get(1).is_some_and(|&(_, heard_us)| cx.is_past(heard_us, OVERDUE)) {
+            self.saved.pop_front();
+        }
+        (self.round_trip_us, self.has_news) = (heartbeat.round_trip_us, true);
+    }
+
+    fn progress(&self, cx: &Context, is_behind: bool) -> Progress {
+        let (reached, moved_us) = self.released;
+        match self.saved.front().filter(|&&(saved, _)| !is_behind && saved > reached) {
+            Some(&(reached, _)) => Progress { reached, moved_us: cx.mono_us(), stalled_us: 0 },
+            None => Progress { reached, moved_us, stalled_us: cx.since(moved_us).min(BEHIND.base_us) },
+        }
+    }
+}
+
 #[derive(Default)]
 struct Primary {
-    open: Vec<Asked>,
+    waiting: Waiting,
     closed_us: Micros,
     answered: Window,
     /// More would fill them until this node seemed to have failed.
     links: Links,
-    refusals: Refusals,
     /// In the order in which they were made, which a writer's batches must keep.
     blobs: VecDeque<Blob>,
     roster: RosterVersion,
     /// What it has taken since the last heartbeat, with what it held then. Without a leader nothing is given back.
     charged: usize,
-}
-
-#[derive(Clone, Copy)]
-struct Asker {
-    node: NodeId,
-    ticket: u64,
-    /// So many of its last batches were past the credit.
-    refused: usize,
-}
-
-struct Asked {
-    asker: Asker,
-    stamp: Stamp,
-    epoch: u64,
-    entries: Bytes,
-    since_us: Micros,
 }
 
 struct Blob {
@@ -96,13 +111,17 @@ impl Primaries {
             // What its links carry is the same as before.
             self.primaries.values_mut().for_each(|primary| (primary.blobs, primary.closed_us) = Default::default());
         }
+        if old.is_none_or(|old| old.program.epoch() != new.program.epoch()) {
+            self.primaries.values_mut().for_each(|primary| primary.waiting.restart());
+        }
         // A twin is ready too, since a gateway may hear first that it has taken over.
         let own: Vec<Shard> = new.view.cells_on(cx.me).filter_map(|cell| new.shard(cell)).collect();
         self.primaries.retain(|shard, _| own.contains(shard));
         own.into_iter().for_each(|shard| _ = self.primaries.entry(shard).or_default());
     }
 
-    pub fn on_heartbeat(&mut self, heartbeat: Heartbeat) {
+    pub fn on_heartbeat(&mut self, cx: &Context, heartbeat: Heartbeat) {
+        self.cells.on_heartbeat(cx, &heartbeat);
         self.has_heartbeat |= heartbeat.serial != self.heartbeat;
         (self.tempo, self.heartbeat) = (heartbeat.tempo, heartbeat.serial);
         self.primaries.values_mut().for_each(|primary| primary.charged = primary.bytes());
@@ -126,9 +145,10 @@ impl Primaries {
         if own != cx.incarnation || !self.tickets.entry((from, theirs, shard)).or_default().insert(ticket) {
             return;
         }
-        let (mut asker, credit) = (Asker { node: from, ticket, refused: 0 }, self.tempo.credit as usize);
-        if primary.charged >= credit || !primary.has_room(cx, copies(cluster_state, self.tempo.k), &entries) {
-            return primary.refuse(cx, asker, &entries);
+        let (mut asker, credit) = (Asker { node: from, ticket, refused: 0, part: None }, self.tempo.credit as usize);
+        let lane = Lane::of(cx, Some(&cluster_state.program), epoch, &entries);
+        if primary.charged >= credit || !primary.has_room(cx, copies(cluster_state, self.tempo.k), lane, &entries) {
+            return primary.waiting.refuse(cx, asker, &entries);
         }
         let mut len = 0;
         for entry in batch::entries(&entries) {
@@ -138,7 +158,7 @@ impl Primaries {
             }
         }
         primary.charged += len;
-        primary.open.push(Asked { asker, stamp, epoch, entries: entries.slice(..len), since_us: cx.mono_us() });
+        primary.waiting.open.push(Asked::new(cx, asker, stamp, epoch, entries.slice(..len), lane));
     }
 
     pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) {
@@ -147,9 +167,11 @@ impl Primaries {
     }
 
     pub fn on_answered(&mut self, wave: Wave, key: Key, answers: Answers) {
-        let mut blobs = self.primaries.values_mut().flat_map(|primary| &mut primary.blobs);
-        if let Some(blob) = blobs.find(|blob| blob.deposit.blob_ref.key == key) {
-            blob.outcome = Some((wave, answers));
+        for Primary { blobs, waiting, .. } in self.primaries.values_mut() {
+            if let Some(blob) = blobs.iter_mut().find(|blob| blob.deposit.blob_ref.key == key) {
+                waiting.inflows.place(blob.deposit.made_us, wave);
+                return blob.outcome = Some((wave, answers));
+            }
         }
     }
 
@@ -160,8 +182,7 @@ impl Primaries {
                 .retain(|&(node, run, _), _| roster.member(node).is_some_and(|member| member.incarnation == run));
         }
         for primary in self.primaries.values_mut() {
-            primary.refusals.tick(cx);
-            primary.open.retain(|asked| cx.since(asked.since_us) < GIVE_UP_US);
+            primary.waiting.tick(cx);
             primary.blobs.retain(|blob| cx.since(blob.deposit.made_us) < GIVE_UP_US);
         }
     }
@@ -172,8 +193,15 @@ impl Primaries {
         // disks' syncs.
         let (lane, unbidden_us) = (self.heartbeat as usize, self.tempo.gap_us * 3 / 2);
         let gap_us = if take(&mut self.has_heartbeat) { self.tempo.gap_us / 2 } else { unbidden_us };
+        let (has_news, behind) = (take(&mut self.cells.has_news), self.tempo.full[Size::Large as usize]);
         for (&shard, primary) in &mut self.primaries {
             primary.forget_before(cluster_state.stamp(roster));
+            if has_news {
+                let (cells, inflows) = (&self.cells, &mut primary.waiting.inflows);
+                inflows.forget_unplaced(primary.blobs.front().map_or(Micros::MAX, |blob| blob.deposit.made_us));
+                let progress = |regions: Regions| cells.progress(cx, regions.meets(behind));
+                inflows.review(cx, (&cluster_state.program, cluster_state.shards()), cells.round_trip_us, progress);
+            }
             if primary.is_waiting() && cx.since(primary.closed_us) >= gap_us {
                 primary.close(cx, cluster_state, roster, shard, self.tempo);
             }
@@ -196,28 +224,31 @@ impl Primaries {
 
 impl Primary {
     fn bytes(&self) -> usize {
-        let open = self.open.iter().map(|asked| asked.entries.len());
+        let open = self.waiting.open.iter().map(|asked| asked.entries.len());
         open.chain(self.blobs.iter().map(|blob| blob.deposit.blob_ref.len)).sum()
     }
 
-    fn unsaved_bytes(&self) -> usize {
-        self.blobs.iter().filter(|blob| !blob.deposit.is_saved).map(|blob| blob.deposit.blob_ref.len).sum()
+    fn unsaved_bytes(&self) -> BySize<usize> {
+        let unsaved = || self.blobs.iter().filter(|blob| !blob.deposit.is_saved);
+        let small = unsaved().map(|blob| blob.small_bytes).sum();
+        BySize::from_array([small, unsaved().map(|blob| blob.deposit.blob_ref.len).sum::<usize>() - small])
     }
 
-    /// Small batches have a room of their own, so that a backlog of large ones has none of them refused.
-    fn has_room(&self, cx: &mut Context, copies: usize, entries: &[u8]) -> bool {
-        let bytes = match Size::of_batches(entries) {
-            Size::Small => small_bytes(&self.open) + self.blobs.iter().map(|blob| blob.small_bytes).sum::<usize>(),
+    /// Each lane of small batches has a room of its own, so that no backlog of others has them refused.
+    fn has_room(&self, cx: &mut Context, copies: usize, lane: Lane, entries: &[u8]) -> bool {
+        let own = self.waiting.open.iter().filter(|asked| asked.lane == lane).map(|asked| asked.entries.len());
+        let bytes = match lane.size {
+            Size::Small => own.chain(self.blobs.iter().map(|blob| blob.small_bytes)).sum(),
             Size::Large => self.bytes(),
         };
         let waited_us = self.oldest().map_or(0, |oldest| cx.since(oldest.deposit.made_us));
         let bytes_max = (self.answered.bytes(cx.mono_us()).max(TAKEN_BYTES_MIN) / copies).min(BYTES_MAX);
-        Gate::PRIMARY.admits_within(cx, self.refusals.counted(cx, writers(entries), bytes), waited_us, bytes_max)
-    }
-
-    fn refuse(&mut self, cx: &mut Context, asker: Asker, entries: &[u8]) {
-        writers(entries).for_each(|writer| self.refusals.on_refused(cx, writer));
-        answer(cx, asker, batch::entries(entries).map(|_| Answer::Refused(Refusal::Overloaded)).collect());
+        Gate::PRIMARY.admits_within(
+            cx,
+            self.waiting.refusals.counted(cx, writers(entries), bytes),
+            waited_us,
+            bytes_max,
+        )
     }
 
     /// One that was offered under an earlier roster may never get a wave, so its age shows no queue.
@@ -226,36 +257,14 @@ impl Primary {
     }
 
     fn is_waiting(&self) -> bool {
-        !self.open.is_empty()
+        !self.waiting.open.is_empty()
     }
 
     /// The leader takes only blobs that were saved under its present roster, and gateways ask again for each.
     fn forget_before(&mut self, stamp @ Stamp { roster, .. }: Stamp) {
         self.roster = roster;
-        self.open.retain(|asked| asked.stamp >= stamp);
+        self.waiting.open.retain(|asked| asked.stamp >= stamp);
         self.blobs.retain(|blob| blob.deposit.roster.version == roster || blob.is_offered);
-    }
-
-    /// The questions of those who were refused and then the oldest, as far as the links have room. Of the rest, those that have waited long are refused, so
-    /// that they are answered before their gateways ask again.
-    fn take_what_fits(&mut self, cx: &mut Context, stamp: Stamp, copies: usize) -> Vec<Asked> {
-        let bytes_max = self.links.bytes_max() / copies;
-        let mut bytes = self.unsaved_bytes();
-        let fits = |asked: &mut Asked| {
-            let fits = asked.stamp == stamp && bytes <= bytes_max;
-            bytes += if fits { asked.entries.len() } else { 0 };
-            fits
-        };
-        self.open.sort_by_cached_key(|asked| Reverse(self.refusals.waited_us(cx, writers(&asked.entries))));
-        let taken = Vec::from_iter(self.open.extract_if(.., fits));
-        self.refusals.on_served(taken.iter().flat_map(|asked| writers(&asked.entries)));
-        let is_overdue =
-            |asked: &mut Asked| asked.stamp == stamp && Gate::PRIMARY.is_queued(cx, cx.since(asked.since_us));
-        for Asked { asker, entries, .. } in Vec::from_iter(self.open.extract_if(.., is_overdue)) {
-            cx.debug("shed_at_head", String::new());
-            self.refuse(cx, asker, &entries);
-        }
-        taken
     }
 
     fn close(
@@ -267,7 +276,9 @@ impl Primary {
         Tempo { disk_waves, k, apart, .. }: Tempo,
     ) {
         self.closed_us = cx.mono_us();
-        let asked = self.take_what_fits(cx, cluster_state.stamp(roster), copies(cluster_state, k));
+        let present = (&*cluster_state.program, cluster_state.stamp(roster));
+        let (unsaved, bytes_max) = (self.unsaved_bytes(), self.links.bytes_max() / copies(cluster_state, k));
+        let asked = self.waiting.take_what_fits(cx, present, unsaved, bytes_max);
         if !asked.is_empty() {
             let content = deduplicator::wrap(asked.iter().map(|asked| (asked.epoch, &asked.entries)));
             let horizon = (disk_waves / 8).clamp(HORIZON_WAVES.0, HORIZON_WAVES.1);
@@ -275,7 +286,7 @@ impl Primary {
             let keepers = cluster_state.view.assignments[cluster_state.deduplicator(shard) as usize].clone();
             let deposit = Deposit::new(cx, roster, BlobRef { key, len: content.len(), keepers }, content, true);
             let askers = asked.iter().map(|asked| asked.asker).collect();
-            let load_bytes = (self.unsaved_bytes() + deposit.blob_ref.len) * copies(cluster_state, k);
+            let load_bytes = (unsaved.values().sum::<usize>() + deposit.blob_ref.len) * copies(cluster_state, k);
             let reaches = reaches(&cluster_state.program, &asked, apart);
             let small_bytes = small_bytes(&asked);
             self.blobs.push_back(Blob {
@@ -313,7 +324,7 @@ impl Primary {
             let last = self.blobs.drain(..=position).next_back();
             let Some(Blob { deposit, askers, outcome: Some((_, answers)), .. }) = last else { break };
             self.answered.count(cx.mono_us(), deposit.blob_ref.len * copies(cluster_state, k), cx.allow(WINDOW));
-            askers.into_iter().zip(answers).for_each(|(asker, answers)| answer(cx, asker, answers));
+            askers.into_iter().zip(answers).for_each(|(asker, answers)| self.waiting.answer(cx, asker, answers));
         }
     }
 }
@@ -332,16 +343,7 @@ fn reaches(program: &Program, asked: &[Asked], apart: Regions) -> Vec<Regions> {
 }
 
 fn small_bytes(questions: &[Asked]) -> usize {
-    questions.iter().filter(|it| Size::of_batches(&it.entries) == Size::Small).map(|it| it.entries.len()).sum()
-}
-
-fn writers(entries: &[u8]) -> impl Iterator<Item = &[u8]> {
-    batch::entries(entries).map(|entry| entry.writer)
-}
-
-fn answer(cx: &mut Context, Asker { node, ticket, refused }: Asker, mut answers: Vec<Answer>) {
-    answers.extend((0..refused).map(|_| Answer::Refused(Refusal::Overloaded)));
-    cx.bus.send_by(Route::FanOut(0), node, Message::FromPrimary { ticket, answers });
+    questions.iter().filter(|it| it.lane.size == Size::Small).map(|it| it.entries.len()).sum()
 }
 
 #[cfg(test)]
@@ -353,13 +355,14 @@ mod tests {
     fn a_backlog_of_large_batches_leaves_small_ones_their_room() {
         let (cx, mut primary) = (&mut Context::for_tests(), Primary::default());
         let (asker, stamp) =
-            (Asker { node: cx.me, ticket: 0, refused: 0 }, Stamp { roster: primary.roster, generation: 0 });
-        let mut fill = |entries: Bytes| {
-            let before = primary.open.len();
-            while primary.has_room(cx, 4, &entries) {
-                primary.open.push(Asked { asker, stamp, epoch: 0, entries: entries.clone(), since_us: 0 });
+            (Asker { node: cx.me, ticket: 0, refused: 0, part: None }, Stamp { roster: primary.roster, generation: 0 });
+        let mut fill = |entries: bytes::Bytes| {
+            let before = primary.waiting.open.len();
+            let lane = Lane::of(cx, None, 0, &entries);
+            while primary.has_room(cx, 4, lane, &entries) {
+                primary.waiting.open.push(Asked::new(cx, asker, stamp, 0, entries.clone(), lane));
             }
-            primary.open.len() - before
+            primary.waiting.open.len() - before
         };
         let [large, small] = [1 << 20, 4 << 10].map(|bytes| fill(entry_of(bytes).into()));
         assert!(large == 3 && (700..800).contains(&small), "{large} and {small}");

@@ -1,6 +1,6 @@
 //! Limits on what is under way in a stage, by how long it has lately taken to get through.
 
-use super::admission::Size;
+use super::admission::{BySize, Size};
 use crate::context::Context;
 use crate::types::Micros;
 use crate::types::timeout::{BEHIND, MEMORY_US, PROMISE, Timeout};
@@ -43,11 +43,51 @@ impl Links {
     }
 }
 
+/// What a [`Pipeline`] goes by until it has learnt better, in its unit.
+#[derive(Clone, Copy)]
+pub struct Scale {
+    least: usize,
+    at_first: BySize<usize>,
+    /// In each second of a stall, so much is taken in small batches even if there were none before.
+    pub trickle: usize,
+    /// If all units cost alike, what is allowed for the way to the cells and back.
+    distance_us: Option<Micros>,
+}
+
+impl Scale {
+    const BYTES_MIN: usize = 16 << 10;
+    /// Small batches may come all at once after a fault, and must not wait for it to learn.
+    const SMALL_BYTES_AT_FIRST: usize = 128 << 10;
+    /// The bytes at first grow by as much for each such part of the longest round trip.
+    const DISTANCE_US: Micros = 5_000;
+
+    pub fn of_bytes(round_trip_us: Micros) -> Self {
+        let times = (1 + round_trip_us / Self::DISTANCE_US) as usize;
+        let at_first = BySize::from_array([Self::SMALL_BYTES_AT_FIRST * times, Self::BYTES_MIN * times]);
+        Self { least: Self::BYTES_MIN, at_first, trickle: Self::BYTES_MIN, distance_us: None }
+    }
+
+    pub fn of_keys(key_ns: u64, round_trip_us: Micros) -> Self {
+        let keys = ((Links::QUEUE.base_us + round_trip_us) * 1000 / key_ns).max(1) as usize;
+        let (least, at_first) = (keys.div_ceil(64), BySize::from_array([keys; 2]));
+        Self { least, at_first, trickle: keys / 8, distance_us: Some(2 * round_trip_us) }
+    }
+}
+
+/// A wave that some cells have finished.
+pub struct Passage {
+    pub took_us: Micros,
+    /// All that was unfinished with it, in so many batches, and how long that took. Its first part was begun earlier.
+    pub load: usize,
+    pub batches: usize,
+    pub worked_us: Micros,
+}
+
 /// How much some cells may have unfinished. It follows what they have lately done, since a byte of one batch may cost a
-/// thousand times as much as a byte of another.
+/// thousand times as much as a byte of another, and a declared cost is only a guess.
 #[derive(Default)]
 pub struct Pipeline {
-    learnt_bytes: usize,
+    learnt: usize,
     /// When that was last nearly reached, and when it was last found to be too much.
     used_us: Micros,
     late_us: Option<Micros>,
@@ -55,31 +95,28 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
-    const BYTES_MIN: usize = 16 << 10;
-    /// Small batches may come all at once after a fault, and must not wait for it to learn.
-    const SMALL_BYTES_AT_FIRST: usize = 128 << 10;
-    /// What it starts with grows by as much for each such part of the longest round trip.
-    const DISTANCE_US: Micros = 5_000;
     const GROWTH_MAX: usize = 4;
 
-    pub fn bytes_max(&self, cx: &Context, size: Size, round_trip_us: Micros) -> usize {
-        let at_first = if size == Size::Small { Self::SMALL_BYTES_AT_FIRST } else { Self::BYTES_MIN };
+    pub fn limit(&self, cx: &Context, scale: Scale, size: Size) -> usize {
         let is_recent = |at_us| !cx.is_past(at_us, PROMISE);
-        let least = match self.late_us.is_some_and(is_recent) {
-            true => Self::BYTES_MIN,
-            false => at_first * (1 + round_trip_us / Self::DISTANCE_US) as usize,
+        let least = match self.late_us {
+            Some(late_us) if is_recent(late_us) => scale.least,
+            // Else each burst for a reactor that is slower than it says would be late anew.
+            Some(_) if scale.distance_us.is_some() => self.learnt.clamp(scale.least, scale.at_first[size]),
+            _ => scale.at_first[size],
         };
-        if is_recent(self.used_us) { self.learnt_bytes.max(least) } else { least }
+        if is_recent(self.used_us) { self.learnt.max(least) } else { least }
     }
 
-    /// As [`Links::on_passed`].
-    pub fn on_passed(&mut self, cx: &Context, load_bytes: usize, took_us: Micros, round_trip_us: Micros) {
-        let aim_us = self.baseline.after(took_us, load_bytes <= Self::BYTES_MIN) + cx.allow(Links::QUEUE);
-        let (limit, bytes) = (self.bytes_max(cx, Size::Large, round_trip_us), fitting(load_bytes, took_us, aim_us));
+    pub fn on_passed(&mut self, cx: &Context, scale: Scale, Passage { took_us, load, batches, worked_us }: Passage) {
+        self.baseline.0 = self.baseline.0.or(scale.distance_us);
+        let is_least_load = load <= scale.least || (batches == 1 && scale.distance_us.is_some());
+        let aim_us = self.baseline.after(took_us, is_least_load) + cx.allow(Links::QUEUE);
+        let (limit, fitting) = (self.limit(cx, scale, Size::Large), fitting(load, worked_us, aim_us));
         if took_us > aim_us {
-            (self.learnt_bytes, self.used_us, self.late_us) = (bytes, cx.mono_us(), Some(cx.mono_us()));
-        } else if Self::GROWTH_MAX * load_bytes >= limit {
-            (self.learnt_bytes, self.used_us) = (bytes.min(Self::GROWTH_MAX * load_bytes).max(limit), cx.mono_us());
+            (self.learnt, self.used_us, self.late_us) = (fitting, cx.mono_us(), Some(cx.mono_us()));
+        } else if Self::GROWTH_MAX * load >= limit {
+            (self.learnt, self.used_us) = (fitting.min(Self::GROWTH_MAX * load).max(limit), cx.mono_us());
         }
     }
 }
@@ -95,9 +132,11 @@ pub struct Valve {
 impl Valve {
     const BYTES_MIN: usize = 16 << 10;
 
-    pub fn admits(&mut self, cx: &Context, load_bytes: usize) -> bool {
+    /// While the way is jammed, it takes only the least.
+    pub fn admits(&mut self, cx: &Context, load_bytes: usize, is_jammed: impl Fn() -> bool) -> bool {
         self.limit_bytes.take_if(|_| cx.since(self.reached_us) > MEMORY_US);
-        let admits = self.limit_bytes.is_none_or(|limit| load_bytes <= limit.max(Self::BYTES_MIN));
+        let admits =
+            load_bytes <= Self::BYTES_MIN || (self.limit_bytes.is_none_or(|limit| load_bytes <= limit) && !is_jammed());
         if !admits {
             self.reached_us = cx.mono_us();
         }

@@ -305,7 +305,7 @@ impl Node {
             LeaderMessage::Heartbeat(heartbeat) => {
                 self.election.on_heartbeat(cx, from, term, heartbeat);
                 self.follower.on_heartbeat(cx, term, heartbeat);
-                self.primaries.on_heartbeat(heartbeat);
+                self.primaries.on_heartbeat(cx, heartbeat);
                 self.store.advance_checkpoint(heartbeat.marks.checkpoint);
                 self.store.advance_floor(heartbeat.marks.floor);
                 self.store.on_grant(cx, (term, heartbeat.sent_us), heartbeat.disk_grant);

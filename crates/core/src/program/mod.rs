@@ -6,6 +6,7 @@ pub mod cell_state;
 pub mod change;
 pub mod codec;
 mod genesis;
+pub mod inflows;
 mod layout;
 pub mod moves;
 mod packed;

@@ -4,10 +4,12 @@
 
 use super::Program;
 use super::batch::{self, Entry};
+use super::inflows::InflowMap;
 use super::plan::CellId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::{BitAnd, BitOr, BitOrAssign, Sub};
+use std::sync::OnceLock;
 
 /// The rest are for the places where keyed and plain cells meet, which share no region.
 const EVEN_REGIONS_MAX: usize = 96;
@@ -78,8 +80,11 @@ pub struct RegionMap {
     /// They rise with the cells.
     of_cell: Vec<usize>,
     /// With all that are downstream.
-    of_route: Vec<Regions>,
+    pub(super) of_route: Vec<Regions>,
     pub keyed: Regions,
+    /// The plain ones that are downstream of those.
+    pub behind_keys: Regions,
+    pub(super) inflows: OnceLock<InflowMap>,
 }
 
 impl RegionMap {
@@ -98,8 +103,10 @@ impl RegionMap {
         for (cell, part) in program.cells.iter().enumerate().rev() {
             reached[cell] = reached[cell] | all_of(&part.downstream, &reached);
         }
+        let from_keys: Regions = keyed.iter().map(|&cell| reached[cell]).collect();
         let keyed = keyed.into_iter().map(|cell| Regions::one(of_cell[cell])).collect();
-        Self { keyed, of_cell, of_route: program.routes.iter().map(|route| all_of(&route.cells, &reached)).collect() }
+        let of_route = program.routes.iter().map(|route| all_of(&route.cells, &reached)).collect();
+        Self { keyed, behind_keys: from_keys - keyed, of_cell, of_route, inflows: OnceLock::new() }
     }
 
     pub fn len(&self) -> usize {

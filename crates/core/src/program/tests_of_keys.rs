@@ -145,6 +145,25 @@ fn no_plain_signal_waits_for_keys_that_it_does_not_rest_on() {
 }
 
 #[test]
+fn an_alarm_does_not_reach_the_keys_beside_a_wide_price_or_a_users_one() {
+    for (plans, kind) in [(6000, "sum"), (1, "own")] {
+        let (mut spec, names) = (national(2000), Vec::from_iter((0..plans).map(|nth| format!("offer/{nth}"))));
+        let plain = |name: &str, kind, inputs: Json| {
+            serde_json::from_value(json!({"name": name, "kind": kind, "inputs": inputs})).unwrap()
+        };
+        spec.sources.push(serde_json::from_value(json!({"name": "load"})).unwrap());
+        spec.reactors[1] = plain("plan/1", "max", json!(names));
+        spec.reactors.extend(names.iter().map(|name| plain(name, kind, json!(["base"]))));
+        spec.reactors.extend([plain("base", "sum", json!(["spot"])), plain("alarm", "sum", json!(["load"]))]);
+        let program = program(&spec, 3);
+        program.invariant().unwrap();
+        let alarm = program.batch("w", 1, &[Update::new(program.graph().find("load").unwrap(), 0, Value::Int(1))]);
+        let reached = program.regions_reached(program.epoch, &batch::entries(&alarm.entry).next().unwrap());
+        assert!(!reached.meets(program.regions().keyed), "{kind}");
+    }
+}
+
+#[test]
 fn a_price_of_another_space_costs_no_second_copy_of_the_readings() {
     let mut spec = national(2000);
     spec.keys.insert("plan".into(), spec.keys["feeder"]);

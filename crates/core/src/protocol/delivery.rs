@@ -39,7 +39,6 @@ impl Message {
             )
             | Self::ToLeader(_, FollowerMessage::Ask { .. } | FollowerMessage::Listing(_))
             | Self::ToPrimary(..)
-            | Self::FromPrimary { .. }
             | Self::Blob(BlobMessage::Keep { .. })
             | Self::Scan(..)
             | Self::Scanned(..)

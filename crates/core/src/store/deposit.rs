@@ -8,7 +8,7 @@ use crate::protocol::erasure::Code;
 use crate::protocol::message::{FollowerMessage, Message};
 use crate::protocol::view::View;
 use crate::types::roster::{Member, Roster};
-use crate::types::timeout::{BEHIND, RETRY, Timeout};
+use crate::types::timeout::{BEHIND, OVERDUE, RETRY, Timeout};
 use crate::types::{Class, Micros, NodeId};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -74,7 +74,9 @@ impl Deposit {
     fn cut(&mut self, cx: &mut Context, view: &View, k: usize, lane: usize) {
         self.k_max = self.k_in_reach(cx);
         let code = Code::fitting(self.bytes.len(), k.min(self.k_max), self.roster.members.len());
-        let position = self.quorums.iter().position(|quorum| quorum.code == code).unwrap_or_else(|| {
+        let known = self.quorums.iter().position(|quorum| quorum.code == code);
+        let tried_us = known.map(|_| self.sent_us);
+        let position = known.unwrap_or_else(|| {
             self.quorums.push(Quorum::new(&self.roster, code));
             self.quorums.len() - 1
         });
@@ -92,11 +94,20 @@ impl Deposit {
         let (is_first, stale_us) = (self.tries == 1, cx.mono_us().saturating_sub(cx.allow(BEHIND)));
         let ready = self.ready_cut.take().filter(|(ready, _)| *ready == code);
         let shards = ready.map_or_else(|| code.cut(&self.bytes), |(_, shards)| shards);
+        // Batches come as fast as a quorum saves them, so the queue of a fuller link would grow without end.
+        let is_jammed = |cx: &Context, member: &Member| cx.bus.net.is_jammed(member.id, cx.mono_us(), OVERDUE);
+        let may_skip = is_first
+            && self.is_awaited
+            && self.roster.saves(code.k.into(), |_, member| view.is_up(member.id) && !is_jammed(cx, member));
         for ((index, member), shard) in (0..).zip(&self.roster.members).zip(shards) {
             let is_bulk = !self.is_awaited && shard.len() > SMALL_FRAGMENT_BYTES;
             // Without this, all of a large state would pile up for a member that the quorum does without.
-            let is_swamped = is_bulk && cx.bus.net.is_sending(member.id, Class::Bulk, stale_us);
-            if self.quorums[position].holds(index.into()) || !view.is_up(member.id) || is_swamped {
+            let is_swamped = (is_bulk && cx.bus.net.is_sending(member.id, Class::Bulk, stale_us))
+                || (may_skip && is_jammed(cx, member));
+            // A second copy would only follow the first, and make the next blobs late too.
+            let is_in_line =
+                self.is_awaited && tried_us.is_some_and(|then_us| cx.bus.net.is_in_line(member.id, then_us));
+            if self.quorums[position].holds(index.into()) || !view.is_up(member.id) || is_swamped || is_in_line {
                 continue;
             }
             let is_keeper = self.blob_ref.keepers.contains(&member.id);

@@ -44,6 +44,13 @@ fn a_flood_is_refused_before_any_receipt_is_late_and_small_batches_get_through()
 }
 
 #[test]
+fn so_is_a_flood_of_small_batches_for_a_costly_reactor() {
+    for name in ["small-flood.toml", "small-flood-with-shards.toml", "alarm-beside-small-flood.toml"] {
+        assert!(play(name).reached.contains_key("write_refused_as_overload"), "{name}");
+    }
+}
+
+#[test]
 fn no_node_is_starved_by_very_slow_disks() {
     play("very-slow-disks.toml");
 }

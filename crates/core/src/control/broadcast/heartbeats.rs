@@ -110,11 +110,15 @@ impl Leader {
             ..Tempo::default()
         };
         if self.shards() == 0 {
-            return Tempo { apart: backlogs.full.values().copied().chain([backlogs.apart]).collect(), ..tempo };
+            return Tempo {
+                apart: backlogs.full.values().copied().chain([backlogs.apart, backlogs.inflows.pressed]).collect(),
+                ..tempo
+            };
         }
         let overdue_us = cx.allow(OVERDUE);
         let full = [
-            backlogs.behind(cx.allow(BEHIND), true) | backlogs.falling_behind(overdue_us * 3 / 2),
+            (backlogs.behind(cx.allow(BEHIND), true) | backlogs.falling_behind(overdue_us * 3 / 2))
+                - backlogs.blameless,
             backlogs.behind(overdue_us, false) | backlogs.falling_behind(overdue_us),
         ];
         let k = usize::from(audience!(self).code(cx, usize::MAX).k);

@@ -5,23 +5,18 @@
 //! `journal/parts-advance-apart.md` has the reasons.
 
 use crate::context::Context;
-use crate::ingest::admission::Size;
-use crate::ingest::valve::Pipeline;
+use crate::ingest::admission::{BySize, Size};
+use crate::ingest::gauge::{Gauge, Progress, Turn};
+use crate::ingest::inflows::Inflows;
+use crate::ingest::valve::Scale;
+use crate::program::Program;
 use crate::program::regions::Regions;
 use crate::types::timeout::{BEHIND, BURST_US, LAG};
-use crate::types::window::Window;
 use crate::types::{Micros, Wave};
-use enum_map::EnumMap;
 use std::cmp::Reverse;
-use std::collections::VecDeque;
-
-/// In each second of a long wave, a region takes this much in small batches even if it had none before.
-const TRICKLE_BYTES: usize = 16 << 10;
 
 /// A region gives way to live writes if its waves take this many times as long as theirs. On a busy machine all are slow.
 const YIELDING_RATIO: Micros = 4;
-
-type BySize<T> = EnumMap<Size, T>;
 
 /// What the runners have lately told of a region. Each figure is that of its worst cell.
 #[derive(Clone, Copy, Default)]
@@ -39,6 +34,8 @@ pub struct Standing {
     /// Whether it waits for a job that runs long, and whether that is sure to end.
     pub is_held: bool,
     pub is_at_work: bool,
+    /// Whether it has for some time had waves to run, and so does not just wait for cells upstream.
+    pub has_own_queue: bool,
 }
 
 #[derive(Default)]
@@ -48,6 +45,9 @@ pub struct Backlogs {
     slowest_first: Vec<usize>,
     pub apart: Regions,
     pub full: BySize<Regions>,
+    pub inflows: Inflows,
+    /// The plain ones that only wait for keyed ones. Their own small batches are not why they are behind.
+    pub blameless: Regions,
     /// Those that the open wave feeds.
     fed: Regions,
     /// The shortest wave of a region apart that some small batch has waited for, in this span of time and the last.
@@ -63,39 +63,16 @@ pub struct Backlogs {
 #[derive(Default)]
 struct Backlog {
     standing: Standing,
-    waves: VecDeque<Fed>,
-    /// Of those and the open wave, and of the open wave alone. They count whole batches.
-    bytes: BySize<usize>,
-    open_bytes: BySize<usize>,
-    bytes_max: BySize<usize>,
-    pipeline: Pipeline,
-    /// The small batches that it has finished.
-    usual: Window,
+    /// It counts the bytes of whole batches.
+    bytes: Gauge,
     fed_us: Option<Micros>,
     moved_us: Micros,
     /// The part of its lag that one long wave explains. Fewer writes would not have helped that.
     excused_us: Micros,
 }
 
-struct Fed {
-    wave: Wave,
-    closed_us: Micros,
-    bytes: BySize<usize>,
-    /// All that was unfinished with it.
-    load_bytes: usize,
-}
-
 impl Backlog {
     fn review(&mut self, cx: &Context, standing: Standing, elapsed_us: Micros, round_trip_us: Micros) {
-        let mut last = None;
-        while let Some(fed) = self.waves.pop_front_if(|fed| fed.wave <= standing.reached) {
-            fed.bytes.iter().for_each(|(size, bytes)| self.bytes[size] -= bytes);
-            self.usual.count(cx.mono_us(), fed.bytes[Size::Small], BEHIND.base_us);
-            last = Some(fed);
-        }
-        if let Some(Fed { closed_us, load_bytes, .. }) = last {
-            self.pipeline.on_passed(cx, load_bytes, cx.since(closed_us), round_trip_us);
-        }
         if standing.reached > self.standing.reached {
             self.moved_us = cx.mono_us();
         }
@@ -107,18 +84,17 @@ impl Backlog {
         };
         self.standing = standing;
 
-        let limit = |size| self.pipeline.bytes_max(cx, size, round_trip_us);
-        let usual_in = |time_us| self.usual.bytes_in(self.moved_us, time_us);
-        // Small batches go on at their usual rate through a stall, since they may reach other regions too.
-        let through_us = self.excused_us.max(stalled_us);
-        let spare = usual_in(LAG.base_us + 2 * through_us) + TRICKLE_BYTES * through_us as usize / 1_000_000;
-        let within = |excused_us, bytes| if standing.lag_us < BEHIND.base_us + excused_us { bytes } else { 0 };
-        self.bytes_max[Size::Small] = within(self.excused_us, limit(Size::Small) + spare);
-        self.bytes_max[Size::Large] = within(0, limit(Size::Large));
+        self.bytes.review(cx, Scale::of_bytes(round_trip_us), self.progress(cx));
+        for (size, excused_us) in [(Size::Small, self.excused_us), (Size::Large, 0)] {
+            if standing.lag_us >= BEHIND.base_us + excused_us {
+                self.bytes.set_limit(size, 0);
+            }
+        }
     }
 
-    fn room(&self, size: Size) -> usize {
-        self.bytes_max[size].saturating_sub(self.bytes[size])
+    fn progress(&self, cx: &Context) -> Progress {
+        let stalled_us = self.standing.lag_us.min(cx.since(self.moved_us)).max(self.excused_us);
+        Progress { reached: self.standing.reached, moved_us: self.moved_us, stalled_us }
     }
 
     fn longest_us(&self) -> Micros {
@@ -141,16 +117,22 @@ impl Backlogs {
         };
     }
 
-    pub fn review(&mut self, cx: &Context, standings: &[Standing], round_trip_us: Micros) {
+    pub fn review(&mut self, cx: &Context, program: &Program, standings: &[Standing], round_trip_us: Micros) {
         let elapsed_us = cx.since(std::mem::replace(&mut self.reviewed_us, cx.mono_us()));
         self.regions.resize_with(standings.len(), || Backlog { moved_us: cx.mono_us(), ..Backlog::default() });
         for (backlog, &standing) in self.regions.iter_mut().zip(standings) {
             backlog.review(cx, standing, elapsed_us, round_trip_us);
         }
+        self.blameless = program.regions().behind_keys & self.those(|it| !it.standing.has_own_queue);
+        self.blameless.iter().for_each(|region| self.regions[region].bytes.set_limit(Size::Small, usize::MAX));
+        self.inflows.review(cx, (program, 1), round_trip_us, |regions| {
+            let all = regions.iter().map(|region| self.regions[region].progress(cx));
+            all.min_by_key(|progress| progress.reached).expect("an inflow reaches a region")
+        });
         self.slowest_first = (0..standings.len()).filter(|&region| standings[region].gap_us.is_some()).collect();
         self.slowest_first.sort_by_key(|&region| Reverse(standings[region].gap_us));
         self.apart = self.slowest_first.iter().map(|&region| Regions::one(region)).collect();
-        self.full = BySize::from_fn(|size| self.those(|backlog| backlog.room(size) == 0));
+        self.full = BySize::from_fn(|size| self.those(|backlog| backlog.bytes.room(size) == 0));
         if cx.since(self.span_us) > BEHIND.base_us / 2 {
             (self.quickest_us, self.span_us) = ([None, self.quickest_us[0]], cx.mono_us());
         }
@@ -184,17 +166,30 @@ impl Backlogs {
     }
 
     pub fn has_room_for(&self, reach: Regions, bytes: BySize<usize>) -> bool {
-        self.among(reach).all(|backlog| bytes.iter().all(|(size, &bytes)| bytes <= backlog.room(size)))
+        self.among(reach).all(|backlog| bytes.iter().all(|(size, &bytes)| bytes <= backlog.bytes.room(size)))
     }
 
-    /// Counts a batch of the open wave.
-    pub fn feed(&mut self, reach: Regions, size: Size, bytes: usize) {
+    pub fn admit(&self, reach: Regions, size: Size, is_passed_over: bool) -> bool {
+        self.among(reach & self.full[size]).all(|backlog| backlog.bytes.admits(size, 1, is_passed_over))
+    }
+
+    /// Whether a later batch has taken room that this one needs.
+    pub fn have_passed_over(&self, reach: Regions, size: Size, turn: Turn) -> bool {
+        self.among(reach & self.full[size]).any(|backlog| backlog.bytes.has_passed_over(size, 1, turn))
+    }
+
+    /// The open wave has something for these.
+    pub fn note_fed(&mut self, reach: Regions) {
         self.fed |= reach;
+    }
+
+    /// Counts a batch of the open wave, which had that place in line.
+    pub fn feed(&mut self, cx: &Context, reach: Regions, (size, bytes): (Size, usize), place: u64) {
+        self.note_fed(reach);
         for region in reach.iter() {
             let Some(backlog) = self.regions.get_mut(region) else { break };
-            backlog.bytes[size] += bytes;
-            backlog.open_bytes[size] += bytes;
-            if backlog.room(size) == 0 {
+            backlog.bytes.feed(cx, size, (bytes, 1), place);
+            if backlog.bytes.room(size) == 0 {
                 self.full[size] |= Regions::one(region);
             }
         }
@@ -220,10 +215,10 @@ impl Backlogs {
 
     /// `hurried` have batches that only lacked room in the wave. A full wave is worth its cost, so those stay due.
     pub fn on_closed(&mut self, cx: &Context, wave: Wave, hurried: Regions) {
+        self.inflows.close(cx, Some(wave));
         for region in std::mem::take(&mut self.fed).iter() {
             let Some(backlog) = self.regions.get_mut(region) else { break };
-            let (bytes, load_bytes) = (std::mem::take(&mut backlog.open_bytes), backlog.bytes.values().sum());
-            backlog.waves.push_back(Fed { wave, closed_us: cx.mono_us(), bytes, load_bytes });
+            backlog.bytes.close(cx, Some(wave));
             backlog.fed_us = (!hurried.meets(Regions::one(region))).then_some(cx.mono_us());
         }
     }
@@ -254,6 +249,6 @@ impl Backlogs {
 
     /// Whether all would soon have finished the last wave, as far as waiting can help that.
     pub fn are_short(&self) -> bool {
-        self.regions.iter().all(|it| it.bytes[Size::Large] == 0 && !(it.standing.is_at_work && it.excused_us > 0))
+        self.regions.iter().all(|it| it.bytes.load(Size::Large) == 0 && !(it.standing.is_at_work && it.excused_us > 0))
     }
 }

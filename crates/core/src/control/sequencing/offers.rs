@@ -4,7 +4,6 @@
 
 use super::backlogs::Backlogs;
 use crate::context::Context;
-use crate::ingest::admission::Size;
 use crate::protocol::blob::BlobRef;
 use crate::protocol::message::{IDLE_WAVE_US, Offer};
 use crate::protocol::sharding::{Shard, Stamp};
@@ -75,7 +74,7 @@ impl Offers {
         due.retain(|offer| offer.stamp == present && wave <= offer.blob_ref.key.until);
         due.sort_by_key(|offer| offer.shard);
         // Its bytes are saved already, so only the pace counts.
-        backlogs.feed(due.iter().flat_map(|offer| &offer.reaches).copied().collect(), Size::Small, 0);
+        backlogs.note_fed(due.iter().flat_map(|offer| &offer.reaches).copied().collect());
         due.into_iter().map(|offer| (offer.shard, offer.blob_ref)).collect()
     }
 }

@@ -69,6 +69,8 @@ struct Cell {
     best: (Wave, Option<Micros>),
     /// When it was last seen to wait for a reactor that runs long, in itself or upstream.
     held_us: Micros,
+    /// A wave that the cells upstream have released and it has not, if there is one, and since when that is known.
+    awaiting: (Wave, Micros),
     /// Whether it gets on, or waits only for work that is sure to end.
     is_at_work: bool,
 }
@@ -181,7 +183,7 @@ impl Pace {
         if has_shards {
             self.backlogs.note_unseen();
         }
-        self.backlogs.review(cx, &standings, peers.round_trip_max_us());
+        self.backlogs.review(cx, program, &standings, peers.round_trip_max_us());
         // Each wave has its cost, and short ones would leave a busy machine little time for those that are behind.
         let shared_us = if self.backlogs.is_any_yielding_behind() { COMMON_US_MAX } else { 0 };
         self.gap_us = cx
@@ -212,6 +214,9 @@ impl Pace {
             let upstream = program.cells.get(id as usize).into_iter().flat_map(|part| &part.upstream);
             let upstream = upstream.map(|&other| &self.cells[other as usize]);
             cell.held_us = upstream.clone().map(|other| other.held_us).fold(cell.held_us, Micros::max);
+            if cell.reached >= cell.awaiting.0 {
+                cell.awaiting = (upstream.clone().map(|other| other.reached).min().unwrap_or(0), cx.mono_us());
+            }
             let awaited = upstream.filter(|other| other.reached <= cell.reached).map(|other| other.is_at_work);
             cell.is_at_work = cell.best.1.is_some_and(|moved_us| !cx.is_past(moved_us, BEHIND))
                 || runners().any(|runner| runner.is_standard && runner.busy_us > 0)
@@ -243,6 +248,7 @@ impl Pace {
             standing.reached = standing.reached.min(cell.reached);
             standing.lag_us = self.lag_us(cx, standing.reached);
             standing.is_held |= cell.held_us == cx.mono_us();
+            standing.has_own_queue |= cx.is_past(cell.awaiting.1, LAG);
             standing.is_at_work |= cell.is_at_work && cell.reached == standing.reached;
             let runners = || nodes.iter().filter_map(|&node| peers.runner(node, id));
             let Some(ahead) = runners().max_by_key(|runner| runner.wave) else { continue };

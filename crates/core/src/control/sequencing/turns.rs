@@ -6,16 +6,19 @@
 use super::backlogs::Backlogs;
 use crate::context::Context;
 use crate::ingest::admission::{Gate, Size, holder_of};
+use crate::ingest::gauge::Turn;
+use crate::ingest::unanswered::Unanswered;
+use crate::program::inflows::Demand;
 use crate::program::regions::Regions;
 use crate::program::{Program, batch};
 use crate::protocol::message::Answer;
-use crate::types::timeout::MEMORY_US;
-use crate::types::{Micros, NodeId, Refusal};
+use crate::types::timeout::{MEMORY_US, Timeout};
+use crate::types::{Micros, NodeId};
 use bytes::Bytes;
 use enum_map::EnumMap;
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::mem::take;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,6 +26,8 @@ use xxhash_rust::xxh3::xxh3_64;
 const BYTES_MAX: usize = 128 << 20;
 /// Only waves bring the runners' reports soon, so a batch that waits for room asks for one this often.
 const POLL_US: Micros = 10_000;
+/// A batch that has no room by then is answered, since its gateway would soon ask again.
+const WAIT_MAX: Timeout = Timeout::one_way(800_000);
 const PLACES_MAX: usize = 1 << 16;
 
 /// A node, and the ticket of its question.
@@ -35,6 +40,9 @@ pub trait Intake {
     /// How many more bytes it takes in batches of this size.
     fn room(&self, size: Size) -> usize;
 
+    /// Of one batch, under the program in force.
+    fn demand(&self, epoch: u64, entry: &[u8]) -> Demand;
+
     /// Answers each batch, and says how many bytes went in. Without room, only those that were saved before get receipts.
     fn admit(&mut self, epoch: u64, entries: &Bytes, has_room: bool) -> (Vec<Answer>, usize);
 
@@ -46,15 +54,17 @@ pub struct Turns {
     /// Those since the last wave. They are taken apart only if they must wait longer.
     fresh: Vec<Question>,
     writers: IndexMap<u64, Writer, FxBuildHasher>,
-    /// The answers so far to the questions that were taken apart, and how many each lacks.
-    unanswered: BTreeMap<Asker, (Vec<Answer>, usize)>,
+    /// The questions that were taken apart.
+    unanswered: Unanswered<Asker>,
     /// The places of the writers that were refused and of the holders, each with when it was last used.
-    kept: FxHashMap<u64, (u64, Micros)>,
+    kept: FxHashMap<u64, (Place, Micros)>,
     holders: FxHashMap<u64, (u64, Micros)>,
     last_place: u64,
     swept_us: Micros,
     pub bytes: usize,
     due_us: Option<Micros>,
+    /// Whether the batches' demands are of an earlier program.
+    has_stale_demands: bool,
     /// Whether the last wave was full.
     pub has_leftovers: bool,
 }
@@ -65,13 +75,21 @@ struct Question {
     entries: Bytes,
     reach: Regions,
     bytes: EnumMap<Size, usize>,
+    may_have_demand: bool,
     since_us: Micros,
+}
+
+#[derive(Clone, Copy)]
+struct Place {
+    /// The lowest goes first.
+    number: u64,
+    /// Whether the writer was passed over before it was refused.
+    is_owed: bool,
 }
 
 struct Writer {
     holder: u64,
-    /// The lowest goes first.
-    place: u64,
+    place: Place,
     /// Every wave looks at each writer's next batch, so that lies here. Most have no other.
     next: Option<Batch>,
     later: VecDeque<Batch>,
@@ -80,6 +98,10 @@ struct Writer {
 impl Writer {
     fn push(&mut self, batch: Batch) {
         if self.next.is_some() { self.later.push_back(batch) } else { self.next = Some(batch) }
+    }
+
+    fn batches(&mut self) -> impl Iterator<Item = &mut Batch> {
+        self.next.iter_mut().chain(&mut self.later)
     }
 
     fn pop(&mut self) -> Option<Batch> {
@@ -94,6 +116,7 @@ struct Batch {
     epoch: u64,
     entry: Bytes,
     reach: Regions,
+    demand: Demand,
     since_us: Micros,
 }
 
@@ -102,8 +125,23 @@ impl Batch {
         Size::of(self.entry.len())
     }
 
-    fn is_shut_out(&self, backlogs: &Backlogs, paused: Option<Size>) -> bool {
-        self.reach.meets(backlogs.full[self.size()]) || paused == Some(self.size())
+    fn is_shut_out(&self, place: Place, backlogs: &Backlogs, paused: Option<Size>) -> bool {
+        let (size, is_passed_over) = (self.size(), self.is_passed_over(place, backlogs));
+        paused == Some(size)
+            || !backlogs.admit(self.reach, size, is_passed_over)
+            || !backlogs.inflows.admit(size, &self.demand, is_passed_over)
+    }
+
+    fn is_passed_over(&self, place: Place, backlogs: &Backlogs) -> bool {
+        let (size, turn) = (self.size(), Turn { place: place.number, since_us: self.since_us });
+        place.is_owed
+            || backlogs.have_passed_over(self.reach, size, turn)
+            || backlogs.inflows.have_passed_over(size, &self.demand, turn)
+    }
+
+    /// One that was passed over goes as soon as it is let in, since its regions may not stay open together.
+    fn due_us(&self, place: Place, backlogs: &Backlogs) -> Micros {
+        if self.is_passed_over(place, backlogs) { 0 } else { backlogs.due_us(self.reach) }
     }
 }
 
@@ -122,7 +160,9 @@ impl Turns {
         entries: Bytes,
     ) {
         let (mut reach, mut bytes, mut due_us) = (Regions::NONE, EnumMap::default(), Micros::MAX);
+        let mut may_have_demand = false;
         for entry in batch::entries(&entries) {
+            may_have_demand |= program.may_have_demand(epoch, &entry);
             let (own, size) = (program.regions_reached(epoch, &entry), Size::of(entry.whole.len()));
             (reach, bytes[size]) = (reach | own, bytes[size] + entry.whole.len());
             due_us = if due_us == 0 { 0 } else { due_us.min(backlogs.due_us(own)) };
@@ -134,18 +174,18 @@ impl Turns {
             let due_us = if entries.is_empty() { 0 } else { due_us };
             (self.bytes, self.due_us) =
                 (self.bytes + entries.len(), Some(self.due_us.map_or(due_us, |it| it.min(due_us))));
-            self.fresh.push(Question { asker, epoch, entries, reach, bytes, since_us: cx.mono_us() });
+            self.fresh.push(Question { asker, epoch, entries, reach, bytes, may_have_demand, since_us: cx.mono_us() });
         }
     }
 
     /// For a new program. The wait for it was no queue.
     pub fn restart(&mut self, cx: &Context) {
         let fresh = self.fresh.iter_mut().map(|it| (&mut it.reach, &mut it.since_us));
-        let batches = self.writers.values_mut().flat_map(|writer| writer.next.iter_mut().chain(&mut writer.later));
+        let batches = self.writers.values_mut().flat_map(Writer::batches);
         for (reach, since_us) in fresh.chain(batches.map(|it| (&mut it.reach, &mut it.since_us))) {
             (*reach, *since_us) = (Regions::ALL, cx.mono_us());
         }
-        self.due_us = self.due_us.and(Some(0));
+        (self.due_us, self.has_stale_demands) = (self.due_us.and(Some(0)), true);
     }
 
     /// Fills a wave, but not with batches of the `paused` size. Gives the regions for which it was too small, and how
@@ -158,11 +198,16 @@ impl Turns {
         paused: Option<Size>,
     ) -> (Regions, usize) {
         (self.due_us, self.has_leftovers) = (None, false);
+        if take(&mut self.has_stale_demands) {
+            self.fresh.iter_mut().for_each(|it| it.may_have_demand = !program.inflows().all.is_empty());
+            let batches = self.writers.values_mut().flat_map(Writer::batches);
+            batches.for_each(|batch| batch.demand = wave.demand(batch.epoch, &batch.entry));
+        }
         if self.writers.is_empty() && paused.is_none() && self.does_all_fit(cx, wave) {
             for Question { asker, epoch, entries, reach, bytes, .. } in self.fresh.drain(..) {
                 let (answers, mut taken) = wave.admit(epoch, &entries, true);
-                for (size, bytes) in bytes {
-                    wave.backlogs().feed(reach, size, bytes.min(taken));
+                for (size, bytes) in bytes.into_iter().filter(|&(_, bytes)| bytes > 0) {
+                    wave.backlogs().feed(cx, reach, (size, bytes.min(taken)), 0);
                     taken = taken.saturating_sub(bytes);
                 }
                 wave.answer(asker, answers);
@@ -177,12 +222,12 @@ impl Turns {
         self.writers.retain(|_, writer| writer.next.is_some());
 
         let (backlogs, mut hurried) = (&*wave.backlogs(), Regions::NONE);
-        for next in self.writers.values().flat_map(|writer| &writer.next) {
+        for (place, next) in self.writers.values().filter_map(|writer| Some((writer.place, writer.next.as_ref()?))) {
             if !hurried.is_empty() && (next.reach - hurried).is_empty() {
                 continue;
             }
-            let own_us = if next.is_shut_out(backlogs, paused) { cx.mono_us() + POLL_US } else { 0 };
-            let due_us = own_us.max(backlogs.due_us(next.reach));
+            let own_us = if next.is_shut_out(place, backlogs, paused) { cx.mono_us() + POLL_US } else { 0 };
+            let due_us = own_us.max(next.due_us(place, backlogs));
             self.due_us = Some(self.due_us.map_or(due_us, |it| it.min(due_us)));
             if due_us <= cx.mono_us() {
                 hurried |= next.reach;
@@ -197,12 +242,12 @@ impl Turns {
         let fits = self.bytes <= wave.room(Size::Small) && bytes[Size::Large] <= wave.room(Size::Large);
         let (backlogs, reach) = (&*wave.backlogs(), self.fresh.iter().map(|it| it.reach).collect());
         fits && backlogs.has_room_for(reach, bytes)
-            && self.fresh.iter().all(|it| backlogs.due_us(it.reach) <= cx.mono_us())
+            && self.fresh.iter().all(|it| !it.may_have_demand && backlogs.due_us(it.reach) <= cx.mono_us())
     }
 
-    fn next_place(&mut self) -> u64 {
+    fn next_place(&mut self) -> Place {
         self.last_place += 1;
-        self.last_place
+        Place { number: self.last_place, is_owed: false }
     }
 
     fn take_apart(&mut self, program: &Program, wave: &mut impl Intake) {
@@ -217,12 +262,13 @@ impl Turns {
                     later: VecDeque::new(),
                 });
                 let (reach, entry) = (program.regions_reached(epoch, &entry), entries.slice_ref(entry.whole));
-                writer.push(Batch { asker, index: count, epoch, entry, reach, since_us });
+                let demand = wave.demand(epoch, &entry);
+                writer.push(Batch { asker, index: count, epoch, entry, reach, demand, since_us });
                 count += 1;
             }
             match count {
                 0 => wave.answer(asker, vec![]),
-                _ => _ = self.unanswered.insert(asker, (vec![Answer::Refused(Refusal::Overloaded); count], count)),
+                _ => self.unanswered.expect(asker, count),
             }
         }
     }
@@ -233,15 +279,20 @@ impl Turns {
             writer.next.as_ref().is_some_and(|next| {
                 next.size() <= size_max
                     && wave.room(next.size()) > 0
-                    && !next.is_shut_out(wave.backlogs(), paused)
-                    && wave.backlogs().due_us(next.reach) <= cx.mono_us()
+                    && !next.is_shut_out(writer.place, wave.backlogs(), paused)
+                    && next.due_us(writer.place, wave.backlogs()) <= cx.mono_us()
             })
         };
         // A region that is fed anyway is open to those that waited for it, so a second round may find more.
         while wave.room(size_max) > 0 {
             let mut ready = Vec::from_iter(self.writers.values().zip(0..).filter(|(it, _)| may_go(it, wave)).map(
                 |(writer, index)| {
-                    (self.holders.get(&writer.holder).map(|&(place, _)| place), writer.holder, writer.place, index)
+                    (
+                        self.holders.get(&writer.holder).map(|&(place, _)| place),
+                        writer.holder,
+                        writer.place.number,
+                        index,
+                    )
                 },
             ));
             if ready.is_empty() {
@@ -256,10 +307,10 @@ impl Turns {
             {
                 let index: usize = line.pop_front().expect("a holder is in line for its writers");
                 if may_go(&self.writers[index], wave) {
-                    self.settle_next(wave, index, true);
+                    self.settle_next(cx, wave, index, true);
                     let (place, writer) = (self.next_place(), &mut self.writers[index]);
                     writer.place = place;
-                    self.holders.insert(writer.holder, (place, cx.mono_us()));
+                    self.holders.insert(writer.holder, (place.number, cx.mono_us()));
                     line.extend(writer.next.is_some().then_some(index));
                 }
                 holders.extend((!line.is_empty()).then_some(line));
@@ -267,18 +318,16 @@ impl Turns {
         }
     }
 
-    fn settle_next(&mut self, wave: &mut impl Intake, writer: usize, has_room: bool) {
+    fn settle_next(&mut self, cx: &Context, wave: &mut impl Intake, writer: usize, has_room: bool) {
         let batch = self.writers[writer].pop().expect("a writer waits with a batch");
         self.bytes -= batch.entry.len();
-        let (mut own, taken) = wave.admit(batch.epoch, &batch.entry, has_room);
+        let (own, taken) = wave.admit(batch.epoch, &batch.entry, has_room);
         if taken > 0 {
-            wave.backlogs().feed(batch.reach, batch.size(), taken);
+            let (backlogs, place) = (wave.backlogs(), self.writers[writer].place.number);
+            backlogs.feed(cx, batch.reach, (batch.size(), taken), place);
+            backlogs.inflows.feed(cx, batch.size(), &batch.demand, place);
         }
-        let (answers, missing) = self.unanswered.get_mut(&batch.asker).expect("it lacks this answer");
-        (answers[batch.index], *missing) = (own.swap_remove(0), *missing - 1);
-        if *missing == 0 {
-            let answers = take(answers);
-            self.unanswered.remove(&batch.asker);
+        if let Some(answers) = self.unanswered.settle(batch.asker, batch.index, own) {
             wave.answer(batch.asker, answers);
         }
     }
@@ -287,24 +336,28 @@ impl Turns {
     fn shed(&mut self, cx: &Context, wave: &mut impl Intake) -> usize {
         if cx.since(self.swept_us) > MEMORY_US {
             self.swept_us = cx.mono_us();
-            for places in [&mut self.kept, &mut self.holders] {
-                places.retain(|_, (_, used_us)| cx.since(*used_us) < MEMORY_US);
-            }
+            self.kept.retain(|_, (_, used_us)| cx.since(*used_us) < MEMORY_US);
+            self.holders.retain(|_, (_, used_us)| cx.since(*used_us) < MEMORY_US);
         }
         let backlogs = &*wave.backlogs();
         let mut queued = Vec::from_iter(self.writers.values().zip(0..).filter_map(|(writer, index)| {
             let next = writer.next.as_ref().filter(|next| Gate::GATEWAY.is_queued(cx, cx.since(next.since_us)))?;
             let waited_us = cx.since(next.since_us).saturating_sub(backlogs.gap_us(next.reach));
-            Gate::GATEWAY.is_queued(cx, waited_us).then_some((next.size(), writer.place, waited_us, index))
+            // Even a short queue is answered before its gateways ask again.
+            let is_overdue = Gate::GATEWAY.is_queued(cx, waited_us / 2)
+                || (cx.is_past(next.since_us, WAIT_MAX) && next.is_shut_out(writer.place, backlogs, None));
+            let is_queued = is_overdue || Gate::GATEWAY.is_queued(cx, waited_us);
+            is_queued.then_some((next.size(), writer.place.number, is_overdue, index))
         }));
         queued.sort_unstable();
         let mut refused = 0;
-        for (_, place, waited_us, index) in queued.into_iter().rev() {
-            // Even a short queue is answered before its gateways ask again.
-            if self.bytes > cx.settings.queue_bytes || Gate::GATEWAY.is_queued(cx, waited_us / 2) {
+        for (_, _, is_overdue, index) in queued.into_iter().rev() {
+            if self.bytes > cx.settings.queue_bytes || is_overdue {
+                let &Writer { mut place, ref next, .. } = &self.writers[index];
+                place.is_owed = next.as_ref().is_some_and(|next| next.is_passed_over(place, wave.backlogs()));
                 refused += 1;
                 while self.writers[index].next.is_some() {
-                    self.settle_next(wave, index, false);
+                    self.settle_next(cx, wave, index, false);
                 }
                 let name = self.writers.get_index(index).map(|(&name, _)| name);
                 self.kept.extend(name.filter(|_| self.kept.len() < PLACES_MAX).map(|it| (it, (place, cx.mono_us()))));

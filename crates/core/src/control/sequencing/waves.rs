@@ -13,6 +13,7 @@ use crate::dataflow::outlet::Outlet;
 use crate::dataflow::record::Record;
 use crate::ingest::admission::Size;
 use crate::program::batch;
+use crate::program::inflows::Demand;
 use crate::program::regions::Regions;
 use crate::protocol::block::{Blobs, Block, LogCommand};
 use crate::protocol::dedup_table::Verdict;
@@ -69,6 +70,17 @@ impl Intake for Opening<'_> {
             Size::Small => room,
             Size::Large => room.max(own).min(self.large_bytes_max.saturating_sub(self.large_bytes)),
         }
+    }
+
+    fn demand(&self, epoch: u64, entries: &[u8]) -> Demand {
+        let program = &self.leader.program;
+        let Some(entry) = batch::entries(entries).find(|it| program.may_have_demand(epoch, it)) else { return vec![] };
+        if epoch == program.epoch() {
+            return program.demand(&entry);
+        }
+        let bridge = self.leader.changes.bridge.as_ref().filter(|bridge| bridge.old.epoch() == epoch);
+        let translated = bridge.and_then(|bridge| bridge.translate(&entry).ok());
+        translated.map_or(vec![], |batch| self.demand(batch.epoch, &batch.entry))
     }
 
     fn admit(&mut self, epoch: u64, entries: &Bytes, has_room: bool) -> (Vec<Answer>, usize) {

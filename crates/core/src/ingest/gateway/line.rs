@@ -3,7 +3,7 @@
 use super::Asker;
 use super::queue::Queue;
 use crate::context::Context;
-use crate::ingest::admission::Size;
+use crate::ingest::lane::Lane;
 use crate::protocol::message::Question;
 use std::borrow::Cow;
 use std::mem::take;
@@ -11,9 +11,8 @@ use std::mem::take;
 /// Batches that arrive together travel as one question, up to this size.
 const QUESTION_BYTES_MAX: usize = 192 << 10;
 
-/// A question is answered whole, so its batches are alike: in their epoch, their size, and whether they may have to wait
-/// for slow cells.
-pub type Sort = (u64, Size, bool);
+/// A question is answered whole, so its batches are alike in their epoch and their lane.
+pub type Sort = (u64, Lane);
 
 /// `A` is who waits for a batch, and `T` tells one holder of the place from the next.
 pub struct Line<A, T> {
@@ -26,7 +25,7 @@ pub struct Line<A, T> {
 
 impl<A, T> Default for Line<A, T> {
     fn default() -> Self {
-        Self { sort: (0, Size::Small, false), entries: vec![], askers: vec![], queue: Queue::default() }
+        Self { sort: (0, Lane::PROMPT), entries: vec![], askers: vec![], queue: Queue::default() }
     }
 }
 
@@ -46,14 +45,14 @@ where
         self.askers.push(asker);
     }
 
-    pub fn bytes_of(&self, size: Size) -> usize {
-        self.queue.bytes[size] + if self.sort.1 == size { self.entries.len() } else { 0 }
+    pub fn bytes_of(&self, lane: Lane) -> usize {
+        self.queue.bytes[lane] + if self.sort.1 == lane { self.entries.len() } else { 0 }
     }
 
     pub fn close(&mut self, cx: &Context) {
         if !self.askers.is_empty() {
             let question = Question::Writes { epoch: self.sort.0, entries: take(&mut self.entries).into() };
-            self.queue.push(cx, take(&mut self.askers).into(), question);
+            self.queue.push(cx, take(&mut self.askers).into(), self.sort.1, question);
         }
     }
 }

@@ -5,7 +5,8 @@ mod line;
 mod queue;
 mod shards;
 
-use super::admission::{Gate, Size};
+use super::admission::Gate;
+use super::lane::Lane;
 use super::refusals::Refusals;
 use crate::context::Context;
 use crate::context::bus::Route;
@@ -121,8 +122,8 @@ impl Gateway {
             }
             return self.bytes += self.shards.write(cx, (program, &mut self.refusals), client, epoch, &entries);
         }
-        let (size, queue) = (Size::of_batches(&entries), &self.leader.queue);
-        let own_bytes = self.leader.bytes_of(size);
+        let (lane, queue) = (Lane::of(cx, program, epoch, &entries), &self.leader.queue);
+        let own_bytes = self.leader.bytes_of(lane);
         let writers = || batch::entries(&entries).map(|entry| entry.writer);
         let bytes = self.refusals.counted(cx, writers(), own_bytes);
         if !Gate::GATEWAY.admits_beside(cx, bytes, queue.waiting_us(cx), &self.window) {
@@ -130,16 +131,12 @@ impl Gateway {
             return cx.reply(client.0, Reply::Refused(Refusal::Overloaded));
         }
         self.refusals.on_served(writers());
-        let reaches = |program: &Program| {
-            batch::entries(&entries).any(|it| program.regions_reached(epoch, &it).meets(cx.tempo.apart))
-        };
-        let may_wait = !cx.tempo.apart.is_empty() && program.is_some_and(reaches);
         self.bytes += entries.len();
-        self.leader.add(cx, client, (epoch, size, may_wait), entries.into());
+        self.leader.add(cx, client, (epoch, lane), entries.into());
     }
 
     pub fn ask(&mut self, cx: &Context, asker: Asker, question: Question) {
-        self.leader.queue.push(cx, asker, question);
+        self.leader.queue.push(cx, asker, Lane::PROMPT, question);
     }
 
     pub fn on_cluster_state(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
@@ -205,7 +202,7 @@ impl Gateway {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.refusals.tick(cx);
-        let mut late = self.leader.queue.tick(cx);
+        let mut late = self.leader.queue.tick(cx, None);
         late.extend(self.shards.tick(cx));
         self.give_up(cx, late, if self.has_earlier_rules { RULES_UNRAISED } else { UNANSWERED });
     }

@@ -2,10 +2,10 @@
 
 use super::Asker;
 use crate::context::Context;
-use crate::ingest::admission::Size;
+use crate::ingest::lane::Lane;
 use crate::protocol::message::Question;
-use crate::types::Micros;
 use crate::types::timeout::{BEHIND, GIVE_UP_US, OVERDUE};
+use crate::types::{Micros, NodeId};
 use enum_map::EnumMap;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
@@ -19,12 +19,13 @@ pub struct Queue<T> {
     working: BTreeMap<u64, Pending>,
     asked: Option<T>,
     /// Of all writes.
-    pub bytes: EnumMap<Size, usize>,
+    pub bytes: EnumMap<Lane, usize>,
 }
 
 pub struct Pending {
     pub question: Question,
     pub asker: Asker,
+    lane: Lane,
     /// One for each time that it was sent.
     tickets: Vec<u64>,
     pub since_us: Micros,
@@ -43,10 +44,6 @@ pub enum Copies {
 }
 
 impl Pending {
-    fn size(&self) -> Size {
-        Size::of_batches(self.question.entries())
-    }
-
     pub fn times_sent(&self) -> usize {
         self.tickets.len()
     }
@@ -65,10 +62,10 @@ impl<T> Default for Queue<T> {
 }
 
 impl<T: Copy + PartialEq> Queue<T> {
-    pub fn push(&mut self, cx: &Context, asker: Asker, question: Question) {
-        self.bytes[Size::of_batches(question.entries())] += question.entries().len();
+    pub fn push(&mut self, cx: &Context, asker: Asker, lane: Lane, question: Question) {
+        self.bytes[lane] += question.entries().len();
         let (since_us, load_bytes) = (cx.mono_us(), self.bytes.values().sum());
-        self.unsent.push_back(Pending { question, asker, tickets: vec![], since_us, load_bytes, sent_us: 0 });
+        self.unsent.push_back(Pending { question, asker, lane, tickets: vec![], since_us, load_bytes, sent_us: 0 });
     }
 
     /// How long the oldest question that was sent has waited.
@@ -86,7 +83,7 @@ impl<T: Copy + PartialEq> Queue<T> {
                 resent.next().map(|(_, pending)| pending)
             }
         };
-        removed.inspect(|pending| self.bytes[pending.size()] -= pending.question.entries().len())
+        removed.inspect(|pending| self.bytes[pending.lane] -= pending.question.entries().len())
     }
 
     pub fn on_working(&mut self, ticket: u64) {
@@ -103,12 +100,21 @@ impl<T: Copy + PartialEq> Queue<T> {
         self.unsent.into_iter()
     }
 
-    /// Gives the questions that have waited too long.
-    pub fn tick(&mut self, cx: &mut Context) -> Vec<Pending> {
+    /// The holder that the questions last went to.
+    pub fn asked(&self) -> Option<T> {
+        self.asked
+    }
+
+    /// Gives the questions that have waited too long. `next_hop` is the node that they are sent to or through.
+    pub fn tick(&mut self, cx: &mut Context, next_hop: Option<NodeId>) -> Vec<Pending> {
         let is_light = self.sent.values().all(|pending| matches!(pending.asker, Asker::Watch(_)));
         // Sinks' questions cost little, and they have 2 s in all.
         let patience = if is_light { OVERDUE } else { BEHIND };
-        if self.sent.values().next().is_some_and(|oldest| cx.is_past(oldest.sent_us, patience)) {
+        // A copy would only queue behind the first, and fill the link further.
+        let is_in_line = |it: &Pending| {
+            cx.since(it.since_us) <= GIVE_UP_US && next_hop.is_some_and(|node| cx.bus.net.is_in_line(node, it.sent_us))
+        };
+        if self.sent.values().next().is_some_and(|oldest| cx.is_past(oldest.sent_us, patience) && !is_in_line(oldest)) {
             cx.debug("asked_again", String::new());
             self.ask_again();
         }
@@ -116,7 +122,7 @@ impl<T: Copy + PartialEq> Queue<T> {
         let overdue = self.working.extract_if(.., |_, pending| pending.sent_us + BEHIND.base_us < now_us);
         self.unsent.extend(overdue.map(|(_, pending)| Pending { since_us: now_us, ..pending }));
         let late = std::iter::from_fn(|| self.unsent.pop_front_if(|pending| pending.since_us + GIVE_UP_US < now_us));
-        late.inspect(|pending| self.bytes[pending.size()] -= pending.question.entries().len()).collect()
+        late.inspect(|pending| self.bytes[pending.lane] -= pending.question.entries().len()).collect()
     }
 
     pub fn flush(&mut self, cx: &mut Context, holder: T, mut send: impl FnMut(&mut Context, u64, &Pending)) {

@@ -2,10 +2,11 @@
 
 use super::Client;
 use super::line::Line;
-use super::queue::{Copies, Pending};
+use super::queue::{Copies, Pending, Queue};
 use crate::context::Context;
 use crate::context::bus::Route;
-use crate::ingest::admission::{Gate, Size};
+use crate::ingest::admission::Gate;
+use crate::ingest::lane::Lane;
 use crate::ingest::refusals::Refusals;
 use crate::ingest::valve::Valve;
 use crate::program::{Program, batch};
@@ -14,6 +15,7 @@ use crate::protocol::message::{Answer, Message, Question, ToPrimary};
 use crate::protocol::sharding::{self, Stamp};
 use crate::protocol::view::ClusterState;
 use crate::types::roster::Roster;
+use crate::types::timeout::LAG;
 use crate::types::{NodeId, Refusal};
 use enum_map::EnumMap;
 use rustc_hash::FxHashMap;
@@ -25,7 +27,7 @@ type Way = (NodeId, Stamp, Option<NodeId>);
 pub struct Shards {
     lines: Vec<Line<(RequestId, usize), Way>>,
     /// For each line, the batches since its queue was last seen to move.
-    bytes_behind: Vec<EnumMap<Size, usize>>,
+    bytes_behind: Vec<EnumMap<Lane, usize>>,
     /// A batch that a primary refuses has filled its link already, and one that waits long is sent again.
     valves: Vec<Valve>,
     requests: FxHashMap<RequestId, Request>,
@@ -38,6 +40,15 @@ struct Request {
     client: Client,
     answers: Vec<Answer>,
     missing: usize,
+}
+
+fn next_hop(queue: &Queue<Way>) -> Option<NodeId> {
+    queue.asked().map(|(primary, _, relay)| relay.unwrap_or(primary))
+}
+
+/// Whether its link has a queue. Quick refusals keep the answers prompt all the same.
+fn is_jammed(cx: &Context, queue: &Queue<Way>) -> bool {
+    next_hop(queue).is_some_and(|node| cx.bus.net.is_jammed(node, cx.mono_us(), LAG))
 }
 
 impl Shards {
@@ -68,23 +79,24 @@ impl Shards {
     ) -> usize {
         let (mut answers, mut missing, mut bytes) = (vec![], 0, 0);
         for entry in batch::entries(entries) {
-            let (shard, size) = (sharding::shard_of(entry.writer, self.lines.len()), Size::of(entry.whole.len()));
-            let (line, bytes_behind) = (&mut self.lines[shard], &mut self.bytes_behind[shard][size]);
+            let shard = sharding::shard_of(entry.writer, self.lines.len());
+            let lane = Lane::of(cx, program, epoch, entry.whole);
+            let (line, bytes_behind) = (&mut self.lines[shard], &mut self.bytes_behind[shard][lane]);
             let waited_us = line.queue.waiting_us(cx);
             let is_queued = Gate::LINE.is_queued(cx, waited_us);
             *bytes_behind = if is_queued { *bytes_behind + entry.whole.len() } else { 0 };
             answers.push(Answer::Refused(Refusal::Overloaded));
-            let [behind, load] = [*bytes_behind, line.bytes_of(size)]
+            let [behind, load] = [*bytes_behind, line.bytes_of(lane)]
                 .map(|bytes| refusals.counted(cx, [entry.writer].into_iter(), bytes));
-            let full = cx.tempo.full[size as usize];
+            let full = cx.tempo.full[lane.size as usize];
             if (!full.is_empty() && program.is_some_and(|program| program.regions_reached(epoch, &entry).meets(full)))
                 || !Gate::LINE.admits(cx, behind, waited_us)
-                || !self.valves[shard].admits(cx, load)
+                || !self.valves[shard].admits(cx, load, || is_jammed(cx, &line.queue))
             {
                 refusals.on_refused(cx, entry.writer);
                 continue;
             }
-            line.add(cx, (client.0, answers.len() - 1), (epoch, size, false), entry.whole.into());
+            line.add(cx, (client.0, answers.len() - 1), (epoch, lane), entry.whole.into());
             (missing, bytes) = (missing + 1, bytes + entry.whole.len());
         }
         match missing {
@@ -125,7 +137,7 @@ impl Shards {
     pub fn tick(&mut self, cx: &mut Context) -> Vec<Pending> {
         let mut late = vec![];
         for (line, valve) in self.lines.iter_mut().zip(&mut self.valves) {
-            for pending in line.queue.tick(cx) {
+            for pending in line.queue.tick(cx, next_hop(&line.queue)) {
                 valve.on_failed(cx, pending.load_bytes, cx.since(pending.since_us));
                 late.push(pending);
             }

@@ -11,7 +11,7 @@ use super::directory::Directory;
 use super::packet::{Head, Kind, Place};
 use super::path::{Step, Via};
 use super::session::Session;
-use crate::types::timeout::{BEHIND, BURST_US, MEMORY_US, OPERATION_US, PROMISE, Slack};
+use crate::types::timeout::{BEHIND, BURST_US, MEMORY_US, OPERATION_US, PROMISE, Slack, Timeout};
 use crate::types::window::Window;
 use crate::types::{Class, Invariant, Micros, NodeId, holds};
 use bytes::Bytes;
@@ -379,6 +379,16 @@ impl Transport {
     /// is among them or behind them, and to ask again or elsewhere would only fill the links.
     pub fn awaited_since(&self, peer: NodeId, asked_us: Micros) -> Micros {
         self.sessions.get(&peer).map_or(asked_us, |it| it.streamed_us.clamp(asked_us, asked_us + OPERATION_US / 2))
+    }
+
+    /// The same for a live message, on a path that is only full.
+    pub fn is_in_line(&self, peer: NodeId, then_us: Micros) -> bool {
+        self.is_sending(peer, Class::Live, then_us) && !self.is_stalled(peer)
+    }
+
+    /// Whether live messages are in line there for longer than this.
+    pub fn is_jammed(&self, peer: NodeId, now_us: Micros, queue: Timeout) -> bool {
+        self.is_in_line(peer, now_us.saturating_sub(self.slack.allow(queue) + self.round_trip_us(peer).unwrap_or(0)))
     }
 
     /// Whether so much bulk waits for the peer that it would ask again before a further answer came.

@@ -110,7 +110,10 @@ impl Kept {
         };
         let place = |id: SignalId| match graph.part(id).or_else(|| graph.part(graph.parts_of(id, false).next()?)) {
             Some(part) => of_part(part),
-            None if tiers.feeding.contains(&id) => Place { tier: None, group: None, number: 0 },
+            None if tiers.feeding.contains(&id) => {
+                let number = if tiers.is_feeding_light { 0 } else { self.cut.cell_of[id.index()] };
+                Place { tier: None, group: None, number }
+            }
             None => {
                 let tier = Some(tiers.plain.get(&id).copied().unwrap_or(0));
                 Place { tier, group: None, number: self.cut.cell_of[id.index()] }

@@ -24,9 +24,11 @@ pub(super) struct Tiers {
     pub groups: BTreeMap<Side, Group>,
     /// Of the plain signals that rest on keys. All others have 0.
     pub plain: BTreeMap<SignalId, u32>,
-    /// Of those others, the ones that keyed signals rest on, if they are cheap. They get a cell of their own. Else a batch
-    /// for any signal beside them would count as reaching the keyed cells, and wait for those.
+    /// Of those others, the ones that keyed signals rest on. They get cells of their own. Else a batch for any signal
+    /// beside them would count as reaching the keyed cells, and wait for those.
     pub feeding: BTreeSet<SignalId>,
+    /// Whether one cell will do for them: they are cheap, and none has a user's kind that the others would wait for.
+    pub is_feeding_light: bool,
 }
 
 /// What a wave may cost the [feeding](Tiers::feeding) signals together.
@@ -64,21 +66,20 @@ impl Tiers {
             let home = own.min_by_key(|group| (group.reliance.count_ones(), *group)).or_else(any);
             best.groups.insert(source, home.unwrap_or(Group { tier: 1, space, reliance: 0 }));
         }
-        best.feeding = best.find_feeding(graph, &readers).unwrap_or_default();
+        best.find_feeding(graph, &readers);
         best
     }
 
-    /// `None` if one has a user's kind, since nothing may wait for that which does not rest on it.
-    fn find_feeding(&self, graph: &Graph, readers: &[Reader]) -> Option<BTreeSet<SignalId>> {
+    fn find_feeding(&mut self, graph: &Graph, readers: &[Reader]) {
         let mut found = BTreeSet::from_iter(readers.iter().flat_map(|reader| &reader.plain).copied());
-        let (mut unvisited, mut left_ns) = (Vec::from_iter(found.iter().copied()), FEEDING_NS_MAX);
+        let (mut unvisited, mut left_ns) = (Vec::from_iter(found.iter().copied()), Some(FEEDING_NS_MAX));
         while let Some(id) = unvisited.pop() {
-            left_ns = left_ns.checked_sub(graph.cost_hint_ns(id)).filter(|_| !graph.has_own_kind(id))?;
+            left_ns = left_ns.and_then(|ns| ns.checked_sub(graph.cost_hint_ns(id))).filter(|_| !graph.has_own_kind(id));
             let plain = graph.uses(id).map(|(used, _)| used).filter(|&used| graph.part(used).is_none());
             unvisited.extend(plain.filter(|&used| found.insert(used)));
         }
         found.retain(|id| !self.plain.contains_key(id));
-        Some(found)
+        (self.feeding, self.is_feeding_light) = (found, left_ns.is_some());
     }
 
     fn group_count(&self) -> usize {
