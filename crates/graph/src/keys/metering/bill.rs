@@ -7,7 +7,7 @@ use super::intake::{first_error, value_of};
 use super::mapping::Standing;
 use super::plans::Plans;
 use super::pull::{ALWAYS, join};
-use super::waiting::Waiting;
+use super::waiting::{Waiting, kept_waiting};
 use super::{Bounds, Grain, Intake, Sought, Teller};
 use crate::engine::widen;
 use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
@@ -229,9 +229,10 @@ fn follow_waiting<N: Number>(
     expired: Option<Range<u64>>,
     bounds: Bounds,
     charging: &mut Charging<N>,
+    kept: impl Fn(Range<u64>) -> Option<Vec<[Piece; 2]>>,
 ) -> Option<Range<u64>> {
     let (key, news) = (charging.teller.key(), std::mem::take(&mut charging.unpriced.waiting));
-    if news.is_empty() && expired.is_none() {
+    if news.is_empty() && expired.is_none() && all.get(key).is_none() {
         return None;
     }
     let (mut own, doubt) = (all.remove(key).unwrap_or_default(), awaited.of(key));
@@ -240,6 +241,7 @@ fn follow_waiting<N: Number>(
     // Sums that have missed an amount are of no use.
     let Some(bounds) = bounds.filter(|_| adds_up && own.doubt() == doubt) else { return expired };
     news.iter().for_each(|pieces| own.add(pieces, bounds));
+    own.part(bounds, kept);
     let lost = expired.filter(|times| !own.charge(times, bounds, charging));
     if !own.is_empty() {
         all.insert(key, own);
@@ -365,7 +367,9 @@ impl<N: Number> Operator for KeyedBill<N> {
                     if !charging.unpriced.holding.is_empty() {
                         accounts.unknown.entry(key).or_default().settle_held(&mut charging);
                     }
-                    let lost = follow_waiting(&mut accounts.waiting, &accounts.awaited, expired, bounds, &mut charging);
+                    let kept = |times| kept_waiting(intake, costs, &Sought { part, key, times, bounds: None });
+                    let lost =
+                        follow_waiting(&mut accounts.waiting, &accounts.awaited, expired, bounds, &mut charging, kept);
                     widen(&mut news.lost.dated, lost, &ALWAYS);
                     let Unpriced { awaited, priceless, .. } = std::mem::take(&mut charging.unpriced);
                     if !priceless.is_empty() || news.lost != Lost::default() || accounts.unknown.contains_key(&key) {

@@ -1,9 +1,12 @@
 //! The sums of one key's ints that wait for a price. They outlast the readings, which may expire before it comes.
 
-use super::costs::Charging;
+use super::costs::{Charging, Costs, Unpriced};
 use super::grain::common;
+use super::{Intake, Sought, Teller};
+use crate::keys::Amounts;
 use crate::metering::piece::Piece;
 use crate::metering::prices::{UnitCost, Version, parts};
+use crate::store::Lost;
 use crate::{ExactSum, IntSum, Number};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -53,6 +56,24 @@ impl Waiting {
         }
     }
 
+    /// Parts the sums that an edit or a late mapping has put a bound into, while the amounts after that are kept.
+    /// `kept` gives those that wait in some times.
+    pub fn part(&mut self, bounds: &dyn Fn(u64) -> Range<u64>, kept: impl Fn(Range<u64>) -> Option<Vec<[Piece; 2]>>) {
+        let mut parted = Vec::new();
+        for lot in &mut self.0 {
+            let cut_ms = bounds(lot.times.start).end;
+            let Some(later) = (cut_ms < lot.times.end).then(|| kept(cut_ms..lot.times.end)).flatten() else { continue };
+            for [amount, doubt] in &later {
+                lot.quantity.remove_sum(&amount.sum::<i64>());
+                lot.doubt.remove_sum(&doubt.sum::<i64>());
+            }
+            lot.times.end = cut_ms;
+            parted.extend(later);
+        }
+        self.0.retain(|lot| lot.doubt != IntSum::default());
+        parted.iter().for_each(|pieces| self.add(pieces, bounds));
+    }
+
     /// Once the kept amounts have been priced anew, charges what is left in the `lost` times that now have a price.
     /// Tells whether that was all of those times.
     pub fn charge<N: Number>(
@@ -64,6 +85,17 @@ impl Waiting {
         self.0.retain(|lot| lot.charge(common(lot.times.clone(), lost.clone()), bounds, charging).is_none());
         self.0.iter().all(|lot| common(lot.times.clone(), lost.clone()).is_empty())
     }
+}
+
+/// A bill's amounts that wait in the times, each with its doubt. `None` unless each is kept with its one time.
+pub(super) fn kept_waiting(intake: &Intake, costs: &Costs, sought: &Sought) -> Option<Vec<[Piece; 2]>> {
+    let (&Sought { part, key, .. }, [mut amounts, mut untold]) = (sought, <[Amounts; 2]>::default());
+    (intake.puller.pull_inputs(intake.id, Version::Present, sought, &mut amounts) == Lost::default()).then_some(())?;
+    let mut charging = costs.charging(&part.wave, key, Teller::<i64>::new(key, None, &mut untold));
+    charging.charge(&amounts, Version::Present);
+    let Unpriced { waiting, priceless, .. } = charging.unpriced;
+    let has_one_time = waiting.iter().all(|[amount, _]| amount.wired_times() == amount.window());
+    (has_one_time && priceless.is_empty()).then_some(waiting)
 }
 
 impl Lot {

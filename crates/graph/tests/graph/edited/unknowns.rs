@@ -34,6 +34,23 @@ fn an_unrelated_edit_cuts_no_sum_that_waits_for_a_price() {
 }
 
 #[test]
+fn a_sum_that_waits_for_a_price_is_parted_for_an_added_reader() {
+    let mut rig = waiting(&[]);
+    let added = json!({"reactors": [per("meter", daily("since", "bill"))]});
+    rig.edit(added, Some(THEN + 6 * HOUR), NOW + 1).unwrap().wave(NOW + 1);
+    assert_eq!(priced_after_expiry(&mut rig, 3), 315);
+    assert_eq!(["days", "since"].map(|name| days(&rig, name, Some(7))[0].take()), [300, 225]);
+}
+
+#[test]
+fn a_sum_that_waits_for_a_price_is_parted_by_a_late_mapping() {
+    let mut rig = waiting(&[groups("bill")]);
+    rig.write("group_of", 7, 2, Some(THEN + 6 * HOUR)).wave(NOW + 1);
+    assert_eq!(priced_after_expiry(&mut rig, 3), 315);
+    assert_eq!(rig.json("groups"), json!({"1": 75, "2": 240}));
+}
+
+#[test]
 #[should_panic = "it is unknown"]
 fn a_first_price_is_corrected_after_its_amounts_have_expired() {
     let mut rig = waiting(&[]);
