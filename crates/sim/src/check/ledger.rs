@@ -54,9 +54,6 @@ pub(crate) struct Ledger {
     /// The nodes on which a reactor has hung, and when a fault last struck one. That starts its time-outs again.
     pub hung_on: BTreeSet<usize>,
     pub hang_struck_at: Micros,
-    /// When jobs have waited for pages, if the settings make the caches too small for them. In order of beginning.
-    /// One in the background, as a replay is, comes with its node and holds up only that node's sinks.
-    pub page_waits: Vec<(std::ops::Range<Micros>, Option<usize>)>,
     /// The longest that a healthy sink has waited for an acknowledged wave while progress was owed, and until when.
     pub sink_lag_max: (Micros, Micros),
     pub updates_saved: u64,
@@ -189,18 +186,6 @@ impl Ledger {
             let frame = Arc::new(Frame { program, wave, values: vec![], removed: vec![], ..*next });
             self.silences.push(Sighting { at: stage.now, client, node, signals, frame });
         }
-    }
-
-    /// How much of this time a sink on this node is excused for pages, which is a known issue.
-    pub fn waited_for_pages(&self, mut times: std::ops::Range<Micros>, sinks_node: usize) -> Micros {
-        const EXCUSED_MAX: Micros = super::LAG_MAX;
-        let waits = self.page_waits.iter().filter(|(_, node)| node.is_none_or(|node| node == sinks_node));
-        let within = |(wait, _): &(std::ops::Range<Micros>, _)| {
-            let (start, end) = (wait.start.max(times.start), wait.end.min(times.end));
-            times.start = times.start.max(end);
-            end.saturating_sub(start)
-        };
-        waits.map(within).sum::<Micros>().min(EXCUSED_MAX)
     }
 
     pub fn on_wave(&mut self, stage: &mut Stage, wave: Wave, time_ms: u64) {

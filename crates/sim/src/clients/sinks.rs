@@ -422,11 +422,6 @@ impl Clients<'_> {
         if waited > LAG_MAX && lag <= LAG_MAX {
             env.stage.counters.add("sink_late_behind_a_hang");
         }
-        let for_pages = if lag > LAG_MAX { env.ledger.waited_for_pages(now - lag..now, sink.node) } else { 0 };
-        if for_pages > 0 {
-            env.stage.counters.add("sink_late_behind_small_caches");
-        }
-        let lag = lag - for_pages;
         env.ledger.sink_lag_max = env.ledger.sink_lag_max.max((lag, now));
         if lag > LAG_MAX && env.stage.violations.is_empty() {
             let message = format!(

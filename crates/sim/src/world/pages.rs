@@ -8,7 +8,7 @@ use super::{Due, World};
 use crate::random::{Random, stream};
 use crate::report::Promise;
 use crate::scenario::{Scenario, node_name};
-use crate::time::{MILLISECOND, Micros, from_millis};
+use crate::time::{Micros, from_millis};
 use bytes::Bytes;
 use rand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -16,9 +16,6 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use wavefront_core::{DISK_PATIENCE_US, Done, Input, Job, PageStore, WantedPage};
-
-/// A cache that is set too small costs a round trip or two for each page. It excuses no fetch that takes longer.
-const EXCUSED_MAX: Micros = 500 * MILLISECOND;
 
 pub(super) type AllPages = Rc<RefCell<FxHashMap<u128, Bytes>>>;
 
@@ -46,16 +43,12 @@ pub(super) struct Reads {
     disk_bytes: u64,
     faults: u64,
     waited_us: Micros,
-    is_background: bool,
 }
 
 /// A job that has run, and waits for pages.
 pub(super) struct Blocked {
     done: Done,
     misses: VecDeque<WantedPage>,
-    /// The place of this wait in the ledger, if it is excused.
-    excuse: Option<usize>,
-    is_background: bool,
 }
 
 #[derive(Default)]
@@ -155,7 +148,6 @@ impl PageCache {
     pub fn run(self: Rc<Self>, job: Job, condition: Condition) -> (Done, Reads) {
         self.0.borrow_mut().is_disk_late &= condition.disk_stalled;
         self.0.borrow_mut().condition = condition;
-        self.0.borrow_mut().reads.is_background = job.is_background();
         let done = job.run_with(self.clone());
         let mut cache = self.0.borrow_mut();
         cache.all.borrow_mut().extend(done.new_pages.iter().filter_map(|page| page.resident()));
@@ -210,36 +202,23 @@ impl World<'_> {
         done.took_us += disk_us;
         (0..reads.disk_reads.min(1)).for_each(|_| self.stage.counters.add("page_read"));
         (0..reads.faults).for_each(|_| self.stage.counters.add("page_damaged"));
-        self.go_on(
-            node,
-            at + disk_us,
-            Blocked { done, misses: reads.misses, excuse: None, is_background: reads.is_background },
-        );
+        self.go_on(node, at + disk_us, Blocked { done, misses: reads.misses });
     }
 
-    fn go_on(&mut self, node: usize, at: Micros, mut blocked: Blocked) {
+    fn go_on(&mut self, node: usize, at: Micros, blocked: Blocked) {
         let (token, run) = (blocked.done.id().0, self.machines[node].run);
-        let input =
-            match blocked.misses.front().cloned() {
-                Some(page) => {
-                    let waits = &mut self.ledger.page_waits;
-                    blocked.excuse = self.scenario.settings.page_disk_bytes.map(|_| waits.len());
-                    waits.extend(blocked.excuse.map(|_| {
-                        (self.stage.now..self.stage.now + EXCUSED_MAX, blocked.is_background.then_some(node))
-                    }));
-                    self.process(node).blocked_jobs.insert(token, blocked);
-                    Input::PageWanted { token, page, has_room: self.machines[node].pages.has_room() }
-                }
-                None => Input::Done(blocked.done),
-            };
+        let input = match blocked.misses.front().cloned() {
+            Some(page) => {
+                self.process(node).blocked_jobs.insert(token, blocked);
+                Input::PageWanted { token, page, has_room: self.machines[node].pages.has_room() }
+            }
+            None => Input::Done(blocked.done),
+        };
         self.stage.agenda.add(at, Due::Input { node, run, input });
     }
 
     pub(super) fn on_pages(&mut self, node: usize, token: u64, pages: Result<Vec<(u128, Bytes)>, String>) {
         let mut blocked = self.process(node).blocked_jobs.remove(&token).expect("a node answers each wish once");
-        if let Some(wait) = blocked.excuse.map(|place| &mut self.ledger.page_waits[place].0) {
-            wait.end = wait.end.min(self.stage.now);
-        }
         let has_room = self.machines[node].pages.has_room();
         let mut cache = self.machines[node].pages.0.borrow_mut();
         match pages {
