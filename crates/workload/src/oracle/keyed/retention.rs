@@ -2,7 +2,7 @@
 
 use crate::oracle::rules::time::Moment;
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_graph::{Cause, Engine, Graph, SignalId, Update};
+use wavefront_graph::{Cause, Engine, Graph, RuleSet, SignalId, Update};
 
 const DAY_MS: u64 = 86_400_000;
 const MAPPING_AHEAD_MS: u64 = 366 * DAY_MS;
@@ -73,7 +73,11 @@ impl Retention {
             let is_over = update.until_ms.unwrap_or(at_ms + 1) + retain_ms <= now.date_ms;
             !(is_listed || (is_over && !is_price && graph.space(source).is_some()))
         };
-        let admitted = updates.into_iter().flat_map(Update::singles).filter(|update| counts(update)).collect();
+        // A mapping's value holds until the next, whatever end it has.
+        let has_ends = |source| !graph.is_mapping(source) || graph.rule_set() < RuleSet::Five;
+        let as_read = |it: Update| Update { until_ms: it.until_ms.filter(|_| has_ends(it.source)), ..it };
+        let admitted =
+            updates.into_iter().flat_map(Update::singles).map(as_read).filter(|update| counts(update)).collect();
         (admitted, fault)
     }
 }

@@ -1,0 +1,46 @@
+# Excuses taken back
+
+Several checks had been made to pass by excusing what they found. Each excuse got a switch, and seeds 0 to 1,200 and the regressions ran without it. The guess was that most would fail. Most were no longer needed.
+
+| Excuse | Without it | Now |
+|---|---|---|
+| All sinks commit after a refused drain | [a bug](bugs/sinks-that-committed-in-turn-starved-a-drain.md) | gone |
+| Any refusal of a drain as invalid | passes | its cause must be one of three, and true |
+| The model's drain awaits a narrower code | the model had no such step | it takes that code, and fails without the rule `narrowing` |
+| The oracle asks the graph for successions, and leaves out those of bills | seed 1007, where the oracle was wrong | `oracle/successions.rs` follows the manual, with bills |
+| After one late price or removed signal, any key may be unknown, and owes no statement | passes, as do 700 keyed seeds | gone. What is left of those bugs will fail a seed that reaches it |
+| A reader shows a former input's error | passes | only if its own amounts lack a price, or rest on what the oracle does not follow |
+| Series under wrong clocks | a bug, in 4 of 8 seeds of a scenario made for it | gone: `scenarios/open/series-while-the-clocks-are-back.toml` |
+| Ages under wrong clocks | the oracle had no rule | judged, but for an edit after the clocks were set back |
+| Any refusal of an edit as too early | | only after wrong clocks, or for a removed source with dated readings |
+| 5 s for pages, for sinks and writers | seed 363 | 2 s, for sinks only |
+| Eleven time-outs of a hang, from any fault | one regression takes over eleven | from a fault of a node on which it hung |
+
+Differing reactors are drawn beside drains again, and so are edits that must be refused. The first seeds and disks of the log's room, `KeyMap`'s clones and six seeds of groups are back, and pass.
+
+## What stays
+
+The brief allows neither of the last two rows. Each is an open bug, with a test in `excuses` that is expected to fail.
+
+- **Pages.** A job blocks for one page at a time. With a cache of 1,000 bytes and round trips of 100 ms, twenty misses are the whole limit. A fix must know a wave's pages before it runs. None was built.
+- **Hangs.** A new runner cannot tell a slow replay from a hang, so it waits anew.
+- **Series.** Undated amounts are stored by wave time. To find them by date, a series must know how far the clocks have ever been behind, and nothing records that for a source. Reading all later amounts would make each old day cost the whole history. Neither was built.
+
+The brief is silent on these, and the manual describes them: an edit that is refused as too early (for at most 60 s after the last fault), a `window` that lacks expired updates after it is lengthened, and the operator who doubles a disk that lacks three times its share of the state.
+The oracle also leaves a `window` unjudged for one length after its `step_ms` changes, which the manual does not mention.
+
+## A second reading
+
+**A group's explanation demands only its members' writes.** That is right: the manual promises the writes that caused the change, and no other key's did. But it found members only by the mapping at each write's date.
+A dial's rise reaches back to the reading before, and a late mapping can take a key out of a group's past. So a key is now also demanded if the oracle finds that its share in the group has changed.
+
+**The quarter hour of a first plan causes no error.** That is no excuse, since the oracle still allows just one statement. It follows from two rules of the manual: a quarter hour has the plan of its start, and use that no line covers is free.
+A change from plan −1 at the same minute gives the same amount. It stays.
+
+## What the new draws found
+
+Invoices, latches, exchanges, scans and hanging keys found no fault of the cluster, in seeds 0 to 1,200 and 700 keyed ones. They found three of the checks:
+
+- The latches' oracle took an interval for the reading without an end that it replaces. It is a new update, as for `count` and `fresh` (seed 866).
+- A series that an edit overtakes is refused, and the driver asks again. The simulator called that a violation (seed 900000087).
+- The oracle held a mapping until its end.
