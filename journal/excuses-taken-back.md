@@ -10,7 +10,7 @@ Several checks had been made to pass by excusing what they found. Each excuse go
 | The oracle asks the graph for successions, and leaves out those of bills | seed 1007, where the oracle was wrong | `oracle/successions.rs` follows the manual, with bills |
 | After one late price or removed signal, any key may be unknown, and owes no statement | passes, as do 700 keyed seeds | gone. What is left of those bugs will fail a seed that reaches it |
 | A reader shows a former input's error | passes | only if its own amounts lack a price, or rest on what the oracle does not follow |
-| Series under wrong clocks | a bug, in 4 of 8 seeds of a scenario made for it | gone: `scenarios/open/series-while-the-clocks-are-back.toml` |
+| Series under wrong clocks | a bug, in 4 of 8 seeds of a scenario made for it | gone, and so is the bug: `scenarios/regressions/series-while-the-clocks-are-back.toml` |
 | Ages under wrong clocks | the oracle had no rule | judged, but for an edit after the clocks were set back |
 | Any refusal of an edit as too early | | only after wrong clocks, or for a removed source with dated readings |
 | 5 s for pages, for sinks and writers | seed 363 | 2 s, for sinks only |
@@ -24,7 +24,6 @@ The brief allows neither of the last two rows. Each is an open bug, with a test 
 
 - **Pages.** A job blocks for one page at a time. With a cache of 1,000 bytes and round trips of 100 ms, twenty misses are the whole limit. A fix must know a wave's pages before it runs. None was built.
 - **Hangs.** A new runner cannot tell a slow replay from a hang, so it waits anew.
-- **Series.** Undated amounts are stored by wave time. To find them by date, a series must know how far the clocks have ever been behind, and nothing records that for a source. Reading all later amounts would make each old day cost the whole history. Neither was built.
 
 The brief is silent on these, and the manual describes them: an edit that is refused as too early (for at most 60 s after the last fault), a `window` that lacks expired updates after it is lengthened, and the operator who doubles a disk that lacks three times its share of the state.
 The oracle also leaves a `window` unjudged for one length after its `step_ms` changes, which the manual does not mention.
@@ -44,3 +43,5 @@ Invoices, latches, exchanges, scans and hanging keys found no fault of the clust
 - The latches' oracle took an interval for the reading without an end that it replaces. It is a new update, as for `count` and `fresh` (seed 866).
 - A series that an edit overtakes is refused, and the driver asks again. The simulator called that a violation (seed 900000087).
 - The oracle held a mapping until its end.
+
+Seed 5489 showed a fourth. A bill whose price had read its own meters keeps its error "from then on", as the manual says. The oracle had demanded a number once an edit parted the two.

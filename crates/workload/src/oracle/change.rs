@@ -1,7 +1,7 @@
 //! Carries the oracle across an edit of the graph.
 
 use super::doubts::{self, Doubt};
-use super::kinds::{Model, is_forgotten};
+use super::kinds::{Model, is_forgotten, is_unknown};
 use super::rules::Facts;
 use super::rules::definition::{Definition, Listing, Role};
 use super::rules::edits::EditDate;
@@ -65,7 +65,9 @@ impl Oracle {
         let mut earlier = vec![None; doubts.len()];
         for ((mut definition, id), value) in before.into_iter().zip(&numbers).zip(&self.state.values) {
             definition.renumber(|was| numbers[was.index()]);
-            doubts[id.index()].is_open |= is_forgotten(value);
+            let doubt = &mut doubts[id.index()];
+            doubt.is_open |= is_forgotten(value);
+            doubt.was_circular = (doubt.is_circular || doubt.was_circular) && is_unknown(value);
             earlier[id.index()] = Some(definition);
         }
         doubt_the_past(&new, &mut books.facts, &earlier, &mut doubts, time);

@@ -17,6 +17,8 @@ pub struct Doubt {
     pub must_fail: bool,
     /// It is a bill whose price reads a running total of its own meters.
     pub is_circular: bool,
+    /// It had no right value for that when an edit came, and keeps the amounts that were priced so.
+    pub was_circular: bool,
     /// In this wave, dated readings have moved both that price and its meters.
     pub prices_own_reading: bool,
     /// It is a bill that has needed what a cluster may have forgotten.

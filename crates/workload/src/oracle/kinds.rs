@@ -100,6 +100,7 @@ impl View<'_> {
             _ if self.graph.rests_on_keys(self.id) => true,
             _ if self.doubt.may_be_unknown && is_forgotten(shown) => true,
             _ if self.doubt.is_circular && self.doubt.has_dates && says(shown, UNANSWERABLE) => true,
+            _ if self.doubt.was_circular && says(shown, UNANSWERABLE) => true,
             _ if self.is_error_of_former(shown) => true,
             Verdict::Comes(right) => match Number::of(shown) {
                 Some(shown) => right.agrees_with(shown),
