@@ -6,7 +6,9 @@
 
 **Dropped on paper.** A node could skip the blobs that it has, but later rot of those would then leave no gap. It could delete its history and begin again, but that deletes sound copies on the leader's word alone.
 
-**Fix.** A neighbour goes with the damaged segment if the same disk holds all its waves again, in the same cut or whole, and no block that still counts can name its blobs. Others stay until they expire.
-A sink whose history is in the way of any member's refill is in `sinks_at_risk`.
+**Built, and undone.** A neighbour went with the damaged segment if the same disk held all its waves again, and no block that still counted could name its blobs. A model tester lost a named sink's history by that.
+Which extents are given up is not saved. After a restart, a kept neighbour counted again though its blob was gone, and the next rot deleted the sound refill as its duplicate. A full disk is the lesser harm, so nothing is deleted until that fact is saved.
 
-**Tests.** `rot_upon_rot_leaves_no_history_twice` and `a_refilled_neighbour_stays_while_a_later_block_names_its_blob`. In `scenarios/regressions`: `refills-after-rot-fill-a-disk` and `owed-history-on-the-smallest-disk`.
+**Fixed in part.** A sink whose history is in the way of any member's refill is in `sinks_at_risk`.
+
+**Tests.** `rot_upon_rot_leaves_no_history_twice` is expected to fail. `storage/second_rot_deletes_the_only_sound_copy` showed the loss. In `scenarios/regressions`: `refills-after-rot-fill-a-disk` and `owed-history-on-the-smallest-disk`.

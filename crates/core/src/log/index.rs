@@ -210,24 +210,6 @@ impl Index {
         extents.filter(|it| it.last > after).for_each(|it| it.is_damaged = true);
     }
 
-    /// Whether none of these segments counts for a wave after this one.
-    pub fn is_given_up(&self, ids: RangeInclusive<u64>, after: Wave) -> bool {
-        self.segments.range(ids).flat_map(|(_, segment)| &segment.extents).all(|it| it.is_damaged || it.last <= after)
-    }
-
-    /// The segments that count for nothing, and whose waves after `kept` others hold in the same cut, or whole. Each
-    /// with its last wave.
-    pub fn duplicates(&self, kept: Wave) -> Vec<(u64, Wave)> {
-        let given_up =
-            self.segments.iter().filter(|(_, it)| it.has_damage() && it.extents.iter().all(|it| it.is_damaged));
-        let cuts = std::cell::LazyCell::new(|| self.cuts(kept));
-        let is_held = |it: &Extent| {
-            let runs = cuts.coded.get(&it.cut).filter(|_| it.k > 1).unwrap_or(&cuts.any);
-            runs.range(..=it.first).next_back().is_some_and(|(_, &last)| last >= it.last)
-        };
-        given_up.filter(|(_, it)| it.extents.iter().all(is_held)).map(|(&id, it)| (id, it.last_wave)).collect()
-    }
-
     pub fn k_max(&self) -> Option<usize> {
         self.standard.k_max
     }

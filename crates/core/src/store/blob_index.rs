@@ -171,10 +171,6 @@ impl BlobIndex {
         )
     }
 
-    pub fn has_any_in(&self, id: u64) -> bool {
-        self.extents.iter().any(|it| it.at.segment == id) || self.states.keys().any(|(_, at)| at.segment == id)
-    }
-
     /// For one that is newer than all that it has.
     pub fn add_segment(&mut self, BlobsOfSegment(extents, states): BlobsOfSegment) {
         self.extents.extend(extents);

@@ -2,23 +2,12 @@
 //!
 //! A segment is *given up* if it is damaged, or if it is in a code that no longer suits the members and the disk has no
 //! room for both. All that rests on it then counts as a gap. It is still read until that is filled, and one in an old
-//! code until enough others have the new one too. Its neighbours are refilled with it, and go as far as they are
-//! then held twice.
+//! code until enough others have the new one too.
 
-use super::scrub::Scrub;
 use super::{Store, Stored};
 use crate::context::Context;
-use crate::log::index::Index;
 use crate::protocol::view::Recut;
 use crate::types::Wave;
-use std::ops::RangeInclusive;
-
-/// The segments whose blocks after this wave may name a segment's blobs. Older blocks there came in a refill, each with
-/// its own blobs.
-fn neighbours(index: &Index, scrub: &Scrub, id: u64, last_wave: Wave) -> (RangeInclusive<u64>, Wave) {
-    let first = index.latest_before(id).unwrap_or(id);
-    (first..=scrub.past(id, last_wave).map_or(u64::MAX, |(past, _)| past), scrub.checkpoint_at(first))
-}
 
 impl Store {
     /// Gives up the segments that are mostly of no use, if the history that is cut again would crowd the disk beside them.
@@ -40,8 +29,10 @@ impl Store {
             cx.debug("segment_outdated", String::new());
             scrub.damaged.insert(it.id);
             self.outdated.insert(it.id);
-            let (neighbours, after) = neighbours(index, scrub, it.id, it.last_wave);
-            index.give_up(neighbours, after);
+            let first = index.latest_before(it.id).unwrap_or(it.id);
+            let last = scrub.past(it.id, it.last_wave).map_or(u64::MAX, |(past, _)| past);
+            // Older blocks there came in a refill, each with its own blobs.
+            index.give_up(first..=last, scrub.checkpoint_at(first));
             index.give_up(it.id..=it.id, 0);
         }
         index.recount();
@@ -53,7 +44,7 @@ impl Store {
 
     pub(super) fn drop_replaced(&mut self, cx: &mut Context, kept: Wave, recut: Recut) {
         self.state.replaced.retain(|_, last_wave| *last_wave > kept);
-        let Stored { scrub, index, blob_index, checkpoint, .. } = &self.state;
+        let Stored { scrub, index, checkpoint, .. } = &self.state;
         // A node without room for some of the history is not refilled with that.
         if scrub.damaged.is_empty() || self.budget.dropped_through() > kept {
             return;
@@ -65,17 +56,7 @@ impl Store {
             let named_through = scrub.past(id, last_wave).map_or(*checkpoint, |(_, wave)| wave);
             last_wave <= self.synced.floor && named_through <= whole_through && index.newest_segment() > Some(id)
         };
-        let mut replaced = Vec::from_iter(scrub.given_up().filter(is_replaced));
-        if !replaced.is_empty() {
-            // A block that still counts may name a blob in a neighbour.
-            let is_unnamed = |&(id, last_wave): &(u64, Wave)| {
-                let (neighbours, after) = neighbours(index, scrub, id, last_wave);
-                index.is_given_up(neighbours, after) || !blob_index.has_any_in(id)
-            };
-            let sound = index.duplicates(kept).into_iter().filter(|&(id, _)| scrub.is_trusted(id));
-            replaced.extend(sound.filter(is_replaced).filter(is_unnamed));
-        }
-        for (id, last_wave) in replaced {
+        for (id, last_wave) in Vec::from_iter(scrub.given_up().filter(is_replaced)) {
             self.delete(cx, id);
             self.state.replaced.insert(id, last_wave);
             self.owes_summary = true;
