@@ -65,12 +65,18 @@ impl Graph {
         from_ms.filter(|&from_ms| from_ms > 0).map_or(Ok(()), crate::check_at_ms).map_err(misdated)?;
         let edited = Draft::of(self, edit)?.finish(Atlas::after(self.kinds.zones(), self.zones.clone()), from_ms)?;
         edited.graph.check_keys_of_prices(self)?;
+        Ok(edited)
+    }
+
+    /// Refuses what would harm a running cluster for good. A replay may still try it.
+    #[doc(hidden)]
+    pub fn check_lasting(&self, edited: &Edited) -> Result<(), GraphError> {
         if self.rule_set() == RuleSet::Four && self.has_inherited_prices() && !edited.plan.is_empty() {
             return Err(GraphError::new(
                 "an edit would cut bills from their former prices: run `upgrade finish` first",
             ));
         }
-        Ok(edited)
+        Ok(())
     }
 
     /// The edit that gave this graph, in a form from which every program makes the same, whatever its time zones.

@@ -78,6 +78,18 @@ impl<'a> Dashed<'a> {
         (1..=self.clock_s).contains(&self.tail_s)
     }
 
+    fn start(&self) -> String {
+        format!("{}{}", self.date, times::clock(self.clock))
+    }
+
+    pub fn has_offset_of(&self, zone: &TimeZone, times: &mut Times) -> Result<bool> {
+        let offsets = match zone.to_ambiguous_timestamp(times.spelled(&self.start())?.local).offset() {
+            AmbiguousOffset::Unambiguous { offset } => [offset; 2],
+            AmbiguousOffset::Fold { before, after } | AmbiguousOffset::Gap { before, after } => [before, after],
+        };
+        Ok(offsets.iter().any(|offset| offset.seconds() == -self.tail_s))
+    }
+
     /// Its start and its end, or `None` if it has an offset. `shown` is what the file's rows show.
     pub fn range(
         &self,
@@ -85,7 +97,7 @@ impl<'a> Dashed<'a> {
         times: &mut Times,
         zone: Option<&TimeZone>,
     ) -> Result<Option<[String; 2]>> {
-        let (start, own) = (format!("{}{}", self.date, times::clock(self.clock)), self.shows(zone));
+        let (start, own) = (self.start(), self.shows(zone));
         let (clock, tail, is_alike) = (self.clock, self.tail, self.is_alike());
         if shown.max(own) == Some(Dash::Range) {
             ensure!(
@@ -104,12 +116,8 @@ impl<'a> Dashed<'a> {
                 "could end in a range or in an offset: write {clock} - {tail}, or give a --time-zone with that offset"
             )
         };
-        let offsets = match zone.to_ambiguous_timestamp(times.spelled(&start)?.local).offset() {
-            AmbiguousOffset::Unambiguous { offset } => [offset; 2],
-            AmbiguousOffset::Fold { before, after } | AmbiguousOffset::Gap { before, after } => [before, after],
-        };
         ensure!(
-            offsets.iter().any(|offset| offset.seconds() == -self.tail_s),
+            self.has_offset_of(zone, times)?,
             "could end in a range or in an offset: write {clock} - {tail}, or leave out --time-zone"
         );
         Ok(None)

@@ -33,8 +33,12 @@ pub async fn check_rereading(import: &Import<'_>, records: &[Record], selection:
     if !sheet.was_read_otherwise || answers.all_new || answers.imported_through.is_some() || earlier.peek().is_none() {
         return Ok(());
     }
+    let mut is_read_anew = false;
+    for mark in read_anew(import) {
+        is_read_anew |= is_left(client, &mark).await?;
+    }
     ensure!(
-        earlier.all(|it| it.edition.content != edition.content) && is_left(client, &read_anew(import)).await?,
+        earlier.all(|it| it.edition.content != edition.content) && is_read_anew,
         "its rows may have given other readings when {name:?} was imported by an earlier release or with other flags, \
          so nothing was imported now.\n\
          If it has none of that file's rows, add --imported-through 0 this once.\n\
@@ -44,9 +48,11 @@ pub async fn check_rereading(import: &Import<'_>, records: &[Record], selection:
     Ok(())
 }
 
-/// The mark of an import that has taken such a file since 0.4.0.
-fn read_anew(Import { sheet, name, .. }: &Import<'_>) -> String {
-    shared(&format!("read-anew-{}", hash(&name.to_lowercase())), sheet.name(sheet.first_meters[0].0))
+/// The marks of an import that has taken such a file since 0.4.0. Like its records, they go by its first meters.
+fn read_anew(Import { sheet, name, .. }: &Import<'_>) -> Vec<String> {
+    let name = hash(&name.to_lowercase());
+    let mark = |&(source, key)| shared(&format!("read-anew-{name}-{key}"), sheet.name(source));
+    sheet.first_meters.iter().map(mark).collect()
 }
 
 /// Comes before any row is saved.
@@ -57,7 +63,9 @@ pub async fn note_edition(import: &Import<'_>, notes: &mut Notes<'_>, own: &mut 
         return Ok(());
     }
     if sheet.was_read_otherwise {
-        leave(client, &read_anew(import)).await?;
+        for mark in read_anew(import) {
+            leave(client, &mark).await?;
+        }
     }
     if own.was_replaced && own.edition == edition {
         own.owed.times = own.owed.times.with(times);

@@ -95,8 +95,20 @@ fn a_table_of_one_row_is_no_title() {
     ] {
         is_refused(&format!("{first}{second}"), "", "line 2 seems to have readings");
     }
-    let period = "Identifiant;Type;Debut;Fin\n1234;Courbe de charge;01/01/2027;31/01/2027\n";
-    means(&format!("{period}{second}"), "", &["live 0 1 2027-01-02 00:00"]);
+    for title in [
+        "Identifiant;Type;Debut;Fin\n1234;Courbe de charge;01/01/2027;31/01/2027\n",
+        "Name,Account,Phone\nAnn,123456,555-123-4567\n",
+        "Serial,Firmware\n123456,1.2.3\n",
+        "Zaehler,OBIS\n123456,1-1:1.8.0\n",
+    ] {
+        means(&format!("{title}{second}"), "", &["live 0 1 2027-01-02 00:00"]);
+    }
+}
+
+#[test]
+fn the_offsets_of_the_given_zone_are_no_ranges() {
+    let file = "source,time,value\nlive,2026-10-31 03:00-04:00,1\nlive,2026-11-01 04:00-05:00,1";
+    assert_eq!(lengths(file, "--time-zone America/New_York"), [0; 2]);
 }
 
 /// An open bug. It is spelled just as a title that tells the account.

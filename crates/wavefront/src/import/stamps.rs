@@ -94,7 +94,10 @@ impl<'a> Stamps<'a> {
         self.shown.order = self.shown.order.or_else(|| [Role::Date, Role::Time, Role::End].into_iter().find_map(shown));
         if let Some(dashed) = Dashed::of(&time(header, row, &header.readings[0]).unwrap_or_default()) {
             self.shown.dash = self.shown.dash.max(dashed.shows(self.options.time_zone.as_ref()));
-            self.bounds.extend(dashed.as_range());
+            let zone = self.options.time_zone.as_ref();
+            let mut is_offset =
+                || zone.is_some_and(|zone| dashed.has_offset_of(zone, &mut self.times).unwrap_or(false));
+            self.bounds.extend(dashed.as_range().filter(|_| !is_offset()));
         }
         let of_clock = header.clock().and_then(|role| Dashed::of_clock(header.cell(row, role))?.shows(None));
         self.shown.dash = self.shown.dash.max(of_clock);

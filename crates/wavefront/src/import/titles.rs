@@ -21,8 +21,12 @@ pub fn check(heads: &[Head], is_title: impl Fn(u64) -> bool) -> Result<()> {
 /// Whether they are names above one reading. That has one date or a time of day, where a title's period has two dates.
 fn is_table(names: &Row, row: &Row) -> bool {
     let is_name = |cell: &str| cell.starts_with(char::is_alphabetic);
-    let is_dated =
-        |cell: &&str| cell.starts_with(|c: char| c.is_ascii_digit()) && cell.matches(['-', '/', '.']).count() >= 2;
+    let is_dated = |cell: &&str| {
+        let parts = cell.split([' ', 'T']).take(1).flat_map(|date| date.split(['-', '/', '.']));
+        let lengths = Vec::from_iter(parts.map(str::len));
+        cell.starts_with(|c: char| c.is_ascii_digit())
+            && matches!(lengths[..], [4, 1..=3, 1..=2] | [1..=2, 1..=3, 2 | 4])
+    };
     let dates = Vec::from_iter(row.cells().filter(is_dated));
     has_figures(row)
         && (dates.len() == 1 || dates.iter().any(|date| date.contains(':')))

@@ -64,7 +64,7 @@ fn version_4_takes_no_edit_that_would_cut_a_bill_from_its_former_price() {
         let rig = moved_from(first);
         let graph = Graph::decode(&rig.engine.graph().encode(), &Kinds::standard()).unwrap().under(RuleSet::Four);
         let edit = serde_json::from_value(json!({"sources": [{"name": "other"}]})).unwrap();
-        assert_eq!(graph.edited(&edit).is_ok(), is_taken);
+        assert_eq!(graph.check_lasting(&graph.edited(&edit).unwrap()).is_ok(), is_taken);
     }
 }
 
