@@ -137,6 +137,7 @@ impl Cells {
     /// See [`Succession::prepare`](succession::Succession::prepare).
     pub fn prepare_for(&mut self, cx: &mut Context, present: Option<&ClusterState>, next: &Arc<Program>) -> bool {
         let present = present.filter(|it| it.program.generation() + 1 == next.generation());
+        let present = present.filter(|_| self.succession.is_on_offer(cx));
         *self.outlook.graphs() = present.map(|it| [it.program.graph().clone(), next.graph().clone()]);
         let runs_here = |cell| self.runners.get(&cell).is_some_and(|it| generation(it.epoch) + 1 == next.generation());
         self.succession.prepare(cx, next, runs_here)

@@ -12,8 +12,8 @@ use crate::program::cell_state::{self, Opened, Sizes, StateSaver};
 use crate::program::plan::CellId;
 use crate::protocol::carry::{Basis, StoredCell};
 use crate::protocol::state::{CellState, Found};
-use crate::types::timeout::OPERATION_US;
-use crate::types::{Micros, Progress, Wave};
+use crate::types::timeout::{OPERATION_US, PROMISE};
+use crate::types::{Micros, Progress, Version, Wave};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -43,6 +43,8 @@ pub struct Succession {
     /// For each of that program's cells, the present one that it continues.
     origins: Vec<Option<CellId>>,
     offered_us: Micros,
+    /// The offer lapses then, unless the leader says again that it stands.
+    stands_until_us: Micros,
     /// Whether the leader waits to hear that the node is ready.
     is_asked: bool,
     /// `None` until they are begun.
@@ -71,11 +73,17 @@ impl Succession {
             self.end(cx);
         }
         (self.epoch, self.origins, self.offered_us, self.is_asked) = (epoch, origins, cx.mono_us(), true);
+        self.on_still_offered(cx, Some(epoch));
     }
 
-    /// The leader does not say when it has given a change up, but does so within this time.
+    pub fn on_still_offered(&mut self, cx: &Context, epoch: Option<u64>) {
+        // A leader of version 4 says nothing, but gives a change up within this time.
+        let lease_us = if cx.bus.version() >= Version::FIVE { cx.allow(PROMISE) } else { OPERATION_US };
+        self.stands_until_us = if epoch == Some(self.epoch) { cx.mono_us() + lease_us } else { 0 };
+    }
+
     pub fn is_on_offer(&self, cx: &Context) -> bool {
-        self.epoch != 0 && cx.since(self.offered_us) < OPERATION_US
+        cx.mono_us() < self.stands_until_us
     }
 
     /// Lays out the heirs of the cells that run here. Gives `true` once for each offer, when that is done.

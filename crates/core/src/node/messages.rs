@@ -324,6 +324,10 @@ impl Node {
                 self.follower.on_program(cx, packed);
                 self.prepare_for_change();
             }
+            LeaderMessage::StillOffered(epoch) => {
+                self.cells.succession.on_still_offered(cx, epoch);
+                self.prepare_for_change();
+            }
             LeaderMessage::Store { fragment, attempt } => {
                 if crate::types::planted!(cx, AckBeforeSync) {
                     self.follower.on_synced(cx, [(term, attempt)]);

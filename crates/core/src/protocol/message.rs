@@ -173,6 +173,8 @@ pub enum LeaderMessage {
     Audit(u64),
     /// The receiver is to read a stretch of history, and cut what others lack of it. Since version 5.
     Cut(Box<CutOrder>),
+    /// The epoch of the program that is still to come, if one is. Since version 5.
+    StillOffered(Option<u64>),
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]

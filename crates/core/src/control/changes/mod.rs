@@ -56,6 +56,8 @@ pub struct Changes {
     stage: Stage,
     /// When the stage began.
     since_us: Micros,
+    /// When the nodes were last told what is on offer.
+    confirmed_us: Micros,
     /// What was asked for, and by whom. `None` for a new cut of the same graph.
     apply: Option<Apply>,
     /// Or else the cluster version that was.
@@ -115,6 +117,7 @@ impl Changes {
         Self {
             stage,
             since_us,
+            confirmed_us: 0,
             refused,
             apply,
             raise: None,
@@ -541,6 +544,12 @@ impl Leader {
             // The graph is cut anew only for a size that stands.
             self.changes.size = (size, cx.mono_us() + PROMISE.base_us);
         }
+        if let Stage::Offering(next) | Stage::Holding(next, _) = &self.changes.stage
+            && !next.offers.is_empty()
+            && cx.since(self.changes.confirmed_us) > PROMISE.base_us / 4
+        {
+            self.tell_what_is_offered(cx, Some(next.bridge.new.epoch()));
+        }
         let is_misfit = size >= 2 * self.changes.cut_for || 2 * size <= self.changes.cut_for;
         let wants_resize = is_misfit && self.placement.has_room_for_a_new_cut(&self.peers);
         // A new runner is not started beside one that hangs, so only those that exist count.
@@ -650,8 +659,18 @@ impl Leader {
         }
     }
 
+    /// Nodes halt the slow reactors that an offer drops, but only for as long as they hear that it stands.
+    fn tell_what_is_offered(&mut self, cx: &mut Context, epoch: Option<u64>) {
+        self.changes.confirmed_us = cx.mono_us();
+        if cx.bus.version() >= Version::FIVE {
+            let message = Message::FromLeader(self.term, LeaderMessage::StillOffered(epoch));
+            cx.bus.multicast(self.peers.up().map(|(node, _)| node), &message);
+        }
+    }
+
     fn refuse_change(&mut self, cx: &mut Context, refusal: Refusal) {
         cx.info("change_refused", refusal.to_string());
+        self.tell_what_is_offered(cx, None);
         if self.changes.is_holding() {
             self.peers.excuse_hold(cx, self.changes.since_us);
         }
