@@ -88,7 +88,7 @@ In the sites the median is 1.04 times theirs, and in the one run that was traced
 - With 80 µs for a packet, jurors on the leader's one core made the median 311 ms in one seed and 100 ms in another. They now avoid the leader where distance crowds the near nodes.
 
 ## What is left
-- After a loss only two vote. A difference just then withholds some waves.
+- After a loss only two vote. [A second release](a-second-release.md) keeps most differences just then from withholding waves.
 - A reactor with few possible outputs, such as a bool, always has two copies that agree. Sinks then get that value until the quarantine.
-  No rule can mend that and keep what two copies agreed on: two that err alike send the same ballots as two sound ones.
+  No rule can mend that and keep what two copies agreed on: two that err alike send the same ballots as two sound ones. See [what no vote can mend](what-no-vote-can-mend.md).
 - Placement knows only each zone's distance from the leader. Where delays differ by pair, it would need the jurors' distances from each other.

@@ -7,10 +7,11 @@ use std::collections::BTreeSet;
 
 use clap::{Parser, ValueEnum};
 use stateright::{Model, Property};
-use wavefront_core::rules::{AGREEING, is_unseen, keeps_jurors, keeps_other_jurors, voters};
+use wavefront_core::rules::{AGREEING, is_unseen, keeps_jurors, keeps_other_jurors, releases_needed, voters};
 
 pub const CONSTANCY: &str = "a released value changes only after faults have taken two runners that voted for it";
-pub const UNSEEN: &str = "a wave that the leader takes for unseen was not released";
+pub const UNSEEN: &str = "a wave that the leader takes for unseen has reached no consumer";
+pub const PROOF: &str = "a wave is shown to be unseen once all its runners but one have given up";
 
 /// The runners that decide on a wave's outputs
 #[derive(Parser, Clone, Debug)]
@@ -30,6 +31,9 @@ pub struct Juries {
     /// Whether runners may give up, and tell the leader so
     #[arg(long)]
     give_up: bool,
+    /// Whether consumers are those of cluster version 4, which take the first release
+    #[arg(long)]
+    version_4: bool,
     /// A rule to drop
     #[arg(long)]
     without: Option<Rule>,
@@ -58,6 +62,10 @@ pub enum Rule {
     Retirement,
     /// A runner that gave up over a difference may still have agreed with another
     Seconders,
+    /// A consumer takes a wave only once two runners have released it
+    SecondRelease,
+    /// A runner that gave up loses its seniority only to one that has released the wave
+    ReleasedFirst,
 }
 
 /// A node, and how often it has restarted.
@@ -103,6 +111,8 @@ pub struct State {
     changes: usize,
     ballots: BTreeSet<Ballot>,
     released: BTreeSet<bool>,
+    /// How many processes have released it, up to two.
+    releases: usize,
     dropped: BTreeSet<Process>,
     lost: BTreeSet<Process>,
     losses: usize,
@@ -168,9 +178,9 @@ impl State {
         self.closed.is_some_and(|last| entry > last)
     }
 
-    /// The leader counts those that were enrolled in the wave or later.
-    fn looks_unseen(&self, counts_seconders: bool) -> bool {
-        let Some(first) = self.closed else { return false };
+    /// The leader counts those that were enrolled in the wave or later: the unknown ones, and the seconders.
+    fn suspects(&self) -> Option<(usize, usize)> {
+        let first = self.closed?;
         let mut candidates = BTreeSet::<&Process>::new();
         for entry in &self.log[first..] {
             candidates.retain(|&&it| Some(it) != entry.retired);
@@ -178,14 +188,42 @@ impl State {
         }
         let (reported, unknown): (Vec<Process>, Vec<_>) =
             candidates.into_iter().partition(|&&it| self.living(it).is_some_and(|node| node.has_given_up));
-        let seconders = reported.iter().filter(|&&it| counts_seconders && self.values(it).next().is_some());
-        is_unseen(unknown.len(), seconders.count(), true)
+        let seconders = reported.iter().filter(|&&it| self.values(it).next().is_some());
+        Some((unknown.len(), seconders.count()))
     }
 }
 
 impl Juries {
     fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
+    }
+
+    fn is_version_five(&self) -> bool {
+        !self.version_4 && self.keeps(Rule::SecondRelease)
+    }
+
+    fn looks_unseen(&self, state: &State) -> bool {
+        state.suspects().is_some_and(|(unknown, seconders)| {
+            is_unseen(unknown, if self.keeps(Rule::Seconders) { seconders } else { 0 }, true, self.is_version_five())
+        })
+    }
+
+    /// As a juror leaves, one of the two most senior goes to the end of the line if it has given up.
+    fn demote(&self, state: &mut State, processes: &mut [Process]) {
+        let [first, second, ..] = *processes else { return };
+        for (own, other) in [(first, second), (second, first)] {
+            let has_released = state.living(other).is_some_and(|node| node.has_released);
+            if state.living(own).is_some_and(|node| node.has_given_up)
+                && (has_released || !self.keeps(Rule::ReleasedFirst))
+            {
+                // If it had agreed, whatever made it give up has taken a voter.
+                if has_released && state.values(own).eq(state.values(other)) {
+                    state.lost.insert(own);
+                    state.dropped.insert(own);
+                }
+                return processes.sort_by_key(|&it| it == own);
+            }
+        }
     }
 
     fn has_retired(&self, state: &State, process: Process) -> bool {
@@ -212,7 +250,10 @@ impl Juries {
     }
 
     fn drop_runner(&self, state: &mut State, process: Process, lacks_wave: bool) {
-        let others = state.latest().processes.iter().copied().filter(|&other| other != process).collect();
+        let mut others = Vec::from_iter(state.latest().processes.iter().copied().filter(|&other| other != process));
+        if !keeps_jurors(&state.latest().processes, &others) {
+            self.demote(state, &mut others);
+        }
         self.enrol(state, others, lacks_wave.then_some(process));
         let node = &mut state.nodes[usize::from(process.0)];
         (node.granted, node.retired) = (None, None);
@@ -240,7 +281,19 @@ impl Model for Juries {
             since: 0,
             retired: None,
         }];
-        vec![State { nodes, log, saved: 0, closed: None, changes: 0, ballots, released, dropped, lost, losses: 0 }]
+        vec![State {
+            nodes,
+            log,
+            saved: 0,
+            closed: None,
+            changes: 0,
+            ballots,
+            released,
+            releases: 0,
+            dropped,
+            lost,
+            losses: 0,
+        }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -334,6 +387,7 @@ impl Model for Juries {
             Step::Release { node, on } => {
                 state.nodes[usize::from(node)].has_released = true;
                 state.released.insert(on[0].value);
+                state.releases = AGREEING.min(state.releases + 1);
             }
             Step::GiveUp { node } => state.nodes[usize::from(node)].has_given_up = true,
         }
@@ -347,7 +401,10 @@ impl Model for Juries {
         vec![
             Property::always(CONSTANCY, Self::is_constant),
             Property::always(UNSEEN, |model: &Self, state: &State| {
-                state.released.is_empty() || !state.looks_unseen(model.keeps(Rule::Seconders))
+                state.releases < releases_needed(true, model.is_version_five()) || !model.looks_unseen(state)
+            }),
+            Property::always(PROOF, |model: &Self, state: &State| {
+                model.version_4 || model.looks_unseen(state) || state.suspects().is_none_or(|(unknown, _)| unknown > 1)
             }),
             Property::sometimes("a juror is outvoted", |_, state: &State| {
                 state.released.iter().any(|&value| state.values((0, 0)).any(|own| own != value))
@@ -356,7 +413,7 @@ impl Model for Juries {
                 state.dropped.difference(&state.lost).any(|&it| state.values(it).next().is_some())
             }),
             Property::sometimes("a value is lost with both who agreed", |_, state: &State| state.released.len() > 1),
-            Property::sometimes("a wave is shown to be unseen", |_, state: &State| state.looks_unseen(true)),
+            Property::sometimes("a wave is shown to be unseen", Self::looks_unseen),
         ]
     }
 }

@@ -2,7 +2,7 @@
 
 use clap::Parser;
 use wavefront_model::check;
-use wavefront_model::juries::{CONSTANCY, Juries, UNSEEN};
+use wavefront_model::juries::{CONSTANCY, Juries, PROOF, UNSEEN};
 
 /// All claims hold within these bounds, and `claim` breaks without each of the rules.
 fn rests_on(claim: &str, command: &str, rules: &[&str], situation: &str) {
@@ -22,12 +22,18 @@ fn one_lost_runner_or_one_move_changes_no_value() {
 
 #[test]
 fn a_quarantine_reaches_back_to_no_released_wave() {
-    rests_on(UNSEEN, "juries --changes 1 --give-up", &["seconders"], "a wave is shown to be unseen");
+    rests_on(UNSEEN, "juries --changes 1 --give-up --version-4", &["seconders"], "a wave is shown to be unseen");
+}
+
+#[test]
+fn one_runner_that_is_silent_has_no_wave_withheld() {
+    rests_on(PROOF, "juries --changes 1 --give-up", &["second-release"], "a wave is shown to be unseen");
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn nor_do_longer_stories() {
+    rests_on(CONSTANCY, "juries --changes 2 --give-up", &["released-first"], "a juror is outvoted");
     let is_lost = "a value is lost with both who agreed";
     rests_on(CONSTANCY, "juries --changes 3", &["retirement", "numbers", "fresh-pulls"], "a juror is outvoted");
     rests_on(CONSTANCY, "juries --changes 3 --losses 2", &["saved-juries"], is_lost);

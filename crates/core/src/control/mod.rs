@@ -141,6 +141,7 @@ impl Leader {
             FollowerMessage::MemoryUse(memory_use) => {
                 self.peers.get_mut(from).into_iter().for_each(|peer| peer.memory_use = Some(memory_use))
             }
+            FollowerMessage::Departed(departure) => self.seeding.on_departure(&self.program, departure),
             FollowerMessage::WantProgram => _ = self.announced.lacking_program.insert(from),
             FollowerMessage::WantSeed(cell, process) => {
                 if self.seeding.on_want_seed(cx, overview!(self), from, cell, process) {
@@ -215,8 +216,9 @@ impl Leader {
     }
 
     pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, pull: Pull) {
+        let view = self.announced.view.as_ref().map_or(0, |view| view.version);
         if let (Consumer::Cell(cell), Some(after)) = (stream.consumer, pull.after)
-            && self.seeding.admits_pull(cx, overview!(self), from, cell, pull.jury)
+            && self.seeding.admits_pull(cx, overview!(self), (from, cell), pull.jury, view)
         {
             self.sequencer.shares.on_pull(cx, from, stream, Want::Part(cell as usize), after, &pull);
         }

@@ -1,10 +1,13 @@
 //! The receiving end of frames. Every runner of a producer sends the same, so the first copy of each wave is kept.
+//!
+//! That of a compared cell is held back until a second runner has sent it too.
 
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::net::LINKS_MAX;
 use crate::protocol::message::Message;
 use crate::protocol::stream::{Flow, Pull, Slice, Stream};
+use crate::protocol::view::ClusterState;
 use crate::types::timeout::{ANSWER, GIVE_UP_US, OVERDUE, RETRY};
 use crate::types::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
@@ -22,6 +25,9 @@ pub struct Inlet {
     pub keys: Option<Arc<[u64]>>,
     /// The latest wave here. `None` until the values come that a snapshot starts from.
     received: Option<Wave>,
+    /// If waves need a second runner: the last that has one, and the last that a checkpoint has put beyond doubt.
+    seconded: Option<Wave>,
+    checkpoint: Wave,
     parts: Option<Parts>,
     queue: VecDeque<Slice>,
     bytes: usize,
@@ -48,6 +54,8 @@ struct Feed {
     is_own_lane: bool,
     /// The latest wave that it has sent.
     reached: Wave,
+    /// The same for all its pulls.
+    released: Wave,
     since_us: Micros,
     pulled_us: Micros,
     /// The number of the last pull.
@@ -74,6 +82,8 @@ impl Inlet {
             signals,
             keys: None,
             received: after,
+            seconded: None,
+            checkpoint: 0,
             parts: None,
             queue: VecDeque::new(),
             bytes: 0,
@@ -82,6 +92,34 @@ impl Inlet {
             is_due: false,
             is_crowded: false,
             jury: 0,
+        }
+    }
+
+    /// Follows the runners of the view. One `lane` will not do if a second runner is needed.
+    pub fn follow(&mut self, cluster_state: &ClusterState, lane: Option<usize>) {
+        let needs_second = cluster_state.needs_second(self.stream.producer);
+        self.seconded = needs_second.then(|| self.received().unwrap_or(0));
+        self.aim(cluster_state.view.producers(&self.stream.producer), lane.filter(|_| !needs_second));
+    }
+
+    /// A runner that starts from it cannot second the waves before it, and need not.
+    pub fn on_checkpoint(&mut self, wave: Wave) {
+        if std::mem::replace(&mut self.checkpoint, wave) != wave {
+            self.count_releases();
+        }
+    }
+
+    fn count_releases(&mut self) {
+        let (Some(before), Some(received)) = (self.seconded, self.received) else { return };
+        let top_two =
+            |(first, second): (Wave, Wave), it: &Feed| (first.max(it.released), second.max(first.min(it.released)));
+        let (_, second) = self.feeds.iter().fold((0, 0), top_two);
+        let seconded = second.max(self.checkpoint).min(received).max(before);
+        self.seconded = Some(seconded);
+        if before < self.checkpoint && seconded >= self.checkpoint {
+            for feed in self.feeds.iter_mut().filter(|feed| feed.state == FeedState::Gone) {
+                (feed.state, self.is_due) = (FeedState::Due, true);
+            }
         }
     }
 
@@ -96,7 +134,8 @@ impl Inlet {
                 Some(feed) if feed.state == FeedState::Spare => (feed.state, feed.is_own_lane) = (state, is_own_lane),
                 Some(feed) => feed.is_own_lane = is_own_lane,
                 None => {
-                    self.feeds.push(Feed { node, state, is_own_lane, reached: 0, since_us: 0, pulled_us: 0, pull: 0 })
+                    let (reached, released, since_us, pulled_us, pull) = Default::default();
+                    self.feeds.push(Feed { node, state, is_own_lane, reached, released, since_us, pulled_us, pull })
                 }
             }
         }
@@ -112,12 +151,14 @@ impl Inlet {
         }
     }
 
+    /// The latest wave that may be taken.
     pub fn received(&self) -> Option<Wave> {
-        self.received
+        self.received.map(|wave| self.seconded.unwrap_or(wave))
     }
 
+    /// How many frames may.
     pub fn len(&self) -> usize {
-        self.queue.len()
+        self.queue.len() - self.received.zip(self.seconded).map_or(0, |(all, seconded)| (all - seconded) as usize)
     }
 
     pub fn bytes(&self) -> usize {
@@ -177,8 +218,14 @@ impl Inlet {
         self.feeds.iter().any(|feed| feed.state == FeedState::Gone)
     }
 
-    fn is_full(&self) -> bool {
-        self.bytes > QUEUE_BYTES_MAX || self.queue.len() > QUEUE_WAVES_MAX
+    /// It never is for the runner whose word its first frame waits for.
+    fn is_full_for(&self, feed: &Feed) -> bool {
+        (self.bytes > QUEUE_BYTES_MAX || self.queue.len() > QUEUE_WAVES_MAX)
+            && (self.len() > 0 || Some(feed.released) > self.seconded)
+    }
+
+    fn wanted_after(&self, feed: &Feed) -> Option<Wave> {
+        self.received.map(|wave| self.seconded.map_or(wave, |seconded| seconded.max(feed.released).min(wave)))
     }
 
     pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, flow: Flow) {
@@ -186,7 +233,8 @@ impl Inlet {
         else {
             return cx.bus.send_by(self.route(), from, Message::Stop(self.stream));
         };
-        let is_full = self.is_full();
+        let (is_full, wanted_after) =
+            (self.is_full_for(&self.feeds[position]), self.wanted_after(&self.feeds[position]));
         let feed = &mut self.feeds[position];
         let state = match (flow, self.received) {
             (Flow::Part { wave, place, values }, None) => {
@@ -196,27 +244,32 @@ impl Inlet {
                 FeedState::Due
             }
             (Flow::Values { wave, parts, values }, None) => {
+                feed.released = feed.released.max(wave);
                 if parts == 0 || self.reaches(from, wave, parts) {
                     self.is_due |= self.parts.is_some();
                     self.parts.take_if(|_| parts == 0);
-                    self.received = Some(wave);
+                    (self.received, self.seconded) = (Some(wave), self.seconded.and(Some(wave.saturating_sub(1))));
                     self.push(values);
                 }
                 if self.received.is_some() { FeedState::Flowing } else { FeedState::Due }
             }
             (Flow::Part { .. }, Some(_)) => FeedState::Due,
-            (Flow::Values { .. }, Some(_)) => FeedState::Flowing,
-            (Flow::Gone { after }, received) if Some(after) == received => FeedState::Gone,
+            (Flow::Values { wave, .. }, Some(_)) => {
+                feed.released = feed.released.max(wave);
+                FeedState::Flowing
+            }
+            (Flow::Gone { after }, _) if Some(after) == wanted_after => FeedState::Gone,
             (Flow::Gone { .. }, _) => FeedState::Due,
             (Flow::Frames { .. }, _) if is_full => FeedState::Due,
             (Flow::Frames { pull, first, frames, more }, Some(received)) if first <= received.saturating_add(1) => {
                 feed.reached = (first + frames.len() as Wave).saturating_sub(1);
+                feed.released = feed.released.max(feed.reached);
                 let is_answer = pull == feed.pull;
                 let fresh = frames.into_iter().skip((received.saturating_add(1) - first) as usize);
                 self.received = Some(received + fresh.len() as Wave);
                 fresh.for_each(|frame| self.push(frame));
                 match (is_answer, more) {
-                    (false, _) => return,
+                    (false, _) => return self.count_releases(),
                     (true, true) => FeedState::Due,
                     (true, false) => FeedState::Flowing,
                 }
@@ -233,6 +286,7 @@ impl Inlet {
         if state == FeedState::Gone {
             self.call_spares();
         }
+        self.count_releases();
     }
 
     fn push(&mut self, frame: Slice) {
@@ -303,13 +357,18 @@ impl Inlet {
     }
 
     fn flush(&mut self, cx: &mut Context, is_crowded: bool) {
-        if !self.is_due || self.is_full() {
+        if !self.is_due || self.feeds.iter().all(|feed| self.is_full_for(feed)) {
             return;
         }
-        (self.is_due, self.is_crowded) = (false, is_crowded);
+        (self.is_due, self.is_crowded) = (self.feeds.iter().any(|feed| self.is_full_for(feed)), is_crowded);
         let route = self.route();
         let parts = self.parts.as_ref().filter(|_| self.received.is_none());
-        for feed in self.feeds.iter_mut().filter(|feed| parts.is_none_or(|parts| parts.node == feed.node)) {
+        for place in 0..self.feeds.len() {
+            let feed = &self.feeds[place];
+            if self.is_full_for(feed) || parts.is_some_and(|parts| parts.node != feed.node) {
+                continue;
+            }
+            let (after, feed) = (self.wanted_after(feed), &mut self.feeds[place]);
             match feed.state {
                 FeedState::Due => (feed.pull, feed.pulled_us) = (cx.token() as u16, cx.mono_us()),
                 FeedState::Doubted => {}
@@ -318,9 +377,52 @@ impl Inlet {
             (feed.state, feed.since_us) = (FeedState::Pulled, cx.mono_us());
             let keys = self.keys.clone();
             let (signals, parts) = (self.signals.clone(), parts.map(|parts| (parts.wave, parts.slices.len())));
-            let pull =
-                Pull { number: feed.pull, after: self.received, signals, keys, parts, is_crowded, jury: self.jury };
+            let pull = Pull { number: feed.pull, after, signals, keys, parts, is_crowded, jury: self.jury };
             cx.bus.send_by(route, feed.node, Message::Pull(self.stream, pull));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::stream::{Consumer, Course, Producer};
+
+    fn of_three(after: Option<Wave>) -> (Context, Inlet) {
+        let course = Course { term: Default::default(), generation: 0, rewinds: 0 };
+        let stream = Stream { course, producer: Producer::Cell(0), consumer: Consumer::Watch(1) };
+        let mut inlet = Inlet { seconded: Some(after.unwrap_or(0)), ..Inlet::new(stream, after, None) };
+        inlet.aim(&[0, 1, 2].map(NodeId), None);
+        (Context::for_tests(), inlet)
+    }
+
+    fn slice() -> Slice {
+        Slice { time: 0.into(), checkpoint: false, bytes: Default::default() }
+    }
+
+    fn frames(first: Wave, count: usize) -> Flow {
+        Flow::Frames { pull: 0, first, frames: vec![slice(); count], more: false }
+    }
+
+    #[test]
+    fn a_wave_waits_for_a_second_runner_or_for_a_checkpoint() {
+        let (mut cx, mut inlet) = of_three(None);
+        inlet.on_flow(&mut cx, NodeId(0), Flow::Values { wave: 5, parts: 0, values: slice() });
+        inlet.on_flow(&mut cx, NodeId(0), frames(6, 4));
+        inlet.on_flow(&mut cx, NodeId(1), Flow::Values { wave: 4, parts: 0, values: slice() });
+        assert_eq!((inlet.received(), inlet.len()), (Some(4), 0));
+        inlet.on_flow(&mut cx, NodeId(1), frames(5, 2));
+        assert_eq!((inlet.received(), inlet.len()), (Some(6), 2));
+        inlet.on_checkpoint(8);
+        assert_eq!((inlet.received(), inlet.len()), (Some(8), 4));
+    }
+
+    #[test]
+    fn a_queue_that_one_runner_has_filled_still_hears_the_second() {
+        let (mut cx, mut inlet) = of_three(Some(0));
+        inlet.on_flow(&mut cx, NodeId(0), frames(1, QUEUE_WAVES_MAX + 1));
+        assert!(inlet.is_full_for(&inlet.feeds[0]) && inlet.wanted_after(&inlet.feeds[1]) == Some(0));
+        inlet.on_flow(&mut cx, NodeId(1), frames(1, 3));
+        assert_eq!(inlet.len(), 3);
     }
 }

@@ -173,7 +173,7 @@ impl CellRunner {
             // Shares are most of all bytes, and a twin on the other lane covers for a deduplicator that fails.
             let is_paired =
                 cx.settings.paired_lanes || inlet.stream.producer >= Producer::Cell(cluster_state.deduplicator(0));
-            inlet.aim(view.producers(&inlet.stream.producer), lane.filter(|_| is_paired));
+            inlet.follow(cluster_state, lane.filter(|_| is_paired));
         }
         self.outlet.retain_pullers(|node, stream| stream.course == course && view.is_up(node));
         self.twins.follow(cx, cluster_state);
@@ -452,6 +452,9 @@ impl CellRunner {
         self.snapshots.send(cx, &cluster_state.program, &mut self.outlet);
         self.outlet.lane = Some(self.assignment);
         self.outlet.flush(cx);
+        if !cluster_state.view.juries.is_empty() {
+            self.inlets.iter_mut().for_each(|inlet| inlet.on_checkpoint(cluster_state.marks.checkpoint));
+        }
         self.fetch(cx);
         if !(is_turn_taken && matches!(&self.state, State::Idle(body) if is_large_restore(body))) {
             self.dispatch(cx, cluster_state);

@@ -10,7 +10,8 @@ use crate::net::Groups;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::types::roster::Roster;
-use crate::types::{Invariant, Memory, NodeId, Term, Wave, holds};
+use crate::types::rules::releases_needed;
+use crate::types::{Invariant, Memory, NodeId, Term, Version, Wave, holds};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -163,6 +164,12 @@ impl ClusterState {
         let may_relay =
             |id| view.is_up(id) && id != view.leader && !primaries.contains(&id) && !view.slow.contains(&id);
         Groups::new(roster.zones(), &view.keepers, may_relay)
+    }
+
+    /// Whether a wave of this producer counts only once a second runner has released it.
+    pub fn needs_second(&self, producer: Producer) -> bool {
+        let is_compared = matches!(producer, Producer::Cell(cell) if self.view.juries.contains_key(&cell));
+        releases_needed(is_compared && self.view.is_paired, Version::of(self.program.graph()) >= Version::FIVE) > 1
     }
 
     pub fn stamp(&self, roster: &Roster) -> Stamp {

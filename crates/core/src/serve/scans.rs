@@ -54,6 +54,9 @@ struct Source {
     /// Whether a page counts only once two runners have made it, and each one's copy of the next.
     is_compared: bool,
     copies: BTreeMap<NodeId, (Bytes, Option<Place>)>,
+    /// Whether its first page waits until a second runner has released that wave, and the one that does.
+    needs_second: bool,
+    unseconded: Option<(NodeId, ScanPage)>,
 }
 
 impl Source {
@@ -67,6 +70,8 @@ impl Source {
             asked: None,
             is_compared: false,
             copies: BTreeMap::new(),
+            needs_second: false,
+            unseconded: None,
         }
     }
 
@@ -78,6 +83,20 @@ impl Source {
             false => _ = self.copies.insert(from, copy),
         }
         is_agreed
+    }
+
+    /// Of two runners' first pages, both have released the earlier wave.
+    fn second(&mut self, from: NodeId, page: ScanPage) -> Option<(NodeId, ScanPage)> {
+        if !self.needs_second || self.has_begun() {
+            return Some((from, page));
+        }
+        match self.unseconded.take_if(|(node, _)| *node != from) {
+            Some(first) => Some(std::cmp::min_by_key(first, (from, page), |(_, page)| page.wave)),
+            None => {
+                self.unseconded.get_or_insert((from, page));
+                None
+            }
+        }
     }
 
     fn has_begun(&self) -> bool {
@@ -213,7 +232,10 @@ impl Scan {
                 self.is_exact = true;
                 self.start_anew(cx, wave);
             }
-            ScanReply::Page(ScanPage { wave, time_ms, place, next, bytes }) => {
+            ScanReply::Page(page) => {
+                let Some((from, ScanPage { wave, time_ms, place, next, bytes })) = source.second(from, page) else {
+                    return Ok(());
+                };
                 if source.page.is_none() && source.next == Some(place) && source.bears_out(from, (bytes.clone(), next))
                 {
                     (source.page, source.next, source.asked) = (Some((place.rank, bytes)), next, None);
@@ -293,6 +315,7 @@ impl Scan {
                 source.nodes = view.producers(&Producer::Cell(cell)).to_vec();
                 let is_doubted = matches!(&source.sought, Sought::Series(query) if is_doubted(&self.program, query));
                 source.is_compared = is_doubted && view.is_paired;
+                source.needs_second = !source.is_compared && cluster_state.needs_second(Producer::Cell(cell));
                 let is_exact = is_exact || is_doubted;
                 let order = Order { course: view.course(), cell, sought: source.sought.clone(), wave, is_exact };
                 (ScanRequest::Open(order.into()), usize::MAX)
@@ -302,7 +325,9 @@ impl Scan {
             if up().count() <= usize::from(source.is_compared) && source.has_begun() {
                 return Err(Some(unavailable("the nodes that held the wave of this read are gone")));
             }
-            let awaited = Vec::from_iter(up().filter(|node| !source.copies.contains_key(node)));
+            let has_answered =
+                |node| source.copies.contains_key(node) || source.unseconded.iter().any(|(own, _)| own == node);
+            let awaited = Vec::from_iter(up().filter(|&node| !has_answered(node)));
             if awaited.is_empty() && source.copies.len() > 1 {
                 return Err(Some(unavailable("no two copies of this series agree: a price is not deterministic")));
             }

@@ -81,7 +81,7 @@ impl Watch {
             let stream = Stream { course: view.course(), producer: Producer::Cell(*cell), consumer };
             let mut inlet = Inlet::new(stream, self.position, Some(signals.clone()));
             inlet.keys = self.selection.keys.clone();
-            inlet.aim(view.producers(&stream.producer), None);
+            inlet.follow(cluster_state, None);
             inlet
         };
         (self.inlets, self.since, self.until) = (self.cells.iter().map(inlet).collect(), view.since, None);
@@ -100,7 +100,7 @@ impl Watch {
         let (own, view) = (self.inlets[0].stream.course, &cluster_state.view);
         let is_next = view.course() == Course { generation: own.generation + 1, ..own };
         if own == view.course() {
-            self.inlets.iter_mut().for_each(|inlet| inlet.aim(view.producers(&inlet.stream.producer), None));
+            self.inlets.iter_mut().for_each(|inlet| inlet.follow(cluster_state, None));
         } else if is_next && self.position.is_some_and(|position| position < view.since) {
             self.until = Some(view.since);
         } else {
@@ -155,6 +155,7 @@ impl Watch {
     pub fn flush(&mut self, around: &mut Surroundings, all_inlets: usize) -> Step {
         let cluster_state = around.cluster_state;
         let saved = if planted!(around.cx, UnsavedWaveEmitted) { Wave::MAX } else { cluster_state.marks.saved };
+        self.inlets.iter_mut().for_each(|inlet| inlet.on_checkpoint(cluster_state.marks.checkpoint));
         while self.at_hub_bytes < WINDOW_BYTES
             && let Some((wave, slices)) = self.next_wave(cluster_state, saved)
         {

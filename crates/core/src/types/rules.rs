@@ -169,10 +169,16 @@ pub fn keeps_other_jurors<T: PartialEq>(old: &[T], new: &[T], has_retired: impl 
     old.iter().take(JURORS).filter(|it| !has_retired(it)).all(|it| seats.next() == Some(it))
 }
 
-/// Whether no runner can have released a wave. The `unknown` ones have not said that they never will. The `seconders`
-/// have, but computed its outputs.
-pub fn is_unseen(unknown: usize, seconders: usize, is_paired: bool) -> bool {
-    unknown == 0 || (is_paired && unknown + seconders < AGREEING)
+/// How many runners must have released a wave before a consumer takes it. With two, one that is lost cannot alone have
+/// shown it to a client.
+pub fn releases_needed(is_paired: bool, is_version_five: bool) -> usize {
+    if is_paired && is_version_five { AGREEING } else { 1 }
+}
+
+/// Whether no consumer can have taken a wave. The `unknown` runners have not said that they never will release it. The
+/// `seconders` have, but computed its outputs.
+pub fn is_unseen(unknown: usize, seconders: usize, is_paired: bool, is_version_five: bool) -> bool {
+    unknown < releases_needed(is_paired, is_version_five) || (is_paired && unknown + seconders < AGREEING)
 }
 
 #[cfg(test)]

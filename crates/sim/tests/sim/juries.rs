@@ -35,6 +35,14 @@ fn nor_does_it_while_its_cell_moves() {
 }
 
 #[test]
+fn nor_beside_a_pause_or_the_loss_of_one_that_agreed() {
+    for name in ["one-errs-beside-a-pause", "one-errs-and-one-that-agreed-dies"] {
+        let reached = simulation(name).check(0..6).reached;
+        assert!(reached["quarantined"].seeds == 6 && !reached.contains_key("waves_withheld"), "{name}");
+    }
+}
+
+#[test]
 fn a_newcomer_overrules_no_value_that_was_released() {
     assert!(simulation("newcomer-sides-with-the-outvoted").check(0..16).reached.contains_key("waves_withheld"));
 }
@@ -43,4 +51,10 @@ fn a_newcomer_overrules_no_value_that_was_released() {
 fn juries_outlast_moves_edits_and_checkpoints() {
     let reached = simulation("juries-change").check(0..3).reached;
     assert!(reached["graph_changed"].times >= 9 && reached.contains_key("twins_disagree"), "{reached:?}");
+}
+
+#[test]
+fn a_runner_that_has_left_a_hang_still_bears_witness() {
+    let reached = simulation("hang-beside-two-pauses").check(0..3).reached;
+    assert!(reached.contains_key("runner_given_longer") && !reached.contains_key("waves_withheld"));
 }

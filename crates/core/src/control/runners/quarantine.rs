@@ -1,7 +1,7 @@
 //! Finds reactors that must be taken out of service: those that never finish a wave, and those whose twins disagree.
 //!
 //! Such a reactor becomes an error from the wave that its runners cannot release. That changes nothing that a client has
-//! seen only if no runner has ever released the wave. Where this cannot be shown, the runners try again for longer. If
+//! seen only if too few runners have ever released the wave. Where this cannot be shown, they try again for longer. If
 //! they still fail, the waves up to the present are withheld from all who depend on the reactor.
 //!
 //! A runner that fails alone stops nothing while two jurors go on. If they outvote it on a user's reactor, that one is an
@@ -22,7 +22,7 @@ use crate::protocol::message::{Failure, Report, RunnerReport, Stuck};
 use crate::protocol::quarantine::{Quarantine, is_quarantined};
 use crate::types::rules::{self, AGREEING};
 use crate::types::timeout::LAG;
-use crate::types::{Micros, NodeId, Wave};
+use crate::types::{Micros, NodeId, Version, Wave};
 use bytes::Bytes;
 use wavefront_graph::{PriceBar, SignalId};
 
@@ -42,6 +42,8 @@ pub struct Inspector {
     inherited_checkpoint: Wave,
     /// Whether a runner has given up since the last wave.
     pub has_news: bool,
+    /// Whether some runner may have released, and so saved, a wave that the last verdict changes.
+    pub voids_states: bool,
     suspect: Option<((SignalId, CellId), Micros)>,
 }
 
@@ -65,6 +67,7 @@ impl Inspector {
             states: vec![Evidence::default(); program.cells.len()],
             inherited_checkpoint,
             has_news: false,
+            voids_states: false,
             suspect: None,
         }
     }
@@ -152,7 +155,7 @@ impl Inspector {
         seeding: &mut Seeding,
         wave: Wave,
     ) -> Option<Quarantine> {
-        self.has_news = false;
+        (self.has_news, self.voids_states) = (false, false);
         if overview.dedup_table.pending_rewind(overview.replicator.saved).is_some() {
             return None;
         }
@@ -163,6 +166,9 @@ impl Inspector {
                     nodes.into_iter().for_each(|node| seeding.give_longer(cx, overview, node, cell))
                 }
                 Ruling::Quarantine { stuck, is_withheld } => {
+                    self.voids_states = is_withheld
+                        || stuck.failure == Failure::Disagreed
+                        || self.states[cell as usize].wave >= stuck.wave;
                     if is_withheld {
                         cx.warn("waves_withheld", format!("{} to {wave}", stuck.wave));
                     }
@@ -299,7 +305,7 @@ impl Inspector {
         (!overview.dedup_table.quarantines.iter().any(is_answered)).then_some(stuck)
     }
 
-    /// Whether no process can have released the wave, now or under an earlier leader, if the nodes in `granted` report it too.
+    /// Whether no consumer can have taken the wave, now or under an earlier leader, if the nodes in `granted` report it too.
     fn is_unseen(
         &self,
         cx: &Context,
@@ -327,6 +333,7 @@ impl Inspector {
         }
         let is_paired = candidates.are_paired
             && assignments.iter().any(|&node| overview.peers.runner(node, cell).is_some_and(|it| it.is_paired));
-        rules::is_unseen(unknown, seconders, is_paired) || crate::types::planted!(cx, EarlierRunnersForgotten)
+        let is_five = Version::of(overview.program.graph()) >= Version::FIVE;
+        rules::is_unseen(unknown, seconders, is_paired, is_five) || crate::types::planted!(cx, EarlierRunnersForgotten)
     }
 }

@@ -10,10 +10,10 @@ use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::block::{Block, LogCommand, Runners};
 use crate::protocol::jury::Jury;
-use crate::protocol::message::{LeaderMessage, Message, RunnerReport, Seed, Stuck};
+use crate::protocol::message::{Departure, Failure, LeaderMessage, Message, RunnerReport, Seed, Stuck};
 use crate::protocol::quarantine::Quarantine;
 use crate::types::roster::Incarnation;
-use crate::types::rules::AGREEING;
+use crate::types::rules::{AGREEING, keeps_jurors, releases_needed};
 use crate::types::timeout::LAG;
 use crate::types::{Micros, NodeId, Version, Wave};
 use std::collections::BTreeMap;
@@ -39,6 +39,9 @@ pub struct Seeding {
     wanted: BTreeMap<(CellId, NodeId), Incarnation>,
     /// When each runner was last granted shares or more time, in this term.
     served: BTreeMap<(CellId, Incarnation), Micros>,
+    /// The version of the view in which each was last granted shares, and the last wave of each that has since left its cell.
+    granted_in: BTreeMap<(CellId, Incarnation), u64>,
+    departed: BTreeMap<(CellId, Incarnation), Wave>,
     /// The runners that have yet to start again for a quarantine, each with the first wave that it changes.
     rewound: BTreeMap<(CellId, NodeId), Wave>,
     /// The last wave of each runner that has retired, until the log drops it.
@@ -75,6 +78,8 @@ impl Seeding {
             is_stale: true,
             wanted: BTreeMap::new(),
             served: BTreeMap::new(),
+            granted_in: BTreeMap::new(),
+            departed: BTreeMap::new(),
             rewound: BTreeMap::new(),
             retired: BTreeMap::new(),
             patient: BTreeMap::new(),
@@ -99,6 +104,8 @@ impl Seeding {
         if let Some(enrolment) = &mut self.enrolment {
             enrolment.forget_before(checkpoint);
             self.served.retain(|&(cell, process), _| enrolment.names(cell, process));
+            self.granted_in.retain(|&(cell, process), _| enrolment.names(cell, process));
+            self.departed.retain(|&(cell, process), _| enrolment.names(cell, process));
         }
     }
 
@@ -168,11 +175,23 @@ impl Seeding {
     /// A replay must not be the first to give the values of a wave that a quarantine may yet take for unseen.
     pub fn released(&self, overview: &Overview) -> Wave {
         let released = self.enrolment.as_ref().map_or(Wave::MAX, |_| overview.pace.released());
+        let is_five = Version::of(overview.program.graph()) >= Version::FIVE;
+        let by_enough = |&cell: &CellId| {
+            let runners =
+                || overview.assignments[cell as usize].iter().filter_map(|&it| overview.peers.runner(it, cell));
+            let needed = releases_needed(runners().any(|it| it.is_paired), is_five);
+            let is_enough = |wave: &Wave| runners().filter(|it| it.released >= *wave).count() >= needed;
+            runners().map(|it| it.released).filter(is_enough).max().unwrap_or(0)
+        };
+        let released = self.compared.iter().map(by_enough).fold(released, Wave::min);
         released.clamp(overview.checkpoints.saved().min(overview.replicator.saved), overview.replicator.saved)
     }
 
     /// The entries for the block of this wave. The block after a checkpoint has all, as a new leader reads no earlier one.
     pub fn enrol(&mut self, cx: &Context, overview: &Overview, wave: Wave) -> Vec<LogCommand> {
+        let compared = self.compared.iter().filter(|_| self.is_stale);
+        let outvoted =
+            BTreeMap::from_iter(compared.filter_map(|&cell| Some((cell, self.outvoted_senior(overview, cell)?))));
         let (wants_pairs, Seeding { enrolment, enrolled, is_stale, retired, .. }) =
             (self.wants_pairs(cx, overview), &mut *self);
         let is_first = *enrolled <= overview.checkpoints.started();
@@ -186,6 +205,10 @@ impl Seeding {
             let mut processes = Vec::from_iter(assignments.iter().filter_map(|&it| Some(peers.get(it)?.incarnation)));
             let seniors = latest.map_or(&[][..], |latest| &latest.processes);
             processes.sort_by_key(|process| seniors.iter().position(|it| it == process).unwrap_or(usize::MAX));
+            // Only two vote on the waves before a juror left, and this one would keep them from ever agreeing.
+            if let Some(outvoted) = outvoted.get(&cell).filter(|_| !keeps_jurors(seniors, &processes)) {
+                processes.sort_by_key(|process| process == outvoted);
+            }
             // A runner that was alone goes on so until it has the view.
             let have_paired =
                 assignments.iter().all(|&node| peers.runner(node, cell).is_some_and(|runner| runner.is_paired));
@@ -200,6 +223,19 @@ impl Seeding {
             }
         }
         log_commands
+    }
+
+    /// One of the two most senior jurors that are left, if the other has released every wave that it can have voted on.
+    fn outvoted_senior(&self, overview: &Overview, cell: CellId) -> Option<Incarnation> {
+        let jury = self.jury_in(overview, cell, Wave::MAX)?;
+        let mut jurors = jury.jurors();
+        let (first, second) = (jurors.next()?, jurors.next()?);
+        [(first, second), (second, first)].into_iter().find_map(|((node, process), (other, _))| {
+            let (own, other) = (overview.peers.runner(node, cell)?, overview.peers.runner(other, cell)?);
+            let stuck = own.stuck.as_ref().filter(|it| it.failure == Failure::Disagreed && it.is_first)?;
+            let is_outvoted = other.is_paired && other.released >= own.wave;
+            (is_outvoted && self.is_report_current(overview, node, cell, stuck.wave)).then_some(process)
+        })
     }
 
     fn enrolment_of(&self, overview: &Overview, cell: CellId) -> Option<&Enrolment> {
@@ -217,13 +253,22 @@ impl Seeding {
     }
 
     /// A runner that knows only an earlier `jury` may have lost its seat since, and its ballots would not say so.
-    pub fn admits_pull(&mut self, cx: &Context, overview: &Overview, node: NodeId, cell: CellId, jury: Wave) -> bool {
+    pub fn admits_pull(
+        &mut self,
+        cx: &Context,
+        overview: &Overview,
+        (node, cell): (NodeId, CellId),
+        jury: Wave,
+        view: u64,
+    ) -> bool {
         let process = overview.peers.get(node).map_or(0, |peer| peer.incarnation);
         let is_admitted = self.admits(overview, node, cell, process) && jury >= self.jury_number(overview, cell);
         if is_admitted && self.enrolment_of(overview, cell).is_some() {
             self.served.insert((cell, process), cx.mono_us());
             self.rewound.remove(&(cell, node));
             self.retired.remove(&(cell, process));
+            self.granted_in.insert((cell, process), view);
+            self.departed.remove(&(cell, process));
         }
         is_admitted
     }
@@ -241,6 +286,10 @@ impl Seeding {
     /// The quarantine is saved, and has waves run again.
     pub fn on_rewind(&mut self, overview: &Overview, quarantine: &Quarantine) {
         for cell in quarantine.rewound(overview.program) {
+            // No client has seen the later waves either, so another hang in them needs no second try.
+            if let Some(through) = self.patient.get_mut(&cell).filter(|_| !quarantine.is_withheld()) {
+                *through = (quarantine.from - 1).min(*through);
+            }
             for &node in &overview.assignments[cell as usize] {
                 let from = self.rewound.entry((cell, node)).or_insert(quarantine.from);
                 *from = quarantine.from.min(*from);
@@ -253,11 +302,22 @@ impl Seeding {
         self.retired.extend(peers.get(node).map(|peer| ((cell, peer.incarnation), last)));
     }
 
+    /// It counts unless the process has been granted shares again.
+    pub fn on_departure(&mut self, program: &Program, departure: Departure) {
+        let Departure { generation, cell, process, view, computed } = departure;
+        if generation == program.generation() && self.granted_in.get(&(cell, process)).is_none_or(|&last| last < view) {
+            self.departed.insert((cell, process), computed);
+        }
+    }
+
     /// The processes that may have run this wave of the cell. `None` if the log does not tell.
     pub fn candidates(&self, overview: &Overview, cell: CellId, wave: Wave) -> Option<Candidates> {
         let mut candidates = self.enrolment_of(overview, cell)?.candidates(cell, wave)?;
         let Seeding { inherited, served, .. } = self;
         candidates.processes.retain(|&(process, since)| since <= *inherited || served.contains_key(&(cell, process)));
+        candidates
+            .processes
+            .retain(|&(process, _)| self.departed.get(&(cell, process)).is_none_or(|&last| last >= wave));
         Some(candidates)
     }
 

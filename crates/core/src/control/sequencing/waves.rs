@@ -148,8 +148,7 @@ impl Leader {
         let verdict = self.inspector.verdict(cx, overview!(self), &mut self.seeding, receipt.wave);
         self.mark_overrunning(cx);
         if let Some(verdict) = verdict {
-            // Some of its states may rest on the waves that are withheld.
-            if verdict.is_withheld() && self.checkpoints.is_collecting() {
+            if self.inspector.voids_states && self.checkpoints.is_collecting() {
                 self.checkpoints.abandon();
             }
             cx.warn("quarantined", format!("{}: {}", verdict.reactor, verdict.cause));
