@@ -171,7 +171,13 @@ impl Books {
 
     pub fn release(&mut self, graph: &Graph, now: Moment) {
         for source in std::mem::take(&mut self.holders) {
-            self.facts.written[source.index()].release(graph.merge(source), limits_of(graph, source).1, now);
+            let (written, merge, limits) =
+                (&mut self.facts.written[source.index()], graph.merge(source), limits_of(graph, source));
+            // An edit may have made it a mapping, whose values wait for no end.
+            if graph.is_mapping(source) && graph.rule_set() >= wavefront_graph::RuleSet::Five {
+                written.take_held_intervals().into_iter().for_each(|fact| written.write(fact, merge, limits, now));
+            }
+            written.release(merge, limits.1, now);
             self.note_writing(source);
         }
     }

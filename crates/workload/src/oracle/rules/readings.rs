@@ -260,6 +260,20 @@ impl Updates {
         self.recount(key, at_ms, merge, remember, now);
     }
 
+    /// Takes out the intervals that are held, and gives each as a reading without an end.
+    pub fn take_held_intervals(&mut self) -> Vec<Fact> {
+        let mut facts = Vec::new();
+        for (end_ms, key, at_ms) in Vec::from_iter(self.held.extract_if(.., |&(end_ms, _, at_ms)| end_ms > at_ms)) {
+            let meter = self.touch(key);
+            let first = meter.place(at_ms);
+            let is_held = |it: &mut Entry| it.due_ms == NEVER && (it.at.time_ms, it.end_ms()) == (at_ms, end_ms);
+            for Entry { value, revision, .. } in meter.entries.edit_from(first).extract_if(first.., is_held) {
+                facts.push(Fact { key, at_ms, until_ms: None, value, revision, is_replaced: false });
+            }
+        }
+        facts
+    }
+
     /// Those that were held become due at their end.
     pub fn release(&mut self, merge: Merge, remember: usize, now: Moment) {
         let clock_ms = now.date_ms;
