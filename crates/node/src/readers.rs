@@ -250,7 +250,7 @@ impl Recipients {
         let Some(&(Recipient::Stream(Buffer { ref items, ref unread, waves: Some((first, last)) }), _)) =
             self.open.get(&id)
         else {
-            return self.refuse(id, Refusal::Overloaded);
+            return self.refuse(id, Refusal::TooManyReaders);
         };
         let _ = items.send(Item::Lagged(last));
         if self.left_behind.len() == self.left_behind.capacity() {

@@ -1,6 +1,6 @@
 //! Keeps one holder of tokens from taking all of a node's connections, scans, replays, or memory for readers.
 
-use crate::metrics::overloaded;
+use crate::metrics::too_many_readers;
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
@@ -37,7 +37,7 @@ pub fn hold_bytes(holder: Option<&str>, bytes: usize) -> Result<Place, Refusal> 
 }
 
 pub fn admit(holder: Option<&str>, costs: &[Cost]) -> Result<Vec<Place>, Refusal> {
-    costs.iter().map(|&cost| INQUIRIES[cost as usize].take(holder).ok_or_else(overloaded)).collect()
+    costs.iter().map(|&cost| INQUIRIES[cost as usize].take(holder).ok_or_else(too_many_readers)).collect()
 }
 
 impl Pool {
@@ -84,7 +84,7 @@ impl Place {
     }
 
     pub fn hold_bytes(&mut self, bytes: usize) -> Result<(), Refusal> {
-        if self.fit_bytes(bytes) { Ok(()) } else { Err(overloaded()) }
+        if self.fit_bytes(bytes) { Ok(()) } else { Err(too_many_readers()) }
     }
 }
 

@@ -42,6 +42,9 @@ pub enum Refusal {
     /// In place of a gap, it answers the highest `seq` of a writer that has sent a note.
     #[error("{}", Self::SequenceGap { expected: *expected })]
     Noted { expected: u64, note: bytes::Bytes },
+    /// Only a node's own clients get it, so it never travels between nodes.
+    #[error("this node has too many readers, in all or of this token: try again later, or at another node")]
+    TooManyReaders,
 }
 
 impl Refusal {

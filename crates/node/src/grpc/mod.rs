@@ -209,9 +209,11 @@ async fn own_codes(response: axum::response::Response) -> axum::response::Respon
 
 fn pack_refusal(refusal: &Refusal) -> proto::Refusal {
     let (code, expected) = match *refusal {
-        Refusal::Overloaded | Refusal::OutOfMemory | Refusal::OutOfDisk | Refusal::SinkBehind(_) => {
-            (RefusalCode::Overloaded, 0)
-        }
+        Refusal::Overloaded
+        | Refusal::TooManyReaders
+        | Refusal::OutOfMemory
+        | Refusal::OutOfDisk
+        | Refusal::SinkBehind(_) => (RefusalCode::Overloaded, 0),
         Refusal::AlreadySaved => (RefusalCode::AlreadySaved, 0),
         Refusal::SequenceReused => (RefusalCode::SequenceReused, 0),
         Refusal::SequenceGap { expected } | Refusal::Noted { expected, .. } => (RefusalCode::SequenceGap, expected),
@@ -226,9 +228,11 @@ fn pack_refusal(refusal: &Refusal) -> proto::Refusal {
 pub fn status(refusal: Refusal) -> Status {
     let packed = pack_refusal(&refusal);
     let code = match refusal {
-        Refusal::Overloaded | Refusal::OutOfMemory | Refusal::OutOfDisk | Refusal::SinkBehind(_) => {
-            Code::ResourceExhausted
-        }
+        Refusal::Overloaded
+        | Refusal::TooManyReaders
+        | Refusal::OutOfMemory
+        | Refusal::OutOfDisk
+        | Refusal::SinkBehind(_) => Code::ResourceExhausted,
         Refusal::Unavailable(_) => Code::Unavailable,
         Refusal::HistoryGone { .. } => Code::OutOfRange,
         _ => Code::InvalidArgument,

@@ -64,9 +64,11 @@ impl From<Denial> for ApiError {
 
 pub fn status_and_code(refusal: &Refusal) -> (StatusCode, &'static str) {
     match refusal {
-        Refusal::Overloaded | Refusal::OutOfMemory | Refusal::OutOfDisk | Refusal::SinkBehind(_) => {
-            (StatusCode::TOO_MANY_REQUESTS, "overloaded")
-        }
+        Refusal::Overloaded
+        | Refusal::TooManyReaders
+        | Refusal::OutOfMemory
+        | Refusal::OutOfDisk
+        | Refusal::SinkBehind(_) => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
         Refusal::AlreadySaved => (StatusCode::CONFLICT, "already_saved"),
         Refusal::SequenceReused => (StatusCode::CONFLICT, "sequence_reused"),
         Refusal::SequenceGap { .. } | Refusal::Noted { .. } => (StatusCode::CONFLICT, "sequence_gap"),

@@ -123,7 +123,9 @@ async fn archive(handle: Handle, inquiry: Inquiry) -> ApiResult {
 async fn next_page(handle: &Handle, cursor: Box<Cursor>) -> Result<Page, Refusal> {
     loop {
         match page(handle, Inquiry::NextPage(cursor.clone())).await {
-            Err(Refusal::Unavailable(_) | Refusal::Overloaded) => tokio::time::sleep(PAGE_AGAIN).await,
+            Err(Refusal::Unavailable(_) | Refusal::Overloaded | Refusal::TooManyReaders) => {
+                tokio::time::sleep(PAGE_AGAIN).await
+            }
             outcome => return outcome,
         }
     }

@@ -1,7 +1,7 @@
 //! Hands long answers to a connection bit by bit, so that a slow reader can be told from one that has stopped.
 
 use crate::access::Caller;
-use crate::metrics::overloaded;
+use crate::metrics::too_many_readers;
 use crate::shares::{LIGHT_BYTES_MAX, MEMORY, Place};
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
@@ -76,7 +76,7 @@ pub async fn pace(Extension(caller): Extension<Caller>, request: Request, next: 
     let (mut response, mut place) = (next.run(request).await, MEMORY.empty_place(caller.sharer()));
     match response.body().size_hint().exact().map(|bytes| bytes as usize) {
         Some(..=LIGHT_BYTES_MAX) => return response,
-        Some(bytes) if !place.fit_bytes(bytes) => return super::ApiError::from(overloaded()).into_response(),
+        Some(bytes) if !place.fit_bytes(bytes) => return super::ApiError::from(too_many_readers()).into_response(),
         Some(bytes) => _ = response.headers_mut().insert(CONTENT_LENGTH, bytes.into()),
         None => {}
     }
@@ -88,7 +88,7 @@ fn paced(body: Body, mut place: Place, patience: Patience) -> Body {
     let frames = BodyStream::new(body).enumerate().map(move |(nth, frame)| {
         let (data, trailers) = frame?.into_data().map_or_else(|other| (Bytes::new(), Some(other)), |data| (data, None));
         if !place.fit_bytes(data.len()) && nth == 0 {
-            return Err(BoxError::from(overloaded()));
+            return Err(BoxError::from(too_many_readers()));
         }
         Ok(stream::iter(chunks(data).map(Frame::data).chain(trailers).map(Ok::<_, BoxError>)))
     });

@@ -6,7 +6,7 @@ use super::routes::{deny, refuse};
 use super::{ApiError, pinning, router};
 use crate::Handle;
 use crate::access::{Caller, Denial};
-use crate::metrics::{count_refusal, overloaded};
+use crate::metrics::{count_refusal, too_many_readers};
 use crate::process::open_file_limit;
 use axum::Router;
 use axum::extract::Request;
@@ -167,7 +167,7 @@ async fn speak_http(
 
 /// For a request that would take a connection which is kept for writers, or for other holders.
 fn turn_away<B>(request: &Request<B>) -> axum::response::Response {
-    let mut response = refuse(request, overloaded());
+    let mut response = refuse(request, too_many_readers());
     if request.version() < axum::http::Version::HTTP_2 {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }

@@ -5,7 +5,7 @@ mod tap;
 mod turnout;
 
 pub use report::{CONTENT_TYPE, report};
-pub use tap::{Tap, count_refusal, overloaded};
+pub use tap::{Tap, count_refusal, overloaded, too_many_readers};
 pub use turnout::warn_in;
 
 use prometheus::core::Collector;

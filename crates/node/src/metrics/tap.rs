@@ -80,6 +80,12 @@ pub fn overloaded() -> Refusal {
     Refusal::Overloaded
 }
 
+/// Likewise, for a reader.
+pub fn too_many_readers() -> Refusal {
+    count_refusal(&Refusal::TooManyReaders);
+    Refusal::TooManyReaders
+}
+
 fn seconds(span_us: Micros) -> f64 {
     span_us as f64 / 1e6
 }

@@ -62,7 +62,13 @@ impl Clients<'_> {
         response: Response,
     ) {
         match (response, &errand.first) {
-            (Response::Lost | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)), _) => {
+            (
+                Response::Lost
+                | Response::Reply(Reply::Refused(
+                    Refusal::Unavailable(_) | Refusal::Overloaded | Refusal::TooManyReaders,
+                )),
+                _,
+            ) => {
                 if !errand.pages.is_empty() && errand.attempts < PAGE_ATTEMPTS_MAX {
                     self.go_on(env, Errand { attempts: errand.attempts + 1, ..errand });
                 }

@@ -28,7 +28,10 @@ impl Clients<'_> {
     /// Until the first answer, the visit has no time, and its wave is the oldest that may be given.
     pub(super) fn on_scan_answered(&mut self, env: &mut ClientEnv, mut scan: Scan, response: Response) {
         match response {
-            Response::Lost | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)) => {}
+            Response::Lost
+            | Response::Reply(Reply::Refused(
+                Refusal::Unavailable(_) | Refusal::Overloaded | Refusal::TooManyReaders,
+            )) => {}
             Response::Reply(Reply::Refused(refusal)) if self.is_overtaken(&refusal) => {}
             Response::Reply(Reply::Found(Finding::Scanned(scanned)))
                 if scanned.wave == scan.wave || (scanned.wave > scan.wave && scan.at == 0) =>

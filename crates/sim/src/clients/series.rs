@@ -52,7 +52,10 @@ impl Clients<'_> {
         response: Response,
     ) {
         match response {
-            Response::Lost | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)) => {}
+            Response::Lost
+            | Response::Reply(Reply::Refused(
+                Refusal::Unavailable(_) | Refusal::Overloaded | Refusal::TooManyReaders,
+            )) => {}
             Response::Reply(Reply::Refused(refusal)) if self.is_overtaken(&refusal) => {}
             Response::Reply(Reply::Found(Finding::Scanned(scanned)))
                 if scanned.wave == tabled.wave || (scanned.wave > tabled.wave && tabled.pages.is_empty()) =>

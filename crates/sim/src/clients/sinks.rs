@@ -232,7 +232,9 @@ impl Clients<'_> {
                 }
                 self.restart_sink(env, index, None);
             }
-            Response::Reply(Reply::Refused(refusal @ (Refusal::Unavailable(_) | Refusal::Overloaded))) => {
+            Response::Reply(Reply::Refused(
+                refusal @ (Refusal::Unavailable(_) | Refusal::Overloaded | Refusal::TooManyReaders),
+            )) => {
                 let lacks_history =
                     matches!(refusal, Refusal::Unavailable(cause) if cause.contains("nodes that hold wave"));
                 if lacks_history && env.health.may_lack_history() {

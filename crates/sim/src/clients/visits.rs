@@ -135,7 +135,11 @@ impl Clients<'_> {
         let reply = match &response {
             Response::Lost
             | Response::Reply(Reply::Refused(
-                Refusal::Unavailable(_) | Refusal::Overloaded | Refusal::OutOfDisk | Refusal::SinkBehind(_),
+                Refusal::Unavailable(_)
+                | Refusal::Overloaded
+                | Refusal::TooManyReaders
+                | Refusal::OutOfDisk
+                | Refusal::SinkBehind(_),
             )) => {
                 return;
             }

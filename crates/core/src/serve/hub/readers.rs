@@ -87,7 +87,7 @@ impl Readers {
             None => part(load) + added <= limit,
         };
         if !fits(|load| load.readers, 1, READERS_MAX) || !fits(|load| load.signals, added, signals_max) {
-            return Err(Refusal::Overloaded);
+            return Err(Refusal::TooManyReaders);
         }
         self.count(&holder, is_read, |load| (load.readers, load.signals) = (load.readers + 1, load.signals + added));
         let interest = known.unwrap_or_else(|| {

@@ -252,7 +252,7 @@ fn past_the_limit_on_signals_only_known_selections_are_let_in() {
     rig.read(300, different(0));
     rig.run(1);
     assert!(rig.heard.contains_key(&300) && !rig.heard.contains_key(&299));
-    assert!(rig.refused.iter().all(|refusal| *refusal == Refusal::Overloaded));
+    assert!(rig.refused.iter().all(|refusal| *refusal == Refusal::TooManyReaders));
     assert_eq!(rig.heard.len() + rig.refused.len(), 301);
 }
 
@@ -261,7 +261,7 @@ fn one_subscription_too_many_is_refused() {
     let mut rig = Rig::new();
     (0..=65_536).for_each(|id| rig.subscribe(id, &[0], Start::Snapshot));
     rig.run(1);
-    assert_eq!(rig.refused, [Refusal::Overloaded]);
+    assert_eq!(rig.refused, [Refusal::TooManyReaders]);
 }
 
 #[test]
