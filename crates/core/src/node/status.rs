@@ -6,12 +6,32 @@ use crate::protocol::view::{ClusterState, Footing};
 use crate::types::roster::{Member, Role, Roster, Standing};
 use crate::types::{EvictedStatus, NodeId, NodeStatus, QuarantineStatus, Status};
 use std::collections::BTreeMap;
+use wavefront_graph::{BarredKeys, Graph};
 
 /// This node's own.
 #[derive(Clone, Copy)]
 pub struct Disk {
     pub footing: Footing,
     pub is_failing: bool,
+}
+
+/// Those that have failed only for an earlier time, each once.
+fn barred_prices(quarantines: &[Quarantine], graph: &Graph) -> Vec<QuarantineStatus> {
+    let mut barred = BTreeMap::new();
+    for quarantine in quarantines {
+        for bar in quarantine.running_prices(graph) {
+            let status = QuarantineStatus {
+                reactor: bar.price.clone().unwrap_or_default(),
+                key: if let BarredKeys::One(key) = bar.keys { Some(key) } else { None },
+                parts: if let BarredKeys::Parts(parts) = &bar.keys { Some([parts.start, parts.end - 1]) } else { None },
+                from_wave: quarantine.from,
+                withheld_through_wave: quarantine.is_withheld().then_some(quarantine.logged),
+                cause: format!("it is barred from bills, since {}", quarantine.cause),
+            };
+            barred.entry(status.subject()).or_insert(status);
+        }
+    }
+    barred.into_values().collect()
 }
 
 /// `cluster_state` is given only while this node and its leader hear each other.
@@ -68,7 +88,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
     };
     let mut nodes: Vec<NodeStatus> = roster.members.iter().map(node).collect();
     nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
-    let quarantined = cluster_state.into_iter().flat_map(|ClusterState { view, marks, .. }| {
+    let quarantined = cluster_state.into_iter().flat_map(|ClusterState { view, marks, program, .. }| {
         // One that is not saved yet may be lost with its leader.
         let saved = &view.quarantines[..view.quarantines.partition_point(|it| it.logged <= marks.saved)];
         // A later quarantine of the same reactor reaches further back.
@@ -76,7 +96,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
             let is_same = |later: &Quarantine| (&later.reactor, later.extent()) == (&it.reactor, it.extent());
             it.stands() && !saved[place + 1..].iter().any(|later| later.stands() && is_same(later))
         };
-        saved.iter().enumerate().filter(stands).map(|(_, quarantine)| QuarantineStatus {
+        let stopped = saved.iter().enumerate().filter(stands).map(|(_, quarantine)| QuarantineStatus {
             reactor: quarantine.reactor.clone(),
             key: quarantine.key(),
             parts: if let Extent::Parts { indexes, .. } = quarantine.extent() {
@@ -87,7 +107,8 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
             from_wave: quarantine.from,
             withheld_through_wave: quarantine.is_withheld().then_some(quarantine.logged),
             cause: quarantine.cause.clone(),
-        })
+        });
+        stopped.chain(barred_prices(saved, program.graph()))
     });
     let parts = cluster_state.map_or(&[][..], |cluster_state| &cluster_state.program.cells);
     let assignments = cluster_state.into_iter().flat_map(|cluster_state| &cluster_state.view.assignments);
@@ -110,5 +131,38 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
         sinks_without_history,
         quarantined: quarantined.collect(),
         ..Status::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use wavefront_graph::{Kinds, Level, PriceBar, Reactor, Result, View, Wave};
+
+    #[derive(Default, serde::Serialize, serde::Deserialize)]
+    struct Same;
+
+    impl Reactor for Same {
+        type Inputs = Level<i64>;
+        type Output = i64;
+        type Params = ();
+
+        fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+            input.value()
+        }
+    }
+
+    #[test]
+    fn a_barred_price_is_listed_once_and_until_it_is_replaced() {
+        let bar = PriceBar::new("price", "same", BarredKeys::All);
+        let of =
+            |bill: &str| Quarantine::new(bill.into(), 5, 9, format!("{bar} hung"), false).barring(vec![bar.clone()]);
+        let listed = |kind| {
+            let spec = serde_json::json!({"sources": [{"name": "spot"}],
+                "reactors": [{"name": "price", "kind": kind, "inputs": ["spot"]}]});
+            let graph = Graph::new(&serde_json::from_value(spec).unwrap(), &Kinds::standard().kind::<Same>("same"));
+            Vec::from_iter(barred_prices(&[of("one"), of("other")], &graph.unwrap()).iter().map(|it| it.subject()))
+        };
+        assert_eq!((listed("same"), listed("max")), (vec!["price".into()], vec![]));
     }
 }

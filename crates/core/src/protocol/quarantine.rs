@@ -106,6 +106,11 @@ impl Quarantine {
         PriceBar::blamed_by(&self.cause)
     }
 
+    /// Its bars on prices that go on in this graph, and only do not run for earlier times.
+    pub fn running_prices(&self, graph: &Graph) -> impl Iterator<Item = &PriceBar> {
+        self.bars().filter(|bar| self.faulty_price().is_some() && has_price(graph, bar))
+    }
+
     pub fn strikes_in(&self, graph: &Graph, wave: Wave) -> bool {
         let is_later_edit = wave > self.logged && graph.edit_wave() == Some(wave);
         wave == self.from

@@ -274,6 +274,8 @@ const MISSING: &str = "no value, for lack of a reading";
 pub(crate) const UNKNOWN: &str = "give it a fallback_price to go on with an estimate";
 const WITHOUT_DATES: &str = "it has no right value, since dated readings move ";
 const UNPRICED: &str = "unknown, since an amount has no price: send the price or the mapping of its time";
+/// They may stand before that, around a name.
+const QUARANTINED: [&str; 2] = ["the price \"", "\" is quarantined, so it is "];
 const IN_DOUBT: &str = "unknown, since an amount in it has no price, or was forgotten before it could be counted anew";
 const LEFT_OUT: &str = "give it leave_out_forgotten to go on without that";
 
@@ -324,6 +326,12 @@ impl Error {
         Self::new(UNPRICED)
     }
 
+    /// The same while this price is quarantined.
+    #[cold]
+    pub(crate) fn unpriced_by(price: &str) -> Self {
+        Self::new(QUARANTINED.join(price) + UNPRICED)
+    }
+
     /// The same for the total or the period of which that amount is a part.
     #[cold]
     pub(crate) fn in_doubt() -> Self {
@@ -355,7 +363,9 @@ impl Error {
 
     /// The keyed total in which it has arisen, if that has passed on the dates of the amounts that cause it.
     pub(crate) fn dated_by(&self) -> Option<&str> {
-        [UNPRICED, IN_DOUBT].iter().find_map(|own| self.cause.strip_suffix(own)?.strip_suffix(": ")).map(|origin| {
+        let start = [UNPRICED, IN_DOUBT].iter().find_map(|own| self.cause.strip_suffix(own))?;
+        let named = start.strip_suffix(QUARANTINED[1]).and_then(|it| it.rsplit_once(QUARANTINED[0]));
+        named.map_or(start, |(start, _)| start).strip_suffix(": ").map(|origin| {
             origin.rsplit_once(": ").filter(|(_, label)| period_in(label).is_some()).map_or(origin, |(name, _)| name)
         })
     }

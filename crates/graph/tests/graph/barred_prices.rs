@@ -278,3 +278,14 @@ fn each_part_goes_by_its_own_bars() {
         }
     }
 }
+
+#[test]
+fn a_bill_behind_a_lookup_names_its_quarantined_price() {
+    let mut twins = Twins::new(&json!({}));
+    twins.quarantine();
+    twins.write("use", 0, Some(7), None, None);
+    twins.wave();
+    let [barred, sound] = &twins.rigs;
+    assert!(barred.json("by_plan")["0"]["error"].as_str().unwrap().contains("\"own\" is quarantined"));
+    assert!(!sound.json("by_plan")["0"]["error"].as_str().unwrap().contains("quarantined"));
+}

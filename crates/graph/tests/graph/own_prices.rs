@@ -210,3 +210,24 @@ fn only_a_price_that_reads_the_time_runs_for_each_minute_of_a_span() {
     assert_eq!(billed(kinds().kind::<Counted<false>>("counted")), (json!(200), 1));
     assert_eq!(billed(kinds().kind::<Counted<true>>("counted")), (json!(200 + 4950), 100));
 }
+
+#[test]
+fn keys_with_equal_inputs_share_the_minutes_of_a_price() {
+    use crate::keys::rig::{KeyedRig, Write, graph, per};
+    let signals = [
+        json!({"name": "rate"}),
+        json!({"name": "use"}),
+        reactor("price", "counted", &["rate"], json!({})),
+        reactor("bill", "bill", &["price", "use"], json!({})),
+    ];
+    let graph = graph(&kinds().kind::<Counted<true>>("counted"), &signals.map(|it| per("meter", it)));
+    let mut rig = KeyedRig::of(graph.unwrap()).uncut();
+    (0..4).for_each(|key| _ = rig.write("rate", key, key % 2, Some(0)));
+    let span =
+        |source, key| Update { at_ms: Some(0), until_ms: Some(6_000_000), ..Update::new(source, key, Value::Int(100)) };
+    let used = rig.wave(7_000_000).id("use");
+    rig.writes.extend((0..4).map(|key| Write::One(span(used, key))));
+    RUNS.set(0);
+    assert_eq!(rig.wave(7_000_001).json("bill"), json!({"0": 4950, "1": 5050, "2": 4950, "3": 5050}));
+    assert_eq!(RUNS.get(), 200);
+}

@@ -388,7 +388,7 @@ impl<N: Number> Operator for KeyedBill<N> {
                 check_price(key)?;
                 intake.check(part, key)?;
                 match (accounts.awaited.has(key), accounts.doubts.has(key)) {
-                    (true, _) => Err(Error::unpriced()),
+                    (true, _) => Err(price().unpriced()),
                     (_, true) => Err(Error::in_doubt()),
                     _ => account.owed.get()?.into_value(),
                 }

@@ -2,7 +2,7 @@
 
 use super::formula::{Formula, barred, has_bars};
 use super::price::Way;
-use super::{Price, Stamp, UnitCost, Version, When};
+use super::{BarMark, Price, Stamp, UnitCost, Version, When};
 use crate::author::reactor::UNKNOWN;
 use crate::metering::piece::Piece;
 use crate::{Error, RuleSet, Value};
@@ -12,6 +12,8 @@ use std::sync::Arc;
 
 /// Follows the price's name. No name has a comma, and every true error begins with a name and a colon.
 const BARRED: &str = ", which is barred";
+
+pub(super) const QUARANTINED: &str = "it is quarantined";
 
 /// Stands in a quote for what the price of this name would give. It is no error, and takes no later price.
 pub(super) fn barred_value(price: &str) -> Value {
@@ -40,7 +42,11 @@ impl Price<'_> {
 
     /// When a part of the formula was quarantined, or ran again.
     pub(super) fn marks(&self, formula: &Formula) -> Vec<Stamp> {
-        if has_bars() { formula.marks(self.key.map(|(_, key)| key)) } else { Vec::new() }
+        if has_bars() {
+            formula.marks(self.key.map(|(_, key)| key)).filter_map(BarMark::stamp).collect()
+        } else {
+            Vec::new()
+        }
     }
 
     /// For amounts that were billed before the bar.
@@ -84,6 +90,16 @@ impl Price<'_> {
         let quote = |when| self.quote_or_bar(when, version);
         let next = |it: &super::Quote| Some(quote(when.moved_to(it.next.filter(|_| it.is_error())?)));
         std::iter::successors(Some(quote(when)), next).last()?.value.filter(is_barred)
+    }
+
+    /// The error of a keyed bill with amounts that wait. Behind a lookup, it does not show its price's own.
+    #[cold]
+    pub fn unpriced(mut self) -> Error {
+        self.way.is_literal = true;
+        let now = self.has_bars().then(|| self.quote(When::undated(self.arrival), Version::Present).value);
+        let Some(Some(Value::Error(text))) = now else { return Error::unpriced() };
+        let price = text.strip_suffix(QUARANTINED).and_then(|it| it.strip_suffix(": "));
+        price.map_or_else(Error::unpriced, Error::unpriced_by)
     }
 
     /// The error of a bill that is unknown for this time, and has this first amount without a price.

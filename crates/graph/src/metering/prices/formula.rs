@@ -1,6 +1,6 @@
 //! A price as a function of time and of sources, so that it can be worked out as of any time.
 
-use super::barred::barred_value;
+use super::barred::{QUARANTINED, barred_value};
 use super::source::SourceTerm;
 use super::{BarMark, BarredKeys, PriceBar, Stamp};
 use crate::author::reactor::Moment;
@@ -140,13 +140,17 @@ impl Formula {
         self.0.iter().any(|(_, operand)| matches!(operand, Operand::Reactor(it, ..) if it.kind.codec.is_authors()))
     }
 
-    /// When one of its reactors was quarantined, or ran again.
-    pub fn marks(&self, key: Option<u64>) -> Vec<Stamp> {
-        let of_operand = |(name, operand): &(String, Operand)| match operand {
+    pub fn is_barred(&self, key: Option<u64>) -> bool {
+        self.marks(key).next().is_some()
+    }
+
+    /// Of all bars on its reactors.
+    pub fn marks(&self, key: Option<u64>) -> impl Iterator<Item = BarMark> {
+        let of_operand = move |(name, operand): &(String, Operand)| match operand {
             Operand::Reactor(setup, _, space) => marks_of(name, setup, with_part(key, space)),
             _ => Vec::new(),
         };
-        self.0.iter().flat_map(of_operand).filter_map(BarMark::stamp).collect()
+        self.0.iter().flat_map(of_operand)
     }
 
     /// Its value at that time for these values of its sources and lookups, and when time alone may change that.
@@ -164,7 +168,7 @@ impl Formula {
             board.has_read_time.set(false);
             let (value, own_ms) = match marks.iter().rfind(|it| it.stamp().is_some_and(|it| it <= occasion.stamp)) {
                 _ if self.1 < RuleSet::Five => run_afresh(setup, inputs, &board, self, key, clock_ms)?,
-                Some(BarMark::Stops(..)) => (Error::new("it is quarantined").into_value(name), u64::MAX),
+                Some(BarMark::Stops(..)) => (Error::new(QUARANTINED).into_value(name), u64::MAX),
                 _ if marks.is_empty() => run(setup, inputs, &board, self, key, clock_ms, BarMark::None)?,
                 _ if !occasion.is_rerun || marks.contains(&BarMark::Final) => {
                     return Ok((barred_value(name), u64::MAX));

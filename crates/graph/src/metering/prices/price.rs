@@ -54,6 +54,9 @@ pub(crate) enum UnitCost {
     Barred,
 }
 
+/// From each time on, a value and until when it holds.
+type Steps = BTreeMap<u64, (Value, u64)>;
+
 /// Each result is the same for every reader, so only the first works it out.
 #[derive(Default)]
 pub(super) struct Worked {
@@ -67,6 +70,9 @@ pub(super) struct Worked {
     quotes: BTreeMap<(Asked, bool, bool, u64), Quote>,
     /// By schedule: the last run of errors that was gone through, and what follows it.
     errors: BTreeMap<(Asked, Version, bool), (Range<Stamp>, UnitCost)>,
+    /// By keyed basis and the values of its sources: what it is within spans.
+    spans: BTreeMap<(usize, Vec<u8>), Steps>,
+    span_count: usize,
     shifts: BTreeMap<Asked, Arc<[Range<Stamp>]>>,
     moves: BTreeMap<Asked, Arc<[Range<u64>]>>,
 }
@@ -226,7 +232,7 @@ impl<'a> Price<'a> {
             is_rerun: self.way.reruns,
             timed_until_ms: u64::MAX,
         };
-        match value_at(formula, values, occasion, quote.since, when) {
+        match self.shared_value_at(basis, formula, values, occasion, quote.since, when) {
             Ok((value, wake_ms)) => Quote { value: Some(value), wake_ms: wake_ms.min(quote.wake_ms), ..quote },
             // Version 4 takes what it showed for its value, unless a reading may have come late.
             Err(Unworked::Barred) if has_dates => quote,
@@ -236,6 +242,41 @@ impl<'a> Price<'a> {
                 shown
             }
         }
+    }
+
+    /// No kind sees its key, so keys with equal sources share the runs for whole minutes of their spans.
+    fn shared_value_at(
+        &self,
+        basis: &Basis,
+        formula: &Formula,
+        sources: Vec<Value>,
+        occasion: Occasion,
+        since: Stamp,
+        when: When,
+    ) -> Result<(Value, u64), Unworked> {
+        const SPANS_MAX: usize = 1 << 17;
+        let (time_ms, is_in_span) = (when.stamp.time_ms, !when.is_point && when.clock_ms.is_none());
+        let is_alike = basis.is_keyed && is_in_span && since.time_ms <= time_ms - time_ms % MINUTE_MS;
+        if !is_alike || !formula.has_authors() || formula.rule_set() < RuleSet::Five || formula.is_barred(occasion.key)
+        {
+            return value_at(formula, sources, occasion, since, when);
+        }
+        let Worked { spans, span_count, .. } = &mut *self.worked();
+        if *span_count >= SPANS_MAX {
+            (*spans, *span_count) = Default::default();
+        }
+        let own =
+            spans.entry((basis.number, postcard::to_extend(&sources, Vec::new()).expect("values encode"))).or_default();
+        let last = own.range_mut(..=time_ms).next_back().map(|(_, last)| last);
+        if let Some(last) = last.as_deref().filter(|(_, until_ms)| time_ms < *until_ms) {
+            return Ok(last.clone());
+        }
+        let new = value_at(formula, sources, occasion, since, when)?;
+        match last.filter(|(value, until_ms)| *until_ms == time_ms && *value == new.0) {
+            Some((_, until_ms)) => *until_ms = new.1,
+            None => *span_count += usize::from(own.insert(time_ms, new.clone()).is_none()),
+        }
+        Ok(new)
     }
 
     fn shown(&self, basis: &Basis, stamp: Stamp, is_before: bool) -> Quote {
