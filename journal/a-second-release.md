@@ -29,10 +29,16 @@ Seeds of 12 with withheld waves, in `scenarios/juries`:
 | `one-errs-beside-a-pause` | 12 | 0 |
 | `one-errs-and-one-that-agreed-dies` | 12 | 0 |
 
-The model has both rules, as `second-release` and `released-first`.
+The model has both rules, as `second-release` and `released-first`. With `--changes 2 --give-up` it is safe in all 3,868,392 states.
 
 ## Costs
 A consumer waits for the second of three frames, and not the first. It must reach two of the cell's runners, and `paired_lanes` no longer applies to those cells.
+In the simulator, with five nodes and a chain of three compared reactors, three seeds' medians from write to sink were in ms:
+
+| links | before | now |
+|---|---|---|
+| 0.1 to 0.3 ms | 1.8, 1.6, 1.6 | 1.8, 1.6, 1.6 |
+| 1 to 50 ms | 51, 142, 85 | 56, 158, 109 |
 
 ## What is left
 - The successor needs a free node. On three nodes, or if A has voted past B's last release, the loss of C in the moments before the checkpoint still withholds waves.
