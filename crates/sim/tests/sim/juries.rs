@@ -4,9 +4,13 @@ use std::path::Path;
 use wavefront_graph::Kinds;
 use wavefront_sim::{Scenario, Simulation, Watch};
 
-fn simulation(name: &str) -> Simulation {
+fn scenario(name: &str) -> Scenario {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/juries/{name}.toml"));
-    Simulation::new(Kinds::standard()).scenario(Scenario::load(&path).unwrap())
+    Scenario::load(&path).unwrap()
+}
+
+fn simulation(name: &str) -> Simulation {
+    Simulation::new(Kinds::standard()).scenario(scenario(name))
 }
 
 #[test]
@@ -40,6 +44,15 @@ fn nor_beside_a_pause_or_the_loss_of_one_that_agreed() {
         let reached = simulation(name).check(0..6).reached;
         assert!(reached["quarantined"].seeds == 6 && !reached.contains_key("waves_withheld"), "{name}");
     }
+}
+
+/// An open bug: no node is free for a second sound copy.
+#[test]
+#[should_panic(expected = "waves were withheld")]
+fn a_third_node_is_lost_just_after_it_has_outvoted_another() {
+    let scenario = Scenario { nodes: 3, ..scenario("one-errs-and-one-that-agreed-dies") };
+    let reached = Simulation::new(Kinds::standard()).scenario(scenario).check(0..1).reached;
+    assert!(!reached.contains_key("waves_withheld"), "waves were withheld");
 }
 
 #[test]
