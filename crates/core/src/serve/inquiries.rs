@@ -171,7 +171,7 @@ impl Inquiries {
             _ => {}
         }
         if self.is_full() {
-            return around.cx.reply(request, Reply::Refused(Refusal::Overloaded));
+            return around.cx.reply(request, Reply::Refused(Refusal::TooManyReaders));
         }
         let token = self.add(around.cx, Some(request), Goal::Page);
         self.advance(around, token, |case, around| case.begin(around, inquiry));
@@ -277,7 +277,7 @@ impl Inquiries {
         around.cx.debug("log_searched", String::new());
         let has_room = self.open.len() < OPEN_MAX + SEEKS_MAX;
         let token = self.add(around.cx, None, Goal::Seek(token, *bracket));
-        self.advance(around, token, |case, _| if has_room { case.seek() } else { Err(Refusal::Overloaded) });
+        self.advance(around, token, |case, _| if has_room { case.seek() } else { Err(Refusal::TooManyReaders) });
     }
 
     fn replays(&mut self) -> impl Iterator<Item = (u64, &mut Replay)> {

@@ -128,7 +128,7 @@ impl Scans {
     ) {
         let wide = || self.0.values().filter(|scan| scan.sources.len() > 1).count();
         if self.0.len() >= Cost::Scan.limit() || (cells.len() > 1 && wide() >= Cost::WideScan.limit()) {
-            return around.cx.reply(request, Reply::Refused(Refusal::Overloaded));
+            return around.cx.reply(request, Reply::Refused(Refusal::TooManyReaders));
         }
         let (id, now_us) = (ScanId { token: around.cx.rng.random(), attempt: 0 }, around.cx.mono_us());
         around.ask(id.token, Question::Fresh { sink: None });
