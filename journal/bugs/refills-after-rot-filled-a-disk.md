@@ -7,7 +7,7 @@
 **Dropped on paper.** A node could skip the blobs that it has, but later rot of those would then leave no gap. It could delete its history and begin again, but that deletes sound copies on the leader's word alone.
 
 **Built, and undone.** A neighbour went with the damaged segment if the same disk held all its waves again, and no block that still counted could name its blobs. A model tester lost a named sink's history by that.
-Which extents are given up is not saved. After a restart, a kept neighbour counted again though its blob was gone, and the next rot deleted the sound refill as its duplicate. A full disk is the lesser harm, so nothing is deleted until that fact is saved.
+Which extents were given up was not saved. After a restart, a kept neighbour counted again though its blob was gone, and the next rot deleted the sound refill as its duplicate. A full disk is the lesser harm, so nothing is deleted. [That fact is now saved](given-up-neighbours-counted-after-a-restart.md), but not for what was given up before version 5.
 
 **Fixed in part.** A sink whose history is in the way of any member's refill is in `sinks_at_risk`.
 

@@ -6,6 +6,7 @@ segment that has no batch. The third then loses its disk. Each fault comes only 
 In the control the two do not restart. With --refill their second loss is of the refill itself.
 """
 
+# Also: --refill
 from lib import *
 
 GRAPH = {"sources": [{"name": "acc", "merge": "sum"}], "reactors": [{"name": "t", "kind": "total", "inputs": ["acc"]}]}

@@ -8,7 +8,7 @@ use crate::store::Inventory;
 use crate::types::roster::widest_k;
 use crate::types::{Term, Wave};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 /// Neighbouring records share an entry up to this size, which keeps the index small.
@@ -24,6 +24,22 @@ pub struct Index {
     /// The largest `k` among them.
     pub widest_k: usize,
     standard: Standard,
+    tombstones: BTreeMap<u64, BTreeSet<Tombstone>>,
+}
+
+/// What was given up of a segment: the waves after `after` in its records before byte `end`. It is stored, in a summary.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tombstone {
+    /// The segment whose blobs those blocks may name.
+    cause: u64,
+    end: u64,
+    after: Wave,
+}
+
+impl Tombstone {
+    fn covers(&self, extent: &Extent) -> bool {
+        extent.offset < self.end && extent.last > self.after
+    }
 }
 
 /// Which fragments count as held, as far as that is known.
@@ -93,6 +109,10 @@ impl Segment {
         self.extents.iter_mut().map(|extent| &mut extent.cut)
     }
 
+    fn give_up(&mut self, tombstone: &Tombstone) {
+        self.extents.iter_mut().for_each(|extent| extent.is_damaged |= tombstone.covers(extent));
+    }
+
     pub fn has_damage(&self) -> bool {
         self.extents.iter().any(|extent| extent.is_damaged)
     }
@@ -131,7 +151,10 @@ impl Index {
     }
 
     /// Notes a segment whose file has so many bytes, in place of its records.
-    pub fn add_segment(&mut self, id: u64, bytes: u64, segment: Segment) {
+    pub fn add_segment(&mut self, id: u64, bytes: u64, mut segment: Segment) {
+        for tombstone in self.tombstones.get(&id).into_iter().flatten() {
+            segment.give_up(tombstone);
+        }
         segment.extents.iter().for_each(|extent| self.standard.count(extent, &mut self.held, &mut self.widest_k));
         self.segments.insert(id, Segment { bytes, ..segment });
     }
@@ -152,12 +175,13 @@ impl Index {
         {
             let (first, last, origin) = (run[0].wave, run[run.len() - 1].wave, run[0].origin);
             let k = run.iter().fold(1, |k, entry| entry.k.max(k));
-            let new = Extent { first, last, origin, k, cut: run[0].cut, is_damaged: false, offset: at.offset, end };
+            let mut new = Extent { first, last, origin, k, cut: run[0].cut, is_damaged: false, offset: at.offset, end };
+            new.is_damaged = self.tombstones.get(&at.segment).into_iter().flatten().any(|it| it.covers(&new));
             self.standard.count(&new, &mut self.held, &mut self.widest_k);
             segment.last_wave = segment.last_wave.max(last);
             match segment.extents.last_mut() {
                 Some(extent)
-                    if !extent.is_damaged
+                    if extent.is_damaged == new.is_damaged
                         && (extent.last + 1, extent.origin) == (first, origin)
                         && (extent.cut == new.cut || extent.k.min(k) == 1)
                         && end - extent.offset <= EXTENT_BYTES =>
@@ -205,9 +229,26 @@ impl Index {
     }
 
     /// What these segments have of the waves after this one is a gap from the next [`Self::recount`] on.
-    pub fn give_up(&mut self, ids: RangeInclusive<u64>, after: Wave) {
-        let extents = self.segments.range_mut(ids).flat_map(|(_, segment)| &mut segment.extents);
-        extents.filter(|it| it.last > after).for_each(|it| it.is_damaged = true);
+    pub fn give_up(&mut self, cause: u64, ids: RangeInclusive<u64>, after: Wave) {
+        for (&id, segment) in self.segments.range_mut(ids) {
+            let Some(last) = segment.extents.last() else { continue };
+            let tombstone = Tombstone { cause, end: last.end, after };
+            segment.give_up(&tombstone);
+            self.tombstones.entry(id).or_default().insert(tombstone);
+        }
+    }
+
+    /// Those whose cause is gone, each with its segment. A cause that is still on the disk is judged anew after a start.
+    pub fn lasting_tombstones(&self) -> Vec<(u64, Tombstone)> {
+        let all = self.tombstones.iter().flat_map(|(&id, its)| its.iter().map(move |&it| (id, it)));
+        let mut lasting = Vec::from_iter(all.filter(|(_, it)| !self.segments.contains_key(&it.cause)));
+        lasting.dedup_by_key(|&mut (id, it)| (id, it.end, it.after));
+        lasting
+    }
+
+    /// Notes what an earlier run gave up of a segment, before that is added.
+    pub fn add_tombstone(&mut self, segment: u64, tombstone: Tombstone) {
+        self.tombstones.entry(segment).or_default().insert(tombstone);
     }
 
     pub fn k_max(&self) -> Option<usize> {
@@ -355,6 +396,7 @@ impl Index {
 
     pub fn forget(&mut self, segment: u64) {
         self.segments.remove(&segment);
+        self.tombstones.remove(&segment);
         self.recount();
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A segment is *given up* if it is damaged, or if it is in a code that no longer suits the members and the disk has no
 //! room for both. All that rests on it then counts as a gap. It is still read until that is filled, and one in an old
-//! code until enough others have the new one too.
+//! code until enough others have the new one too. What rested on a deleted segment never counts again, since its blobs may
+//! be gone. The summaries keep a *tombstone* for it.
 
 use super::{Store, Stored};
 use crate::context::Context;
@@ -32,8 +33,8 @@ impl Store {
             let first = index.latest_before(it.id).unwrap_or(it.id);
             let last = scrub.past(it.id, it.last_wave).map_or(u64::MAX, |(past, _)| past);
             // Older blocks there came in a refill, each with its own blobs.
-            index.give_up(first..=last, scrub.checkpoint_at(first));
-            index.give_up(it.id..=it.id, 0);
+            index.give_up(it.id, first..=last, scrub.checkpoint_at(first));
+            index.give_up(it.id, it.id..=it.id, 0);
         }
         index.recount();
     }

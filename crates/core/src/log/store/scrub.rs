@@ -285,7 +285,7 @@ impl Stored {
         // until a later checkpoint.
         let past = self.scrub.past(id, seal.last_wave);
         let first = self.index.latest_before(id).unwrap_or(id);
-        self.index.give_up(first..=past.map_or(u64::MAX, |(past, _)| past), 0);
+        self.index.give_up(id, first..=past.map_or(u64::MAX, |(past, _)| past), 0);
         self.index.recount();
         if seal.last_wave > self.checkpoint {
             self.inventory.forget_blobs();

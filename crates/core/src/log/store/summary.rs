@@ -6,7 +6,7 @@
 use super::Stored;
 use crate::context::DiskRange;
 use crate::log::anchor::Seal;
-use crate::log::index::Segment;
+use crate::log::index::{Segment, Tombstone};
 use crate::protocol::blob::Key;
 use crate::protocol::cuts::Cut;
 use crate::store::blob_index::BlobsOfSegment;
@@ -48,9 +48,14 @@ impl Stored {
         for &file @ (id, _) in files {
             let Some((first, secret)) = first_record(file, &mut read)? else { continue };
             if let Ok((mut summary, rest)) = postcard::take_from_bytes::<Summary>(&first.summary) {
-                // Format 2 has neither, and the cuts came with format 5.
+                // Format 2 has none of these, and the cuts and tombstones came with format 5.
                 let (replaced, rest) = postcard::take_from_bytes::<BTreeMap<u64, Wave>>(rest).unwrap_or_default();
-                let cuts = postcard::from_bytes::<Vec<Cut>>(rest).unwrap_or_default();
+                let (cuts, rest) = postcard::take_from_bytes::<Vec<Cut>>(rest).unwrap_or_default();
+                for (segment, tombstone) in postcard::from_bytes::<Vec<(u64, Tombstone)>>(rest).unwrap_or_default() {
+                    if files.binary_search_by_key(&segment, |&(id, _)| id).is_ok() {
+                        self.index.add_tombstone(segment, tombstone);
+                    }
+                }
                 summary.blocks.cuts().zip(cuts).for_each(|(own, cut)| *own = cut);
                 summaries.insert(summary.id, summary);
                 self.replaced.extend(replaced);
@@ -97,7 +102,8 @@ impl Stored {
         Ok(())
     }
 
-    /// Of the newest segment with a record, for the first record of the next. The replaced segments and the cuts follow it.
+    /// Of the newest segment with a record, for the first record of the next. The replaced segments, the cuts and the
+    /// tombstones follow it.
     pub(super) fn summary(&self, version: Version) -> Bytes {
         let summary = |id| {
             let (blocks, blobs) = (self.index.segment(id)?.clone(), self.blob_index.segment(id));
@@ -106,7 +112,9 @@ impl Stored {
         let Some(mut summary) = self.index.newest_segment().and_then(summary) else { return Bytes::new() };
         let cuts = Vec::from_iter(summary.blocks.cuts().map(|cut| *cut));
         let bytes = crate::types::encode(&(summary, &self.replaced));
-        let tells_cuts = version >= Version::FIVE && cuts.iter().any(|&cut| cut != Cut::default());
-        if tells_cuts { crate::types::encode_onto(&cuts, bytes) } else { bytes }.into()
+        let tombstones = self.index.lasting_tombstones();
+        let has_more = !tombstones.is_empty() || cuts.iter().any(|&cut| cut != Cut::default());
+        let tells_more = version >= Version::FIVE && has_more;
+        if tells_more { crate::types::encode_onto(&(cuts, tombstones), bytes) } else { bytes }.into()
     }
 }

@@ -9,7 +9,8 @@ use crate::protocol::blob::{BlobMessage, Key};
 use crate::protocol::block::samples::block;
 use crate::protocol::erasure::Code;
 use crate::protocol::message::Message;
-use crate::protocol::view::{DiskGrant, GivenUp, Marks};
+use crate::protocol::view::{DiskGrant, GivenUp, Marks, Recut};
+use crate::types::Version;
 use crate::types::rules::continues;
 use proptest::prelude::*;
 
@@ -333,6 +334,56 @@ fn a_damaged_segment_goes_once_a_refill_has_replaced_it_and_no_sooner() {
     let (mut cx, mut store) = machine.start(3);
     machine.pass(&mut cx, &mut store, SECOND);
     assert_eq!(store.gap(0), None);
+}
+
+/// Fills the gap, in a segment of its own. Restarts must then show no gap, and all of it again once that segment is lost.
+fn check_that_only_the_refill_counts(mut machine: Machine, (mut cx, mut store): (Context, Store), replaced: u64) {
+    cx.bus.set_version(Version::FIVE);
+    (5400..5420).for_each(|wave| machine.write(&mut cx, &mut store, wave));
+    let ((first, last), refill) = (store.gap(0).unwrap(), store.state.segment + 1);
+    store.accept_refill(&cx, (first..=last).map(fragment).collect(), vec![], (Term::default(), 0));
+    machine.pass(&mut cx, &mut store, 2 * SECOND);
+    store.drop_replaced(&mut cx, 0, Recut { k_max: 1, through: Wave::MAX });
+    machine.write(&mut cx, &mut store, 5420);
+    assert!(store.gap(0).is_none() && store.state.replaced.contains_key(&replaced));
+    for wave in [5421, 5422] {
+        (cx, store) = machine.start(wave);
+        cx.bus.set_version(Version::FIVE);
+        machine.write(&mut cx, &mut store, wave);
+        machine.pass(&mut cx, &mut store, SECOND);
+        assert_eq!(store.gap(0), None);
+    }
+    machine.harm(refill, 0, 2);
+    machine.pass(&mut cx, &mut store, 3 * SECOND);
+    assert_eq!((first..=last).find(|&wave| store.state.index.gap(wave, wave).is_none()), None, "{first}..={last}");
+}
+
+#[test]
+fn the_neighbours_of_a_damaged_segment_stay_given_up_after_a_restart() {
+    let mut sound = Machine { tail_waves: Some(10), ..Machine::default() };
+    sound.run(1, 5398);
+    // The newest has a neighbour that goes on growing, and that a start reads in full.
+    for damaged in [20, *sound.segments.keys().last().unwrap()] {
+        let mut machine = sound.clone();
+        let (mut cx, mut store) = machine.start(2);
+        machine.write(&mut cx, &mut store, 5399);
+        machine.harm(damaged, 0, 2);
+        machine.pass(&mut cx, &mut store, 3 * SECOND);
+        check_that_only_the_refill_counts(machine, (cx, store), damaged);
+    }
+}
+
+#[test]
+fn the_neighbours_of_an_outdated_segment_stay_given_up_after_a_restart() {
+    let mut machine = Machine::with_history();
+    let (mut cx, mut store) = machine.start(2);
+    let (code, bytes, outdated) = (Code { k: 2, n: 5 }, vec![1; 5000].into(), store.state.segment);
+    store.accept(Fragment { code, index: Some(0), bytes, ..fragment(5001) }, 0);
+    machine.serve(&mut cx, &mut store);
+    (5002..5400).for_each(|wave| machine.write(&mut cx, &mut store, wave));
+    store.state.index.limit_k(1);
+    store.give_up_outdated(&mut cx, 0);
+    check_that_only_the_refill_counts(machine, (cx, store), outdated);
 }
 
 #[test]
