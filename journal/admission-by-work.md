@@ -45,3 +45,6 @@ All nodes see the same cells, so a load balancer would otherwise drop them all, 
 - A slow plain kind that declares no cost gets many waves before it is measured.
 - Turns go by batches. A writer of many tiny batches to an overloaded source gets no more turns than those who flood it.
 - Seed 16 of `scenarios/cases/slow-links-overloaded.toml` has an output over 2 s late since shares wait to be asked for behind a jammed link. Beginning that at 1 s, and not at 450 ms, passed all 28 seeds, but a real small write then waited 7 s in one run of three.
+
+## Readiness, tried and undone
+The status was made `stalled` as soon as any output was late, while `/readyz` still went by the leader's word that some reactors are on time. That word comes later, so for a moment a wholly stalled node passed the probe, and two tests of `health` failed. Both verdicts must come from one place.

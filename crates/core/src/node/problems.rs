@@ -38,10 +38,7 @@ fn flaws(status: &Status) -> impl Iterator<Item = String> {
         }
         _ => Some(format!("Most clocks jumped {seconds} s ahead. Wave time follows if they stay so for a minute")),
     };
-    let late_s = status
-        .output_age_ms
-        .filter(|&ms| status.has_timely_outputs && ms >= PROMISE.base_us / 1000)
-        .map(|ms| ms / 1000);
+    let late_s = status.output_age_ms.filter(|&ms| status.ready && ms >= PROMISE.base_us / 1000).map(|ms| ms / 1000);
     let lost = |count| {
         format!(
             "Too little is left of {count} stripes of old readings: bring the lost folders back, or restore a backup"

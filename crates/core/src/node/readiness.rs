@@ -104,11 +104,12 @@ impl Node {
         self.follower.output.map(|(_, age_us, heard_us)| age_us + now.mono_us.saturating_sub(heard_us))
     }
 
-    /// Waves may be saved all the while, so only the cells' progress shows that sinks get them.
+    /// Waves may be saved all the while, so only the cells' progress shows that sinks get them. A cell that is behind and
+    /// at work holds up no other.
     fn stalled_outputs(&self, now: Now) -> Option<String> {
         match self.output_age_us(now) {
             _ if self.is_state_lost() => Some(LOST_STATE.into()),
-            Some(age_us) if age_us < self.cx.allow(PROMISE) => None,
+            Some(age_us) if age_us < self.cx.allow(PROMISE) || self.follower.are_cells_at_work => None,
             Some(age_us) => Some(format!("outputs, the newest of which is {} s old", age_us / 1_000_000)),
             None => Some("outputs, of which it has seen none yet".into()),
         }
@@ -146,10 +147,6 @@ impl Node {
             id: self.cx.me.to_hex(),
             ready: waiting_for.is_none(),
             waiting_for,
-            has_timely_outputs: is_in_touch
-                && self.follower.are_cells_at_work
-                && self.follower.output.is_some()
-                && !self.is_state_lost(),
             refusal_of_writes: self.refusal_of_writes(),
             stall: self.store.roster().and_then(|roster| self.election.stall(&self.cx, roster)),
             saved_wave: marks.saved,

@@ -46,9 +46,6 @@ pub struct Status {
     /// a replica, and now needs fragments of stripes that the cluster had done without.
     #[serde(skip)]
     pub awaits_larger_share: bool,
-    /// Some reactors are on time, and any others are working off what they were given.
-    #[serde(skip)]
-    pub has_timely_outputs: bool,
     /// Named sinks whose history is filling the disks. At most 100.
     #[serde(default)]
     pub sinks_at_risk: Vec<String>,

@@ -20,15 +20,14 @@ pub async fn health(State(handle): State<Handle>) -> ApiResult {
     Ok(json_response(b"{}".into()))
 }
 
-/// It also fails for the node's own faults, so that a rolling restart which waits for this never costs two votes at once.
+/// Stricter than the status's `ready`, so that a rolling restart which waits for this never costs two votes at once.
 /// It needs no token, so it names no node.
 pub async fn readiness(State(handle): State<Handle>) -> ApiResult {
     let status = status(&handle).await?;
     let cluster_id = handle.cluster_id().map(|id| id.to_string());
     Err(unavailable(match status.own() {
-        // Else a load balancer would cut the alarms off from all nodes whenever bills are late.
-        _ if status.health == Health::Stalled && !status.has_timely_outputs => "the cluster's outputs have stalled",
-        _ if status.health == Health::CutOff => "this node is not in touch with a leader and a majority",
+        _ if status.health == Health::Stalled => "the cluster's outputs have stalled",
+        _ if !status.ready => "this node is not in touch with a leader and a majority",
         Some(me) if me.draining => "this node is leaving the cluster",
         Some(me) if me.disk_failing => "this node's disk is full, failing or frozen",
         Some(me) if me.replica || (me.votes && status.awaits_larger_share) => {

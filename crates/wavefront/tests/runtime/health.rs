@@ -49,7 +49,7 @@ fn no_node_is_ready_while_only_sources_are_on_time() {
 }
 
 #[test]
-fn a_node_is_unready_but_keeps_its_clients_while_other_outputs_flow_beside_slow_work() {
+fn a_node_is_ready_and_degraded_while_other_outputs_flow_beside_slow_work() {
     let slow = json!({"name": "slow", "kind": "digest", "inputs": ["in"], "params": {"rounds": u32::MAX}});
     let other = json!({"name": "other", "kind": "digest", "inputs": ["idle"], "params": {"rounds": u32::MAX}});
     let graph = json!({"sources": [{"name": "in"}, {"name": "idle"}], "reactors": [slow, other]});
@@ -58,10 +58,9 @@ fn a_node_is_unready_but_keeps_its_clients_while_other_outputs_flow_beside_slow_
     when(&follower, "healthy");
     follower.write(1, "in", 1);
 
-    let is_late = |status: &Value| status["output_age_ms"].as_u64() >= Some(2000);
+    let is_late = |status: &Value| status["output_age_ms"].as_u64() >= Some(2000) && status["health"] == "degraded";
     let status = eventually("late outputs", || Some(follower.get("/v1/status")).filter(is_late));
-    assert_eq!((probe(&follower), &status["ready"]), (200, &json!(false)), "{status}");
-    assert_eq!(status["health"], "stalled");
+    assert_eq!((probe(&follower), &status["ready"]), (200, &json!(true)), "{status}");
 }
 
 #[test]
