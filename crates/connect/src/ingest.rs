@@ -6,11 +6,12 @@ use crate::catalog::Catalog;
 use crate::sole_writer::SoleWriter;
 use anyhow::{Result, ensure};
 use std::collections::BTreeMap;
-use wavefront_client::Error;
 use wavefront_graph::{Merge, Sender, SignalId, Update, Value};
 
 /// A batch takes nothing further past this size.
 pub const BATCH_BYTES: usize = 1 << 20;
+/// Of one batch whose graph is found in force. An edit may have come between, and been undone since.
+const REFUSALS_MAX: u32 = 16;
 
 pub struct Ingest<'a> {
     connector: &'a Connector,
@@ -68,14 +69,15 @@ impl<'a> Ingest<'a> {
         updates.extend(self.counter.filter(|_| unusable > 0).map(|counter| plain(counter, unusable)));
         let mut batch = self.catalog.batch(updates).with_sender(sender);
         note.into_iter().for_each(|note| batch.set_note(note));
-        let Err(error) = self.writer.write(batch).await else { return Ok(true) };
-        self.writer.check().await?;
-        // Any other error leaves open whether the batch is saved, which only the next start can find out.
-        ensure!(
-            matches!(error, Error::Rejected(_)) && self.follow_graph().await?,
-            "the cluster refused a batch: {error}"
-        );
-        Ok(false)
+        let mut refusals = 0;
+        while let Err(cause) = self.writer.settle(&batch).await? {
+            if self.follow_graph().await? {
+                return Ok(false);
+            }
+            refusals += 1;
+            ensure!(refusals < REFUSALS_MAX, "the cluster refused a batch: {cause}");
+        }
+        Ok(true)
     }
 
     /// Tells whether the graph had changed.

@@ -5,7 +5,7 @@
 //! another's equal one would pass for a resend.
 
 use crate::retry::{awaiting, patiently};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use std::hash::{BuildHasher, RandomState};
 use wavefront_client::{Batch, Client, Error};
@@ -62,6 +62,24 @@ impl<'a> SoleWriter<'a> {
         batch.set_note(note);
         let Err(error) = self.write(batch).await else { return Ok(()) };
         self.check().await.and(Err(error.into()))
+    }
+
+    /// Saves the batch, or gives its refusal once it can no longer be saved.
+    ///
+    /// A slow node may hold an earlier sending, and accept it by another graph or release. So an empty batch takes the
+    /// `seq`. If that comes too late, a resend tells whether it was this batch that took it.
+    pub async fn settle(&mut self, batch: &Batch) -> Result<Result<(), Error>> {
+        let mut outcome = self.write(batch.clone()).await;
+        if matches!(outcome, Err(Error::Rejected(_))) {
+            if self.write(Batch::new()).await.is_ok() {
+                return Ok(outcome);
+            }
+            outcome = self.write(batch.clone()).await;
+        }
+        let Err(error) = outcome else { return Ok(Ok(())) };
+        self.check().await?;
+        // It is open whether the batch is saved, which only the next start can find out.
+        bail!("the cluster refused a batch: {error}")
     }
 
     pub async fn write(&mut self, batch: Batch) -> Result<(), Error> {

@@ -1,0 +1,11 @@
+# A drain that fits is refused
+
+**Found by** a model tester. It is open.
+
+**How it shows.** `drain` says that a node's cells need about 187 MB, and that the others have 119 MB left. With that node stopped, the others run all cells on 29 MB more.
+
+**Cause.** `Occupancy::weigh` charges all that a node has taken above idle to its cells, including memory that would not move with them.
+
+**Why it is open.** No fix was tried. A lower estimate would let through drains that exhaust the other nodes, which is worse, so a fix needs a measure of what the cells alone take. Meanwhile, add a node or raise `memory_bytes`.
+
+**Test.** `operator/drain_that_fits_is_refused` in `tests/finds`. It depends on resident memory.
