@@ -13,7 +13,7 @@ Several checks had been made to pass by excusing what they found. Each excuse go
 | Series under wrong clocks | a bug, in 4 of 8 seeds of a scenario made for it | gone, and so is the bug: `scenarios/regressions/series-while-the-clocks-are-back.toml` |
 | Ages under wrong clocks | the oracle had no rule | judged, but for an edit after the clocks were set back |
 | Any refusal of an edit as too early | | only after wrong clocks, or for a removed source with dated readings |
-| 5 s for pages, for sinks and writers | seed 363 | 2 s, for sinks only |
+| 5 s for pages, for sinks and writers | seed 363 | none, since jobs read ahead |
 | Eleven time-outs of a hang, from any fault | one regression takes over eleven | from a fault of a node on which it hung |
 
 Differing reactors are drawn beside drains again, and so are edits that must be refused. The first seeds and disks of the log's room, `KeyMap`'s clones and six seeds of groups are back, and pass.
@@ -22,7 +22,7 @@ Differing reactors are drawn beside drains again, and so are edits that must be 
 
 The brief allows neither of the last two rows. Each is an open bug, with a test in `excuses` that is expected to fail.
 
-- **Pages.** A job blocks for one page at a time. With a cache of 1,000 bytes and round trips of 100 ms, twenty misses are the whole limit. A fix must know a wave's pages before it runs. None was built.
+- **Pages.** A job blocks for one page at a time. With a cache of 1,000 bytes and round trips of 100 ms, twenty misses are the whole limit. Jobs now read ahead, and the excuse is gone.
 - **Hangs.** A new runner cannot tell a slow replay from a hang, so it waits anew.
 
 The brief is silent on these, and the manual describes them: an edit that is refused as too early (for at most 60 s after the last fault), a `window` that lacks expired updates after it is lengthened, and the operator who doubles a disk that lacks three times its share of the state.
@@ -45,3 +45,18 @@ Invoices, latches, exchanges, scans and hanging keys found no fault of the clust
 - The oracle held a mapping until its end.
 
 Seed 5489 showed a fourth. A bill whose price had read its own meters keeps its error "from then on", as the manual says. The oracle had demanded a number once an edit parted the two.
+
+## What second readers said
+Models that had written none of it judged by reading.
+
+| Check | Verdict |
+|---|---|
+| Edits that are refused as too early, and disks that the operator doubles | The brief allows both. Hours of refusal remain a bug. |
+| A lengthened `window` | Allowed, but only expired updates may be missing, so skipping it is too broad. |
+| A `window` with another step, eleven time-outs for a hang, and ages after the clocks went back | Not allowed. They stay as known gaps. |
+| The latch's new update (seed 866) | An excuse. A reading without an end matches any end, so the old oracle was right. It is an open bug. |
+| A bill that succeeds another (seed 1007) | It rightly begins at 0. That late readings from before then count is an open bug, which the oracle follows. |
+| A scan that an edit overtakes | It may be refused only before its first page. The check now demands that. |
+| `facts` accepting two refusals by their text | Too loose, unless it checks their conditions. |
+| A late reading under a barred price | The old tests were right, and the error is a regression. It stays, since it ended wrong bills, and has a test that is expected to fail. |
+| The oracle's rule for seed 5143, and the juries' model | As strict as the promises. |

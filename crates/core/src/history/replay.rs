@@ -178,7 +178,12 @@ impl Replay {
             while let Some(fetch) = &mut self.state_fetch {
                 let found =
                     fetch.poll(cx).map_err(|lost| refusal(cx, cluster_state, self.after, fetch.awaited(), lost))?;
-                let Some(found) = found else { return Ok(()) };
+                let Some(found) = found else {
+                    // As for the log's blobs: an expired one that nobody has is not on its way either.
+                    let oldest = cluster_state.marks.history;
+                    let is_gone = self.after < oldest && fetch.is_in_doubt(cx);
+                    return if is_gone { Err(Refusal::HistoryGone { oldest }) } else { Ok(()) };
+                };
                 self.state_fetch = None;
                 match self.weighed.take() {
                     Some(home) => {

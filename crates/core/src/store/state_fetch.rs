@@ -63,6 +63,11 @@ impl StateFetch {
         }
     }
 
+    /// See [`BlobFetch::is_in_doubt`].
+    pub fn is_in_doubt(&self, cx: &Context) -> bool {
+        self.blob_fetch.is_in_doubt(&cx.blob_cache)
+    }
+
     /// The blob that it waits for.
     pub fn awaited(&self) -> Option<Key> {
         self.keys.get(self.blob_fetch.found()).copied()

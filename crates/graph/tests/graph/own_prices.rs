@@ -66,7 +66,18 @@ fn a_field_that_is_saved_only_at_times_is_state_to_lose() {
 
 #[test]
 fn a_bill_that_gives_up_a_price_kind_goes_by_what_was_shown_or_is_unknown_in_version_4() {
-    let mut rig = Rig::of(billed_by("same").under(RuleSet::Four));
+    goes_by_what_was_shown(RuleSet::Four);
+}
+
+/// An open bug: here what it showed is exact, and yet the amount is held.
+#[test]
+#[should_panic = "barred"]
+fn a_late_reading_has_the_price_that_was_sound_then() {
+    goes_by_what_was_shown(RuleSet::Five);
+}
+
+fn goes_by_what_was_shown(rule_set: RuleSet) {
+    let mut rig = Rig::of(billed_by("same").under(rule_set));
     rig.write("spot", 3).write("meter", 100).wave(1000).reading("spot", 0, 7, Some(1500)).wave(2000);
     rig.engine.quarantine(rig.id("bill"), "the price kind \"same\" overflowed its stack");
     assert_eq!(rig.wave(3000).reading("meter", 0, 10, Some(1200)).wave(4000).get("bill"), 330);

@@ -32,7 +32,7 @@ impl Clients<'_> {
             | Response::Reply(Reply::Refused(
                 Refusal::Unavailable(_) | Refusal::Overloaded | Refusal::TooManyReaders,
             )) => {}
-            Response::Reply(Reply::Refused(refusal)) if self.is_overtaken(&refusal) => {}
+            Response::Reply(Reply::Refused(refusal)) if scan.at == 0 && self.is_overtaken(&refusal) => {}
             Response::Reply(Reply::Found(Finding::Scanned(scanned)))
                 if scanned.wave == scan.wave || (scanned.wave > scan.wave && scan.at == 0) =>
             {

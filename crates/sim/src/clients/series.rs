@@ -56,7 +56,7 @@ impl Clients<'_> {
             | Response::Reply(Reply::Refused(
                 Refusal::Unavailable(_) | Refusal::Overloaded | Refusal::TooManyReaders,
             )) => {}
-            Response::Reply(Reply::Refused(refusal)) if self.is_overtaken(&refusal) => {}
+            Response::Reply(Reply::Refused(refusal)) if tabled.pages.is_empty() && self.is_overtaken(&refusal) => {}
             Response::Reply(Reply::Found(Finding::Scanned(scanned)))
                 if scanned.wave == tabled.wave || (scanned.wave > tabled.wave && tabled.pages.is_empty()) =>
             {
