@@ -11,3 +11,5 @@
 **Cost.** A drain that does not fit beside the sinks' history now begins, and writes may then wait for their next commits. The two minutes bound how slow such sinks can be. A new leader begins another round.
 
 **Test.** `a_refused_drain_asks_each_sink_for_one_commit_unless_that_was_long_ago`, and `scenarios/regressions/sinks-commit-in-turn-for-a-drain.toml`.
+
+At first all drains shared that round. So a second node's drain began beside a sink that had stopped committing, and waited for it. `storage/sink_loses_history_despite_the_guard EVENT=drain` showed that, and each node now has its own.

@@ -188,7 +188,8 @@ impl Leader {
         };
         // Each checkpoint leaves behind a sink that keeps up, but only until its next commit.
         let floor = self.checkpoints.floor_at(self.sequencer.time_ms.saturating_sub(cx.allow(PROMISE) / 1000));
-        match self.retention.sink_backlog.holds_up_drain(cx.mono_us(), self.checkpoints.unowed_through(), floor) {
+        let (leaver, unowed_through) = (roster.members[leaver].id, self.checkpoints.unowed_through());
+        match self.retention.sink_backlog.holds_up_drain(leaver, cx.mono_us(), unowed_through, floor) {
             true => Err(Refusal::SinkBehind(sink)),
             false => Ok(()),
         }

@@ -6,7 +6,7 @@
 use crate::context::Context;
 use crate::control::checkpoints::Checkpoints;
 use crate::types::timeout::PROMISE;
-use crate::types::{Micros, Wave};
+use crate::types::{Micros, NodeId, Wave};
 use std::collections::BTreeMap;
 
 /// Sinks that all commit within this time of a drain's refusal let it begin. Writes may wait as long for their next commits.
@@ -20,8 +20,8 @@ pub struct SinkBacklog {
     refuses_writes: bool,
     /// A new leader knows none of this at first.
     pub is_reviewed: bool,
-    /// When a drain was first refused for a sink, and the floor that sinks were to pass.
-    drain_round: Option<(Micros, Wave)>,
+    /// When each node's drain was first refused for a sink, and the floor that sinks were to pass.
+    drain_rounds: BTreeMap<NodeId, (Micros, Wave)>,
 }
 
 impl SinkBacklog {
@@ -36,11 +36,11 @@ impl SinkBacklog {
 
     /// Whether sinks that need the log after `unowed_through` are in the way of a drain. Its repeats keep the first
     /// `floor`: of sinks that commit in turn, one is always behind the latest.
-    pub fn holds_up_drain(&mut self, now_us: Micros, unowed_through: Wave, floor: Wave) -> bool {
-        let round = self.drain_round.filter(|&(since_us, _)| now_us < since_us + DRAIN_ROUND_US);
-        let (since_us, floor) = round.unwrap_or((now_us, floor));
+    pub fn holds_up_drain(&mut self, leaver: NodeId, now_us: Micros, unowed_through: Wave, floor: Wave) -> bool {
+        self.drain_rounds.retain(|_, (since_us, _)| now_us < *since_us + DRAIN_ROUND_US);
+        let (since_us, floor) = self.drain_rounds.get(&leaver).copied().unwrap_or((now_us, floor));
         if unowed_through < floor {
-            self.drain_round = Some((since_us, floor));
+            self.drain_rounds.insert(leaver, (since_us, floor));
         }
         unowed_through < floor
     }
@@ -78,8 +78,10 @@ mod tests {
     #[test]
     fn a_refused_drain_asks_each_sink_for_one_commit_unless_that_was_long_ago() {
         let mut backlog = SinkBacklog::default();
-        let tries = [(0, 10, 30), (4, 20, 40), (8, 30, 50), (DRAIN_ROUND_US, 30, 900)];
-        let refusals = tries.map(|(now_us, unowed, floor)| backlog.holds_up_drain(now_us, unowed, floor));
-        assert_eq!(refusals, [true, true, false, true]);
+        let [one, other] = ["one", "other"].map(NodeId::of);
+        let tries =
+            [(one, 0, 10, 30), (one, 4, 20, 40), (one, 8, 30, 50), (other, 9, 30, 50), (one, DRAIN_ROUND_US, 30, 900)];
+        let refusals = tries.map(|(node, now_us, unowed, floor)| backlog.holds_up_drain(node, now_us, unowed, floor));
+        assert_eq!(refusals, [true, true, false, true, true]);
     }
 }
