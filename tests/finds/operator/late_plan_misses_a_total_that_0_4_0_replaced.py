@@ -36,10 +36,14 @@ def test(program: str, control: bool) -> tuple[bool, object, object]:
     assert control or cluster.ask("POST", "/v1/graph", REPLACE)[0] == 200
     upgrade(cluster, program)
     finish(cluster)
-    assert not control or cluster.ask("POST", "/v1/graph", REPLACE)[0] == 400
+    if control:
+        status, answer = cluster.ask("POST", "/v1/graph", REPLACE)
+        assert status == 400 and 'late readings would not reach "monthly"' in answer["message"], answer
     cluster.write("w", 2, reading("plan_of", 7, NOVEMBER + 10 * DAY, 1))
     row = november(cluster, 7)
-    return "lines" in row and row["lines"]["plan 1"]["quantity"] != 20_000, "20,000 on plan 1, or an error", row
+    if "lines" in row:
+        return row["lines"]["plan 1"]["quantity"] != 20_000, "20,000 on plan 1", row
+    return control or "forgotten" not in row["amount"]["error"], "20,000 on plan 1, unless the total is forgotten", row
 
 
 judged(test)

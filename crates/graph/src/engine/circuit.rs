@@ -235,7 +235,7 @@ impl Circuit {
             self.note_rise(place, wake_ms);
         }
         if duties.passes_on | duties.marks | duties.has_facts | self.held.is_edit_wave {
-            self.pass_on(place);
+            self.pass_on(place, wake_ms);
         }
         if duties.gathers {
             self.board.intake.clear();

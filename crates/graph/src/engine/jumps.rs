@@ -4,15 +4,16 @@
 
 use super::circuit::{Circuit, Owned};
 use crate::live::Role;
+use crate::time::BY_CLOCKS;
 use crate::{Graph, RuleSet, SignalId, Sort};
 
 impl Graph {
-    /// Whether the reactor has no cause to change but its inputs' values, of one key or of all.
+    /// Whether the reactor has no cause to change but its inputs' values, of any keys, or else the clocks.
     pub(crate) fn can_jump(&self, id: SignalId) -> bool {
         let setup = self.setup(id);
         let follows_values = match self.gathers(id) {
-            true => setup.kind.traits.sort == Sort::Relaying && self.space(id).is_none(),
-            false => setup.is_pure() && !self.has_own_kind(id) && !self.looks_up(id) && self.input_count(id) > 0,
+            true => setup.kind.traits.sort == Sort::Relaying,
+            false => self.looks_up(id) || (setup.is_pure() && !self.has_own_kind(id)),
         };
         follows_values && self.rule_set() >= RuleSet::Five
     }
@@ -20,14 +21,18 @@ impl Graph {
 
 /// Both are for an edit's wave.
 impl Circuit {
-    /// Of the reactor that has just run.
+    /// Of the reactor that has just run, with the wake-up that it had before.
     #[cold]
-    pub(super) fn has_jumped(&self, place: usize) -> bool {
+    pub(super) fn has_jumped(&self, place: usize, wake_ms: Option<u64>) -> bool {
         let Owned { id, slot, wake_edge, .. } = self.reactors[place];
         let edges = self.changed_edges.iter().filter(|&&edge| edge != wake_edge);
         let mut inputs = edges.filter_map(|&edge| self.board.signals.get(self.edge_slots[edge as usize] as usize));
-        self.board.signals[slot as usize].has_changed()
-            && self.held.graph.can_jump(id)
+        let (graph, own) = (&self.held.graph, &self.board.signals[slot as usize]);
+        // A tariff that has never run asks for the first moment of the clocks.
+        let is_timed = graph.input_count(id) == 0 && wake_ms != Some(BY_CLOCKS);
+        own.has_changed()
+            && graph.can_jump(id)
+            && (!is_timed || graph.unedited_value(id, self.held.arrival()).as_ref() == Some(own.previous()))
             && inputs.all(|input| input.has_jumped || !input.has_changed())
             && !self.held.gathered.get(&id).is_some_and(|reports| crate::keys::have_moved_keys(reports))
     }

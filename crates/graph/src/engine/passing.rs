@@ -130,9 +130,9 @@ impl Circuit {
         }
     }
 
-    /// For the reactor that has just run.
+    /// For the reactor that has just run, with the wake-up that it had before.
     #[inline(never)]
-    pub(super) fn pass_on(&mut self, place: usize) {
+    pub(super) fn pass_on(&mut self, place: usize, wake_ms: Option<u64>) {
         let Owned { id, slot, duties, .. } = self.reactors[place];
         let mut pieces = match duties.relays {
             true => std::mem::take(&mut self.board.intake.pieces),
@@ -168,7 +168,7 @@ impl Circuit {
             duties.marks && edges.chain(self.board.intake.hidden.iter().copied()).any(|it| self.is_moved(it));
         let marks =
             is_moved.then_some(Tidings::Moved).into_iter().chain(self.board.new_base.take().map(Tidings::Rebased));
-        let jump = (self.held.is_edit_wave && self.has_jumped(place)).then_some(Tidings::Jumped);
+        let jump = (self.held.is_edit_wave && self.has_jumped(place, wake_ms)).then_some(Tidings::Jumped);
         let tidings = self.shorten(id, pieces).chain(marks).chain(jump).map(Passed);
         for passed in std::mem::take(&mut self.changes).into_iter().map(Passed::from).chain(tidings) {
             self.import_passed(Slot(slot), passed.clone());

@@ -413,14 +413,19 @@ impl KeyedCircuit {
             }
             ran.has_stopped |= signal.is_partial && signal.is_stopping(index);
             signal.run_part(index, before, facts, &mut self.given);
-            let part = signal.touch(index).expect("it has run");
+            let part = signal.parts[index as usize].as_deref_mut().expect("it has run");
             part.settle(&mut self.given, self.wave, &mut delta);
             ran.told.extend((part.is_told && part.news.has_dated()).then(|| part.news.told(index)));
             ran.starts.extend(part.news.starts.iter().filter(|_| part.is_told).map(|starts| (index, starts.clone())));
-            if facts.is_edit_wave() && facts.graph().can_jump(facts.reactor()) {
-                part.news.jumped = jumped(KeyedWave { facts, signals: before, plain: &[] }.part(index), &part.news);
-                ran.jumps
-                    .extend((part.is_told && !part.news.jumped.is_empty()).then(|| (index, part.news.jumped.clone())));
+            if facts.is_edit_wave()
+                && facts.graph().can_jump(facts.reactor())
+                && let Role::Reactor(Reactor { operator, plain, .. }) = &signal.role
+            {
+                let view = KeyedWave { facts, signals: before, plain }.part(index);
+                let changed = part.news.changed.iter().map(|&(key, _)| key);
+                part.news.jumped = changed.filter(|&key| !operator.has_moved(view, key)).collect();
+                // Even a part that is not told may be looked up elsewhere.
+                ran.jumps.extend((!part.news.jumped.is_empty()).then(|| (index, part.news.jumped.clone())));
             }
         }
         signal.keep_ledgers(facts);
@@ -476,15 +481,4 @@ impl KeyedSignal {
     pub fn owned_parts(&self) -> impl Iterator<Item = (u32, &HeldPart)> {
         self.owned.iter().filter_map(|&index| Some((index, self.parts[index as usize].as_deref()?)))
     }
-}
-
-/// The keys that the part which has run has changed, though none of their inputs has moved.
-fn jumped(part: PartView, news: &News) -> Vec<u64> {
-    let (facts, graph) = (part.wave.facts, part.wave.graph());
-    let has_moved = |input, key| match graph.space(input) {
-        Some(_) => part.has_moved(input, key),
-        None => facts.signal(input).has_changed() && !facts.signal(input).has_jumped,
-    };
-    let keys = news.changed.iter().map(|&(key, _)| key);
-    keys.filter(|&key| !graph.inputs(facts.reactor()).iter().any(|&input| has_moved(input, key))).collect()
 }

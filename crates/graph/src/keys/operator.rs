@@ -33,6 +33,11 @@ pub(crate) trait Operator: Send + 'static {
 
     fn run(&mut self, state: &mut Self::State, part: PartView, out: &mut Output);
 
+    /// Of a key that its run in an edit's wave has changed: whether that has another cause too.
+    fn has_moved(&self, part: PartView, key: u64) -> bool {
+        part.wave.graph().inputs(part.wave.facts.reactor()).iter().any(|&input| part.has_input_moved(input, key))
+    }
+
     /// Ends a wave in which some part has run. The partial side of a gathering kind gives what it tells the final one.
     fn finish(&mut self, _: KeyedWave) -> Option<Bytes> {
         None
@@ -126,6 +131,7 @@ pub(super) trait AnyOperator: Send {
     fn begin(&mut self, wave: KeyedWave) -> Reach;
     fn prefetch(&self, state: &AnyState, part: PartView, shown: &KeyMap<Value>);
     fn run(&mut self, state: &mut AnyState, part: PartView, out: &mut Output);
+    fn has_moved(&self, part: PartView, key: u64) -> bool;
     fn finish(&mut self, wave: KeyedWave) -> Option<Bytes>;
     fn statements(&self, state: &AnyState, key: u64, clock_ms: u64, name: &str) -> Vec<SeriesRow>;
     fn create(&self) -> AnyState;
@@ -148,6 +154,10 @@ impl<O: Operator> AnyOperator for O {
 
     fn run(&mut self, state: &mut AnyState, part: PartView, out: &mut Output) {
         Operator::run(self, state.downcast_mut().expect(OWN), part, out);
+    }
+
+    fn has_moved(&self, part: PartView, key: u64) -> bool {
+        Operator::has_moved(self, part, key)
     }
 
     fn finish(&mut self, wave: KeyedWave) -> Option<Bytes> {

@@ -106,6 +106,15 @@ impl<'a> PartView<'a> {
         self.before(id, key) != self.values(id).get(key) && !self.has_jumped(id, key)
     }
 
+    /// The same for an input, which may be plain.
+    pub fn has_input_moved(self, id: SignalId, key: u64) -> bool {
+        let facts = self.wave.facts;
+        match facts.graph().space(id) {
+            Some(_) => self.has_moved(id, key),
+            None => facts.signal(id).has_changed() && !facts.signal(id).has_jumped,
+        }
+    }
+
     pub fn is_added(self) -> bool {
         self.starts.is_some()
     }

@@ -3,6 +3,7 @@
 use super::kinds::{Verdict, View, says};
 use super::number::Number;
 use super::revised::Scope;
+use super::rules::definition::Rule;
 use super::rules::time::{Moment, NEVER};
 use ethnum::I256;
 use serde_json::Value as Json;
@@ -10,7 +11,7 @@ use std::collections::BTreeMap;
 use wavefront_graph::{RuleSet, SignalId};
 
 /// The kinds that show a function of their inputs' values.
-const FUNCTIONS: [&str; 8] = ["sum", "linear", "min", "max", "sum_known", "count_known", "group_sum", "pick"];
+const FUNCTIONS: [&str; 9] = ["sum", "linear", "min", "max", "sum_known", "count_known", "group_sum", "pick", "lookup"];
 
 pub struct Recent {
     kind: Summary,
@@ -51,7 +52,8 @@ fn rank(value: Number) -> I256 {
 }
 
 /// The inputs' new values that only this wave's edit has made. That is so for a source that nobody has written to, and
-/// for a function of values if it is so for all of those that have changed.
+/// for a function of values if it is so for all of those that have changed. For a tariff it is so unless its former
+/// rates would have changed it.
 fn jumps(view: &View) -> Vec<Number> {
     let (graph, facts) = (view.graph, &view.books().facts);
     if facts.before_edit.0 != view.now.wave || graph.rule_set() < RuleSet::Five {
@@ -63,7 +65,11 @@ fn jumps(view: &View) -> Vec<Number> {
         let has_moved_input = graph.inputs(id).iter().any(|input| is_moved[input.index()]);
         is_moved.push(match graph.is_source(id) {
             true => has_changed(id) && !facts.written[id.index()].touched.is_empty(),
-
+            false if super::standard_kind(graph, id) == "tariff" => {
+                let shown = Number::of(&facts.before_edit.1[id.index()]).map(rank);
+                let has_moved = |rule: &Rule| matches!(rule, Rule::Tariff(it) if shown != Some(rank(it.at(view.now.date_ms).to_float_if(facts.definitions[id.index()].is_float))));
+                has_changed(id) && facts.former_rules.get(&id).is_some_and(has_moved)
+            }
             false => has_changed(id) && (has_moved_input || !FUNCTIONS.contains(&super::standard_kind(graph, id))),
         });
     }

@@ -12,6 +12,7 @@ mod exchanges;
 mod forgetting;
 mod invoices;
 mod play;
+mod refusals;
 mod seeds;
 mod shrink;
 mod wild;

@@ -1,6 +1,7 @@
 //! Plays a case, and compares every wave.
 
 use crate::case::{Case, Step};
+use crate::refusals::History;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -137,6 +138,7 @@ struct Players {
     cut: Cut,
     cut_len: usize,
     figures: Figures,
+    history: History,
 }
 
 /// Gives the last value of each running total too.
@@ -154,6 +156,7 @@ pub fn play(case: &Case) -> Result<(Figures, Vec<(String, Value)>), Failure> {
             cut: Cut::new(&graph, case.cut_len, |_| None),
             cut_len: case.cut_len,
             figures: Figures::default(),
+            history: History::of(&graph),
         };
         let mut time = WaveTime::default();
         for (wave, step) in (1..).zip(&case.waves) {
@@ -195,9 +198,10 @@ impl Players {
             |(edit, from_ms): &&(_, _)| graph.edited_from(edit, *from_ms).is_ok_and(|edited| !edited.plan.is_empty());
         let Some((edit, from_ms)) = step.edit.as_ref().filter(is_valid) else { return Ok(()) };
         let from_ms = &crate::invoices::advised_date(&self.twin, edit, *from_ms, wave, time);
+        let edited = graph.edited_from(edit, *from_ms).unwrap();
         if let Err(refusal) = self.oracle.edit(edit, *from_ms, wave, time) {
             self.figures.refused += 1;
-            let plan = graph.edited_from(edit, *from_ms).unwrap().plan;
+            let plan = &edited.plan;
             let drops_signals = !plan.removed.is_empty() || !plan.replaced.is_empty();
             // A price that goes by the waves has no values from before the edit that adds it.
             let lacks_waves = plan.added.iter().any(|name| refusal.contains(&format!("{name:?} goes by the waves")));
@@ -208,21 +212,15 @@ impl Players {
             let may_have_other_inputs =
                 self.figures.edits > 0 || drops_signals || plan.rewired.len() + plan.added.len() > 0;
             let splits_a_period = may_have_other_inputs && refusal.contains("a period keeps its inputs");
-            // A replaced total may take no late readings from its readers, and leaves a divisor no numerator.
-            let is_about = |name: &String| {
-                refusal.starts_with(&format!("reactor {name:?}: "))
-                    || refusal.starts_with(&format!("source {name:?}: "))
-            };
-            let cuts_off = plan.replaced.iter().any(is_about) && refusal.contains("late readings would not reach");
-            let lacks_a_sum =
-                plan.replaced.iter().chain(&plan.retuned).any(is_about) && refusal.contains("a divisor needs");
-            return require(is_fair || splits_a_period || cuts_off || lacks_a_sum, || {
+            let is_replacement = self.history.justifies(&refusal, &graph, &edited, from_ms.is_some());
+            return require(is_fair || splits_a_period || is_replacement, || {
                 ("refusal".into(), format!("nothing is forgotten, but in wave {wave}: {refusal}"))
             });
         }
         self.plain_oracle.iter_mut().for_each(|oracle| _ = oracle.edit(edit, *from_ms, wave, time).unwrap());
         self.twin = edited_engine(&self.twin, edit, *from_ms, wave, time).unwrap();
         self.cut.restore(&graph, &self.twin, self.cut_len);
+        self.history.note_edit(&edited);
         self.figures.edits += 1;
         Ok(())
     }
@@ -262,6 +260,7 @@ impl Players {
                 ("set aside".into(), detail())
             })?;
         }
+        self.history.note_updates(&graph, updates.iter().map(|it| it.source).chain(changed.iter().copied()));
         self.figures.changes += changed.len() as u64;
         let detail = || format!("it reports {changed:?} in wave {wave}, not {rightly_changed:?}");
         require(changed == rightly_changed, || ("changes".into(), detail()))

@@ -5,7 +5,7 @@
 //! Where it cannot, the edit is refused.
 
 use crate::error::excerpt;
-use crate::{Data, ExactSum, Feed, Graph, GraphError, IntSum, RuleSet, SignalId, Sort};
+use crate::{Data, Dated, ExactSum, Feed, Graph, GraphError, IntSum, RuleSet, SignalId, Sort};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Graph {
@@ -92,20 +92,32 @@ impl Graph {
             let problem = format!("{problem}: keep it, and rewire its readers to a new signal under another name");
             Err(GraphError::about(self.role(id), self.name(id), problem))
         };
-        for (&reader, amendment) in &self.dates.annals.amendments {
-            for was in amendment.removed.iter().map(|it| it.0).filter(is_used).filter(|&was| old.is_fed(was)) {
-                if let Some(id) = self.find(old.name(was))
-                    && old.find(self.name(reader)).is_some_and(|reader| old.feed(reader, was) == Feed::Amounts)
-                    && self.keeps_a_source_of(old, was, &mut without_sources)
-                    && let Some(keeper) = self.keeper(reader, &mut without_keepers)
-                {
-                    let keeper = excerpt(self.name(keeper));
-                    return refuse(id, &format!("once it is replaced, late readings would not reach {keeper:?}"));
-                }
+        for (reader, was) in self.dropped_inputs(old).filter(|(_, was)| is_used(was) && old.is_fed(*was)) {
+            if let Some(id) = self.find(old.name(was))
+                && old.find(self.name(reader)).is_some_and(|reader| old.feed(reader, was) == Feed::Amounts)
+                && self.keeps_a_source_of(old, was, &mut without_sources)
+                && let Some(keeper) = self.keeper(old, reader, &mut without_keepers)
+            {
+                let keeper = excerpt(self.name(keeper));
+                return refuse(id, &format!("once it is replaced, late readings would not reach {keeper:?}"));
             }
         }
         let unsummed = self.unsummed_dividers(old).find(|(_, was)| is_used(was));
         unsummed.map_or(Ok(()), |(id, _)| refuse(id, "a divisor needs the sum of its amounts, which no `sum` keeps"))
+    }
+
+    /// The signals of the `old` graph that the edit removes or replaces, each after a reader that stays.
+    pub(super) fn dropped_inputs(&self, old: &Graph) -> impl Iterator<Item = (SignalId, SignalId)> {
+        let amendments = self.dates.annals.amendments.iter();
+        let noted = amendments.flat_map(|(&reader, it)| it.removed.iter().map(move |&(was, _)| (reader, was)));
+        // A sum that becomes a level has no wirings left to amend.
+        let sums = old.reactors_of(Sort::Relaying).into_iter().filter(move |&sum| old.is_fed(sum));
+        let levels = sums.filter_map(move |sum| {
+            let id = self.find(old.name(sum))?;
+            (!self.has_dated_wiring(id) && self.inherits(id, old, sum)).then_some((id, sum))
+        });
+        let inputs = levels.flat_map(move |(id, sum)| old.meters(sum).chain(old.reseated(sum)).map(move |it| (id, it)));
+        noted.chain(inputs.filter(move |&(_, was)| !self.has_heir_of(old, was)))
     }
 
     /// Whether some source stays on which the amounts of an `old` signal rest.
@@ -123,14 +135,23 @@ impl Graph {
     }
 
     /// The reactor, or one to which it has relayed, whose state has the amounts that it got before the latest edit.
-    fn keeper(&self, reactor: SignalId, without: &mut BTreeSet<SignalId>) -> Option<SignalId> {
+    fn keeper(&self, old: &Graph, reactor: SignalId, without: &mut BTreeSet<SignalId>) -> Option<SignalId> {
         let readers = |id| {
-            let was_wired = |&reader: &SignalId| self.dated_before().wires(reader).iter().any(|wire| wire.input == id);
-            let fed = self.readers(id).iter().copied().filter(|&reader| self.feed(reader, id) == Feed::Amounts);
-            Vec::from_iter(fed.filter(was_wired))
+            let Some(was) = old.find(self.name(id)) else { return Vec::new() };
+            let is_wired = |dated: Dated, reader, input| dated.wires(reader).iter().any(|wire| wire.input == input);
+            let was_fed = |&it: &SignalId| old.feed(it, was) == Feed::Amounts && is_wired(old.dated(), it, was);
+            let going_on = |reader| {
+                let has_its_past = |&it: &_| {
+                    self.inherits(it, old, reader) || self.can_succeed(it, old, reader, self.edited_from_ms())
+                };
+                self.find(old.name(reader)).filter(has_its_past)
+            };
+            Vec::from_iter(old.readers(was).iter().copied().filter(was_fed).filter_map(going_on))
         };
-        let keeps =
-            |id| self.setup(id).kind.traits.sort != Sort::Relaying || (self.gathers(id) && self.space(id).is_some());
+        let keeps = |id| {
+            let is_group = self.gathers(id) && self.space(id).is_some();
+            self.has_dated_wiring(id) && (self.setup(id).kind.traits.sort != Sort::Relaying || is_group)
+        };
         search(reactor, readers, keeps, without)
     }
 }

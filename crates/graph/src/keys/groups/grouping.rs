@@ -42,6 +42,16 @@ impl Grouping {
         Self { routing: Routing::of(wave), intake: Intake::of(wave), grain }
     }
 
+    /// All groups that have had amounts of the key, before the open wave or after it.
+    pub fn groups_of(&self, wave: KeyedWave, key: u64) -> Vec<u64> {
+        let mut groups = Vec::new();
+        for routes in [Version::Former, Version::Present].map(|it| self.routing.routes(wave, key, it)) {
+            let next = |(_, times): &(_, Range<u64>)| (times.end < u64::MAX).then(|| routes.at(times.end));
+            groups.extend(std::iter::successors(Some(routes.at(0)), next).filter_map(|(group, _)| group));
+        }
+        groups
+    }
+
     pub fn prefetch(&self, part: PartView) {
         if let Routing::Mapped(mapping, _) = &self.routing {
             mapping.prefetch(part, self.intake.run_keys(part));

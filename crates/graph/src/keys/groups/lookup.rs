@@ -96,4 +96,13 @@ impl Operator for KeyedLookup {
             out.set(key, value);
         }
     }
+
+    fn has_moved(&self, part: PartView, key: u64) -> bool {
+        let (wave, (mapping, choices)) = (part.wave, inputs(part.wave));
+        let has_moved = |to: u64| match wave.graph().space(choices[0]) {
+            Some(space) => wave.part(space.part_of(to)).has_moved(choices[0], to),
+            None => choices.get(to as usize).is_some_and(|&choice| part.has_input_moved(choice, key)),
+        };
+        part.has_moved(mapping, key) || target(part.values(mapping).get(key)).is_some_and(has_moved)
+    }
 }

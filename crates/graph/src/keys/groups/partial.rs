@@ -11,6 +11,7 @@ use crate::{Error, ExactSum, IntSum, Number, SignalId, Value};
 use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub(crate) struct PartialSum<N: Number> {
@@ -19,8 +20,8 @@ pub(crate) struct PartialSum<N: Number> {
     /// Of a running total.
     grouping: Option<Grouping>,
     report: Report<N>,
-    /// In an edit's wave: whether anything else has changed one of its keys.
-    has_moved: bool,
+    /// In an edit's wave: the groups of which anything else has changed a key.
+    moved: BTreeSet<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -76,7 +77,24 @@ impl<'a> Inputs<'a> {
 
 impl<N: Number> PartialSum<N> {
     pub fn new(picked: Option<u64>) -> Self {
-        Self { picked, grouping: None, report: Report::default(), has_moved: false }
+        Self { picked, grouping: None, report: Report::default(), moved: BTreeSet::new() }
+    }
+
+    fn note_moves(&mut self, inputs: Inputs) {
+        let Inputs { part, mapping, summed, .. } = inputs;
+        let moved = |id| part.news(id).changed.iter().map(|&(key, _)| key).filter(move |&key| part.has_moved(id, key));
+        let keys = moved(summed).filter(|&key| self.picked.is_none_or(|it| it == key));
+        match self.grouping.as_ref().zip(mapping) {
+            // A late reading or mapping concerns the groups of its own time.
+            Some((grouping, mapping)) => {
+                let keys = keys.chain(part.news(mapping).changes.iter().map(|change| change.key));
+                self.moved.extend(keys.dedup().flat_map(|key| grouping.groups_of(part.wave, key)));
+            }
+            None => {
+                let keys = keys.chain(mapping.into_iter().flat_map(moved));
+                self.moved.extend(keys.flat_map(|key| [true, false].map(|is_before| inputs.group(key, is_before))));
+            }
+        }
     }
 
     fn add_value(&mut self, inputs: Inputs, key: u64, value: Option<&Value>) {
@@ -103,6 +121,10 @@ impl<N: Number> PartialSum<N> {
     }
 }
 
+fn tells_moves(wave: KeyedWave) -> bool {
+    wave.facts.is_edit_wave() && wave.graph().can_jump(wave.facts.reactor())
+}
+
 /// An error counts as 0, and shows in place of the sum.
 fn number<N: Number>(value: &Value) -> N {
     N::from_value(value).unwrap_or_default()
@@ -123,14 +145,15 @@ impl<N: Number> Operator for PartialSum<N> {
     }
 
     fn run(&mut self, Troubles { doubts, errors, strays }: &mut Troubles, part: PartView, _: &mut Output) {
-        let (inputs, grouping) = (Inputs::of(part), &self.grouping);
+        let inputs = Inputs::of(part);
+        if tells_moves(part.wave) {
+            self.note_moves(inputs);
+        }
+        let grouping = &self.grouping;
         let doubted = grouping.as_ref().map_or_else(Vec::new, |grouping| grouping.run(part, strays, &mut self.report));
         // A group of a running total is the sum of its amounts.
         let is_by_amounts = grouping.is_some() && inputs.mapping.is_some();
         if inputs.is_edit_wave {
-            let mut changed = part.news(inputs.summed).changed.iter().map(|&(key, _)| key);
-            self.has_moved |=
-                changed.any(|key| self.picked.is_none_or(|it| it == key) && part.has_moved(inputs.summed, key));
             *errors = KeyMap::default();
             if !is_by_amounts {
                 *doubts = KeyMap::default();
@@ -178,8 +201,7 @@ impl<N: Number> Operator for PartialSum<N> {
 
     /// The final side begins anew with an edit, so it must run then.
     fn finish(&mut self, wave: KeyedWave) -> Option<Bytes> {
-        let tells_moves = wave.facts.is_edit_wave() && wave.graph().can_jump(wave.facts.reactor());
-        let has_moved = Some(std::mem::take(&mut self.has_moved)).filter(|_| tells_moves);
-        (!self.report.is_empty() || wave.facts.is_edit_wave()).then(|| self.report.drain(has_moved))
+        let moved = tells_moves(wave).then(|| std::mem::take(&mut self.moved));
+        (!self.report.is_empty() || wave.facts.is_edit_wave()).then(|| self.report.drain(moved))
     }
 }

@@ -6,6 +6,7 @@ use crate::{ExactSum, Number, Value};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::hash::Hash;
 use std::sync::Arc;
 
@@ -63,11 +64,13 @@ impl<N: Number> Report<N> {
     }
 
     /// Gives it encoded, and keeps its room for the next wave.
-    pub fn drain(&mut self, has_moved: Option<bool>) -> Bytes {
+    pub fn drain(&mut self, moved: Option<BTreeSet<u64>>) -> Bytes {
         let encoded: Encoded<_> = (drain_sorted(&mut self.shares), drain_sorted(&mut self.ints));
         let mut bytes = Vec::with_capacity(16 * encoded.1.len());
         append(&mut bytes, &encoded).expect("numbers and values encode");
-        bytes.extend(has_moved.map(u8::from));
+        if let Some(moved) = moved {
+            bytes.extend(moved.iter().copied().chain([moved.len() as u64]).flat_map(u64::to_le_bytes));
+        }
         bytes.into()
     }
 }
@@ -90,7 +93,16 @@ pub(super) fn joined<N: Number>(reports: &[Bytes]) -> Vec<(u64, Box<Share<N>>)> 
     drain_sorted(&mut all)
 }
 
-/// For the reports of an edit's wave, if the reactor [can jump](crate::Graph::can_jump). Each then ends with that flag.
+/// The groups that more than an edit has changed, by the reports of its wave. If the reactor
+/// [can jump](crate::Graph::can_jump), each of those ends with such groups and their count.
+pub(super) fn moved_groups(reports: &[Bytes]) -> impl Iterator<Item = u64> {
+    reports.iter().flat_map(|report| {
+        let mut words = report.as_rchunks().1.iter().rev().map(|&word| u64::from_le_bytes(word));
+        let count = words.next().unwrap_or(0);
+        words.take(count as usize)
+    })
+}
+
 pub(crate) fn have_moved_keys(reports: &[Bytes]) -> bool {
-    reports.iter().any(|report| report.last() == Some(&1))
+    moved_groups(reports).next().is_some()
 }

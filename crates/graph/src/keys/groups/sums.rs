@@ -2,13 +2,13 @@
 
 use super::books::{clear_from, state_again};
 use super::grouping::restated_ms;
-use super::report::{Share, joined};
+use super::report::{Share, joined, moved_groups};
 use crate::engine::Facts;
 use crate::keys::{Amounts, KeyMap, KeyedWave, Ledger, Operator, Output, PartView, Reach, Run, Shape};
 use crate::metering::piece::{Original, Phase, Piece, Scalar};
 use crate::{Error, ExactSum, IntSum, Number, Result, RuleSet, Table, Value};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -132,6 +132,8 @@ impl<N: Number> Groups<N> {
 pub(crate) struct GroupSums<N: Number> {
     /// Of the open wave, by part and group.
     shares: BTreeMap<u32, BTreeMap<u64, Box<Share<N>>>>,
+    /// Of the latest edit's wave: the groups that anything else has changed.
+    moved: BTreeSet<u64>,
 }
 
 impl<N: Number> Operator for GroupSums<N> {
@@ -143,7 +145,14 @@ impl<N: Number> Operator for GroupSums<N> {
         for (group, share) in joined(wave.gathered()) {
             self.shares.entry(space.part_of(group)).or_default().insert(group, share);
         }
+        if wave.facts.is_edit_wave() && wave.graph().can_jump(wave.facts.reactor()) {
+            self.moved = moved_groups(wave.gathered()).collect();
+        }
         Reach::Parts(self.shares.keys().copied().collect())
+    }
+
+    fn has_moved(&self, _: PartView, group: u64) -> bool {
+        self.moved.contains(&group)
     }
 
     fn run(&mut self, groups: &mut Groups<N>, part: PartView, out: &mut Output) {

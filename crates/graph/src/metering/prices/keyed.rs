@@ -98,11 +98,12 @@ impl Prices {
     /// The price that a value of a lookup's mapping names.
     pub fn plan(&self, graph: &Graph, lookup: SignalId, to: u64) -> Arc<Schedule> {
         let first = self.schedule(graph, lookup, 1);
-        if first.is_keyed || to == 0 {
+        if to == 0 || (first.is_keyed && graph.rule_set() < RuleSet::Five) {
             return first;
         }
         let len = self.schedules.borrow_mut().list_len(graph, lookup);
-        self.schedule(graph, lookup, to.saturating_add(1).min(len as u64) as usize)
+        let listed = self.schedule(graph, lookup, to.saturating_add(1).min(len as u64) as usize);
+        if first.is_keyed { self.schedules.borrow_mut().spliced(&first, &listed) } else { listed }
     }
 
     /// The plain prices that a schedule consists of or looks up, and whether it has nothing else beside mappings.

@@ -1,11 +1,12 @@
 //! What a reader's price rests on at each time.
 
-use super::formula::{Formula, Operand};
+use super::formula::{Formula, Occasion, Operand};
 use super::remains::Remains;
 use crate::graph::dates::UNLISTED;
+use crate::metering::piece::Arrival;
 use crate::metering::{first_difference, step_at};
-use crate::{Dated, Graph, PriceForm, SignalId};
-use std::collections::BTreeMap;
+use crate::{Dated, Graph, PriceForm, SignalId, Value};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -95,6 +96,8 @@ impl Schedule {
 pub(super) struct Schedules {
     by_reader: BTreeMap<(SignalId, usize), Arc<Schedule>>,
     by_prices: BTreeMap<[[DatedPrices; 2]; 2], Arc<Schedule>>,
+    /// By the numbers of the two that each is [spliced](Self::spliced) from.
+    spliced: BTreeMap<[usize; 2], Arc<Schedule>>,
     bases: BTreeMap<SignalId, Vec<(PriceForm, Arc<Basis>)>>,
     basis_count: usize,
     /// The most inputs that each lookup has had.
@@ -108,7 +111,41 @@ fn prices_of(graph: &Graph, dated: Dated, reader: SignalId, nth: usize) -> Dated
     dated.price_lists(reader).iter().map(|(from_ms, list)| (*from_ms, *list.get(nth).unwrap_or(&UNLISTED))).collect()
 }
 
+impl Graph {
+    /// What a reactor without inputs or state would show in this wave, but for the latest edit.
+    pub(crate) fn unedited_value(&self, id: SignalId, arrival: Arrival) -> Option<Value> {
+        let (_, form) = self.dated_before().price_forms(id).pop()?;
+        let occasion = Occasion { key: None, stamp: arrival.into(), is_rerun: false, timed_until_ms: u64::MAX };
+        Some(Formula::new(self, form.terms())?.at(Vec::new(), occasion, arrival.clock_ms()).ok()?.0)
+    }
+}
+
 impl Schedules {
+    fn next_number(&self) -> usize {
+        self.by_prices.len() + self.spliced.len()
+    }
+
+    /// A plan of a lookup: its `first` price while that has keys, and otherwise the one that is `listed` for the plan.
+    pub fn spliced(&mut self, first: &Schedule, listed: &Schedule) -> Arc<Schedule> {
+        let splice = |first: &Bases, listed: &Bases| {
+            let choose = |from_ms| {
+                let [own, other] = [first, listed].map(|bases| step_at(bases, from_ms).0);
+                let may_have_had_keys = !own.remains.is_empty() && other.is_unlisted;
+                (from_ms, if own.is_keyed || may_have_had_keys { own } else { other }.clone())
+            };
+            let starts = BTreeSet::from_iter(first.iter().chain(listed).map(|(from_ms, _)| *from_ms));
+            let mut bases = Bases::from_iter(starts.into_iter().map(choose));
+            bases.dedup_by(|later, earlier| later.1 == earlier.1);
+            bases
+        };
+        let number = self.next_number();
+        let new = || {
+            let bases = [0, 1].map(|era| [0, 1].map(|axis| splice(&first.bases[era][axis], &listed.bases[era][axis])));
+            Arc::new(Schedule { number, bases, is_keyed: first.is_keyed })
+        };
+        self.spliced.entry([first.number, listed.number]).or_insert_with(new).clone()
+    }
+
     pub fn list_len(&mut self, graph: &Graph, lookup: SignalId) -> usize {
         *self.list_lens.entry(lookup).or_insert_with(|| {
             let lists = [graph.dated(), graph.dated_before()].into_iter().flat_map(|dated| dated.price_lists(lookup));
@@ -126,7 +163,7 @@ impl Schedules {
             let bases =
                 views.map(|views| views.map(|dated| self.bases(graph, dated, &prices_of(graph, dated, reader, nth))));
             let is_keyed = bases.iter().flatten().flatten().any(|(_, basis)| basis.is_keyed);
-            let schedule = Arc::new(Schedule { number: self.by_prices.len(), bases, is_keyed });
+            let schedule = Arc::new(Schedule { number: self.next_number(), bases, is_keyed });
             self.by_prices.insert(prices, schedule.clone());
             schedule
         });

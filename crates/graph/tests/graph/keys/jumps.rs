@@ -69,3 +69,49 @@ fn the_first_value_of_a_pick_or_a_sum_of_all_keys_acknowledges_nothing() {
         assert_eq!(rig.json("alarm"), !is_seen, "{kind} {written:?}");
     }
 }
+
+#[test]
+fn a_jump_passes_groups_and_lookups_unless_the_key_has_another_cause() {
+    // Meter 7 is in group 1, and meter 9 in group 2.
+    let writes =
+        [(None, false), (Some(("desk", 9, 1)), false), (Some(("desk", 7, 1)), true), (Some(("map", 9, 1)), true)];
+    for (merge, (written, is_moved)) in itertools::iproduct!(["last", "sum"], writes) {
+        let by_meter = [
+            source("desk", merge),
+            source("map", "last"),
+            json!({"name": "high", "type": "bool"}),
+            reactor("scaled", "linear", &["desk"], json!({"weights": [1]})),
+            reactor("via", "lookup", &["map", "groups"], Json::Null),
+            reactor("seen", "sum", &["via"], Json::Null),
+        ];
+        let mut signals = Vec::from_iter(by_meter.into_iter().chain(readers("seen")).map(|it| per("meter", it)));
+        signals.push(per("group", reactor("groups", "group_sum", &["map", "scaled"], Json::Null)));
+        let (mut rig, then) = (KeyedRig::new(&signals), Some(NOW - HOUR));
+        rig.write("map", 7, 1, then).write("map", 9, 2, then).write("desk", 7, 5, then).write("desk", 9, 3, then);
+        rig.wave(NOW).write("high", 7, true, None).wave(NOW).write("high", 7, false, None).wave(NOW);
+        written.map(|(name, key, value)| rig.write(name, key, value, then.filter(|_| name == "map")));
+        let retune = json!({"retune": [{"name": "scaled", "params": {"weights": [2]}}]});
+        rig.edit(retune, Some(0), NOW + 1).unwrap().wave(NOW + 1);
+        assert_ne!(rig.json("seen")["7"], 5);
+        let shown = ["alarm", "count"].map(|name| rig.json(name)["7"].take());
+        assert_eq!(json!(shown), json!([!is_moved, 1 + i64::from(is_moved)]), "{merge} {written:?}");
+    }
+}
+
+#[test]
+fn a_retuned_tariff_jumps_unless_the_clocks_would_have_changed_it() {
+    // It is one o'clock.
+    for (hours, is_moved) in [(0, false), (1, true), (2, false)] {
+        let rates = json!({"zone": "UTC", "price": 1, "rates": [{"from": "02:00", "to": "03:00", "price": 9}]});
+        let by_meter = [
+            source("desk", "last"),
+            json!({"name": "high", "type": "bool"}),
+            reactor("seen", "lookup", &[&["desk"][..], &["rate"; 6]].concat(), Json::Null),
+        ];
+        let by_meter = by_meter.into_iter().chain(readers("seen")).map(|it| per("meter", it));
+        let mut rig = alarmed(&Vec::from_iter(by_meter.chain([reactor("rate", "tariff", &[], rates)])));
+        edit(&mut rig, json!({"retune": [{"name": "rate", "params": {"price": 2}}]}), NOW + hours * HOUR);
+        let shown = ["alarm", "count"].map(|name| rig.json(name)["7"].take());
+        assert_eq!(json!(shown), json!([!is_moved, 1 + i64::from(is_moved)]), "{hours}");
+    }
+}

@@ -1,11 +1,12 @@
 //! What comes late for a time before an edit counts as if it had come in time, or the edit is refused.
 
 use super::replaced::{DAY, HOUR, LATER, NOW, THEN, daily, days, each, edit, groups, invoice, meters, price, source};
+use super::replaced::{meters_under, raised};
 use super::rig::{KeyedRig, per};
 use crate::mended_invoices::{Meter, day};
 use crate::rig::reactor;
 use serde_json::{Value as Json, json};
-use wavefront_graph::{SeriesQuery, WaveTime};
+use wavefront_graph::{Engine, RuleSet, SeriesQuery, WaveTime};
 
 fn divided(inputs: &[&str], divisor: i64) -> Json {
     per("meter", reactor("net", "linear", inputs, json!({"weights": vec![1; inputs.len()], "divisor": divisor})))
@@ -36,6 +37,78 @@ fn no_replacement_cuts_a_reader_off_from_late_readings() {
             false => _ = edit(&mut rig, json!({"reactors": [new]}), NOW + 1),
         }
     }
+}
+
+#[test]
+fn no_replacement_takes_the_increments_of_a_sum_that_a_bill_has_read() {
+    let mut rig = meters(&[price(1), source("volume"), each("bill", "bill", &["price", "net"])]);
+    edit(&mut rig, json!({"rewire": [{"name": "bill", "replace": {"net": "volume"}}]}), NOW + 1);
+    assert_refused(&mut rig, json!({"reactors": [each("used", "total", &["volume"])]}));
+    edit(&mut rig, json!({"reactors": [each("used", "total", &["volume"])], "remove": ["bill"]}), NOW + 5);
+}
+
+#[test]
+fn no_replacement_makes_a_level_of_a_sum_that_a_close_has_read() {
+    let mut rig = meters(&[source("volume"), each("other", "total", &["volume"]), per("meter", daily("days", "net"))]);
+    let rewire = json!([{"name": "days", "replace": {"net": "other"}}]);
+    assert_refused(&mut rig, json!({"reactors": [each("used", "max", &["volume"])], "rewire": rewire}));
+}
+
+#[test]
+fn a_lookup_goes_by_a_list_or_by_another_space_as_it_did_on_the_date() {
+    let lookups = [&["group_of", "price", "dear"][..], &["group_of", "zonal"]].map(|it| each("rate", "lookup", it));
+    for (first, [before, after]) in [(0, [200, 5]), (1, [5, 200])] {
+        let (dear, zonal) =
+            (json!({"name": "dear", "initial": 200}), per("group", json!({"name": "zonal", "initial": 5})));
+        let mut rig = meters(&[price(2), dear, zonal, lookups[first].clone(), each("bill", "bill", &["rate", "used"])]);
+        edit(&mut rig, json!({"reactors": [lookups[1 - first]]}), NOW + 1);
+        rig.write("dial", 7, 1140, Some(THEN + 2 * DAY)).series("dial", 7, NOW + 1, HOUR, &[1140, 1141]);
+        assert_eq!(rig.wave(NOW + 2 * HOUR).json("bill"), json!({"7": 140 * before + after}));
+        rig.write("dear", 0, 201, Some(THEN)).write("zonal", 1, 6, Some(THEN));
+        assert_eq!(rig.wave(NOW + 3 * HOUR).json("bill"), json!({"7": 140 * before + after + 141}));
+    }
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_late_reading_reaches_the_reader_of_a_sum_that_is_rewired_into_a_level() {
+    let mut rig = meters(&[each("level", "max", &["group_of"]), per("meter", daily("days", "net"))]);
+    let rewire = json!([{"name": "days", "replace": {"net": "used"}}, {"name": "net", "add": ["level"]}]);
+    if rig.edit(json!({"rewire": rewire}), None, NOW + 1).is_ok() {
+        rig.wave(NOW + 1).write("dial", 7, 1140, Some(THEN + DAY)).wave(NOW + 2);
+        assert_ne!(days(&rig, "days", Some(7))[0], 100, "an open bug");
+    }
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_late_reading_reaches_the_reader_of_a_total_that_version_4_has_replaced() {
+    let mut rig = meters_under(RuleSet::Four, &[invoice("net")]);
+    edit(&mut rig, json!({"reactors": [each("net", "linear", &["used"])]}), NOW + 1);
+    let mut rig = raised(rig);
+    rig.wave(NOW + 2).write("dial", 7, 1140, Some(THEN + DAY)).wave(NOW + 3);
+    let amount = days(&rig, "invoice", Some(7))[0].take();
+    assert!(amount == 70.0 || amount["error"].is_string(), "an open bug: {amount}");
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn the_series_of_a_group_has_an_undated_amount_where_the_clocks_stood() {
+    let closed = per("group", daily("days", "groups"));
+    let mut rig = meters(&[source("volume"), each("all", "total", &["volume"]), groups("all"), closed]);
+    let set_back = WaveTime::from(NOW + DAY).then(NOW + DAY + 1, NOW - DAY);
+    rig.series("volume", 7, THEN + HOUR / 4, DAY, &[1, 10, 100, 1000]).wave(NOW + DAY);
+    rig.write("volume", 7, 50_000, None).wave(set_back).wave(NOW + 5 * DAY);
+    // A `close` states one period in each wave.
+    (0..8).for_each(|_| _ = rig.wave(NOW + 5 * DAY));
+    assert_eq!(days(&rig, "days", Some(1)), json!([1, 50_010]));
+    let query = SeriesQuery::new(rig.whole.graph(), rig.id("groups"), Some(1), THEN + DAY..THEN + 2 * DAY, Some(DAY));
+    let (graph, mut saved) = (rig.whole.graph(), std::collections::BTreeMap::from_iter(rig.whole.save()));
+    let is_own = |&id: &_| graph.part(id).is_some_and(|part| part.signal == rig.id("groups") && !part.is_partial);
+    let alone =
+        Engine::new(graph.clone(), &Vec::from_iter(graph.part_ids().filter(is_own)), &mut |id| saved.remove(&id));
+    let (page, _) = alone.unwrap().extract(&query.unwrap()).page(Default::default()).unwrap();
+    assert_eq!(json!(page.keys[0].1[0].value.as_json()), 50_010, "an open bug");
 }
 
 #[test]

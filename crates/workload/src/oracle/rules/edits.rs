@@ -35,6 +35,7 @@ impl Facts {
         let namesakes = self.namesakes_of_set_inputs(graph, id, is_added);
         let (form, old) = (new.form.newest().clone(), &mut self.definitions[id.index()]);
         if is_added {
+            self.former_rules.remove(&id);
             let replaced = std::mem::replace(old, new);
             (old.is_replacement, old.replaces) = (replaced.is_replacement, replaced.replaces);
             if old.is_replacement && old.role == Role::Other {
@@ -43,6 +44,7 @@ impl Facts {
             }
         } else {
             let before = old.form.newest().clone();
+            self.former_rules.insert(id, before.rule.clone());
             let is_unused = |plan: &SignalId| {
                 self.written[plan.index()].meters.is_empty() && self.shown[plan.index()].meters.is_empty()
             };

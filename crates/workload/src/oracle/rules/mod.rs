@@ -33,6 +33,8 @@ pub struct Facts {
     pub first_values: Vec<wavefront_graph::Value>,
     /// The wave of the latest edit, and each signal's value before that.
     pub before_edit: (u64, Vec<wavefront_graph::Value>),
+    /// The rule that each signal had before that edit, unless it is new.
+    pub former_rules: std::collections::BTreeMap<wavefront_graph::SignalId, definition::Rule>,
     pub news: News,
 }
 
