@@ -12,4 +12,4 @@
 
 **Test.** `a_refused_drain_asks_each_sink_for_one_commit_unless_that_was_long_ago`, and `scenarios/regressions/sinks-commit-in-turn-for-a-drain.toml`.
 
-At first all drains shared that round. So a second node's drain began beside a sink that had stopped committing, and waited for it. `storage/sink_loses_history_despite_the_guard EVENT=drain` showed that, and each node now has its own.
+At first all drains shared that round. So a second node's drain began beside a sink that had stopped committing, and waited for it. `storage/sink_loses_history_despite_the_guard EVENT=drain` showed that. A round for each node was not enough, since both drains had been refused together. So a drain that begins now ends all rounds.

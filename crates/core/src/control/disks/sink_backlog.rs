@@ -45,6 +45,11 @@ impl SinkBacklog {
         unowed_through < floor
     }
 
+    /// A drain writes all state again, so commits from before it make no room for the next.
+    pub fn on_drain(&mut self) {
+        self.drain_rounds.clear();
+    }
+
     /// Takes the waves up to which history must go for the state to fit once more, and for the log to grow at all.
     pub fn review(
         &mut self,
