@@ -57,6 +57,7 @@ Models that had written none of it judged by reading.
 | The latch's new update (seed 866) | An excuse. A reading without an end matches any end, so the old oracle was right. It is an open bug. |
 | A bill that succeeds another (seed 1007) | It rightly begins at 0. That late readings from before then count is an open bug, which the oracle follows. |
 | A scan that an edit overtakes | It may be refused only before its first page. The check now demands that. |
-| `facts` accepting two refusals by their text | Too loose, unless it checks their conditions. |
+| `facts` accepting two refusals by their text | Too loose. It now checks their conditions. |
+| A bill that was once circular may keep its error | Slightly loose, since a forgotten time counts as that too. It excuses no number. |
 | A late reading under a barred price | The old tests were right, and the error is a regression. It stays, since it ended wrong bills, and has a test that is expected to fail. |
 | The oracle's rule for seed 5143, and the juries' model | As strict as the promises. |

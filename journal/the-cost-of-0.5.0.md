@@ -18,4 +18,15 @@ These runs show no difference.
 
 The series is slower, probably since it [left the wave's job](readers-apart.md), and saves and restores its part.
 
+Both loads ran again in the same way once admission went by work, and jobs read pages ahead.
+
+| | 0.4.0 | `f63eac37` |
+|---|---|---|
+| The storm's p99, ms | 7.0, 6.5 and 6.8 | 7.2, 7.1 and 7.5 |
+| A reissue of spot prices, ns for a reading | 109, 126 and 109 | 97, 108 and 111 |
+| Corrections, µs each | 75, 86 and 75 | 73, 76 and 78 |
+| One bill's series of 30 days: p99, ms | 16, 10 and 19 | 41, 41 and 44 |
+
+So the storm's p99 is now about 0.4 ms higher. Which fix costs that was not measured.
+
 Users' prices and series under writes were not measured. Each file in [`bugs`](bugs) has the other costs of its fix.
