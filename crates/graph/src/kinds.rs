@@ -6,7 +6,7 @@ mod migration;
 mod rehearsal;
 
 pub use identity::{Code, check_code};
-pub(crate) use migration::Migration;
+pub(crate) use migration::{Migration, widening};
 
 use crate::author::ports::Port;
 use crate::guard::{self, Activity, watched};

@@ -62,6 +62,13 @@ pub trait ExactSum<N>: Clone + Default + PartialEq + Serialize + DeserializeOwne
     fn products(&self, each: impl FnMut(Scalar, Factor, bool));
 }
 
+/// A sum of ints as one of any type.
+pub(crate) fn widened<N: Number>(ints: &IntSum) -> N::Sum {
+    let mut sum = N::Sum::default();
+    ints.products(|value, factor, is_removal| sum.add_term(value, factor, is_removal));
+    sum
+}
+
 /// Values that add up to a sum of values, and no more of them than that had. Floats that overflow give none.
 pub(crate) fn parts<N: Number>(sum: N::Sum) -> impl Iterator<Item = N> {
     let mut rest = Some(sum);

@@ -4,7 +4,8 @@ use super::Setup;
 use crate::author::keyed::Keys;
 use crate::engine::{convert_state, only_record, refusal};
 use crate::guard::{Activity, isolate_for_a_writer, name_subject, on_signal, watched};
-use crate::{EditDate, Error, Graph, GraphError, KeySpace, Part, SignalId, SignalState, Value};
+use crate::kinds::{Conversion, widening};
+use crate::{Data, EditDate, Error, Graph, GraphError, KeySpace, Part, RuleSet, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -95,8 +96,26 @@ impl Graph {
         old.shape(namesake) == self.shape(id)
             || match self.is_source(id) {
                 true => old.is_source(namesake) && self.converts(id, old, namesake),
-                false => self.setup(id).migration_from(old.shape(namesake)).is_some(),
+                false => {
+                    self.setup(id).migration_from(old.shape(namesake)).is_some()
+                        && (self.rule_set() >= RuleSet::Five || !self.widens(id, old, namesake))
+                }
             }
+    }
+
+    /// Whether it is a standard reactor of floats, and its namesake in the `old` graph one of ints.
+    #[doc(hidden)]
+    pub fn widens(&self, id: SignalId, old: &Graph, namesake: SignalId) -> bool {
+        let is_standard = |graph: &Graph, id| !graph.is_source(id) && !graph.has_own_kind(id);
+        (old.value_type(namesake), self.value_type(id)) == (i64::TYPE, f64::TYPE)
+            && is_standard(old, namesake)
+            && is_standard(self, id)
+    }
+
+    /// For the values of the signal that this one `was`.
+    fn conversion(&self, id: SignalId, old: &Graph, was: SignalId) -> Option<Conversion> {
+        let migration = self.kinds.conversion(old.value_type(was), self.value_type(id)).cloned();
+        migration.or_else(|| self.widens(id, old, was).then(|| widening(f64::TYPE)))
     }
 
     /// The price of the `old` graph that this reactor replaces, and whose values in the waves it keeps for its readers.
@@ -116,10 +135,10 @@ impl Graph {
     }
 
     /// Whether a [migration](crate::Kinds::type_migration) converts the values of the signal that this one `was`, or it
-    /// now has keys, or keys of another type.
+    /// [widens](Self::widens), or now has keys, or keys of another type.
     pub fn converts(&self, id: SignalId, old: &Graph, was: SignalId) -> bool {
         let (id, was) = (self.visible(id), old.visible(was));
-        self.kinds.conversion(old.value_type(was), self.value_type(id)).is_some() || self.has_other_keys(id, old, was)
+        self.conversion(id, old, was).is_some() || self.has_other_keys(id, old, was)
     }
 
     fn has_other_keys(&self, id: SignalId, old: &Graph, was: SignalId) -> bool {
@@ -131,8 +150,10 @@ impl Graph {
         if self.has_other_keys(id, old, was) && !value.is_error() {
             return Ok(Keys::no_change());
         }
-        let conversion = self.kinds.conversion(old.value_type(was), self.value_type(id)).filter(|_| !value.is_error());
-        let Some(convert) = conversion.cloned() else { return Ok(value) };
+        let Some(convert) = self.conversion(id, old, was).filter(|_| !value.is_error()) else { return Ok(value) };
+        if self.widens(id, old, was) {
+            return convert(&value).map_err(|error| self.failed_conversion(id, &error));
+        }
         let name = self.value_type(id).name();
         let converted = isolate_for_a_writer(move || {
             name_subject("the migration to type", name);
@@ -153,11 +174,9 @@ impl Graph {
             return self.carry_part(part.signal, old, old.visible(was), state);
         }
         let SignalState { value, mut state, outputs, mut chunks } = state;
-        if let Some(convert) =
-            self.kinds.conversion(old.value_type(was), self.value_type(id)).filter(|_| !state.is_empty())
-        {
+        if let Some(convert) = self.conversion(id, old, was).filter(|_| !state.is_empty()) {
             crate::chunk::set_chunk_bytes(self.kinds.chunk_bytes());
-            let converted = || watched(Activity::State, || convert_state(old, was, &state, &chunks, &**convert));
+            let converted = || watched(Activity::State, || convert_state(old, was, &state, &chunks, &*convert));
             (state, chunks) = on_signal(id, converted).map_err(|error| self.failed_conversion(id, &error))?;
         }
         Ok(SignalState { value: self.carry_value(id, old, was, value)?, state, outputs, chunks })
@@ -170,11 +189,10 @@ impl Graph {
         was: SignalId,
         part: SignalState,
     ) -> Result<SignalState, GraphError> {
-        let conversion = self.kinds.conversion(old.value_type(was), self.value_type(id));
+        let conversion = self.conversion(id, old, was);
         let Some(convert) = conversion.filter(|_| !part.state.is_empty()) else { return Ok(part) };
         crate::chunk::set_chunk_bytes(self.kinds.chunk_bytes());
-        let converted =
-            || watched(Activity::State, || crate::keys::convert_part(&part, self.is_source(id), &**convert));
+        let converted = || watched(Activity::State, || crate::keys::convert_part(&part, self.is_source(id), &*convert));
         let (state, chunks) = on_signal(id, converted).map_err(|error| self.failed_conversion(id, &error))?;
         Ok(SignalState { state, chunks, ..part })
     }

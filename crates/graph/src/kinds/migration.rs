@@ -57,7 +57,7 @@ impl Kinds {
     fn conversion_or_refusal(&self, old: ValueType, new: ValueType) -> Conversion {
         match self.conversion(old, new) {
             Some(conversion) => conversion.clone(),
-            None if old.feeds(new) => Arc::new(move |value| new.admit(Value::Int(i64::from_value(value)?))),
+            None if old.feeds(new) => widening(new),
             None => refusal(format!(
                 "it holds values of type {}, and no type_migration makes {} of them",
                 old.name(),
@@ -65,6 +65,11 @@ impl Kinds {
             )),
         }
     }
+}
+
+/// Of bools and ints, to a type that they feed.
+pub(crate) fn widening(new: ValueType) -> Conversion {
+    Arc::new(move |value| new.admit(Value::Int(i64::from_value(value)?)))
 }
 
 /// Fails only if there is something to convert.

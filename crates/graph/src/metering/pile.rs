@@ -2,6 +2,7 @@
 
 use super::QUARTER_HOUR_MS;
 use super::piece::{Arrival, Piece};
+use crate::exact::widened;
 use crate::{ExactSum, Number, Table};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -148,6 +149,17 @@ impl<N: Number> Pile<N> {
         pieces.extend(self.spans.range((from_ms, 0)..).filter_map(|(_, span)| span.clip(from_ms..u64::MAX)));
         pieces.sort_by_key(|piece| piece.from_ms);
         pieces
+    }
+}
+
+impl Pile<i64> {
+    pub fn widened<N: Number>(self) -> Pile<N> {
+        let widen = |Lump { sum, length_ms, arrival }| Lump { sum: widened::<N>(&sum), length_ms, arrival };
+        Pile {
+            points: self.points.iter().map(|(place, point)| (place, widen(point))).collect(),
+            spans: self.spans,
+            lumps: self.lumps.iter().map(|(start_ms, lump)| (start_ms, widen(lump))).collect(),
+        }
     }
 }
 

@@ -91,6 +91,13 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
     }
 }
 
+impl Bill {
+    pub(super) fn widened<P: Fallback<f64>>(self) -> Result<Bill<f64, P>> {
+        let legacy = self.legacy.map(|legacy| legacy.widened()).transpose()?;
+        Ok(Bill { account: self.account.widened(), legacy, ..Bill::default() })
+    }
+}
+
 impl<N: Number, P: Fallback<N>> Bill<N, P> {
     /// Whether it has been restored must not decide how it works. An edit's wave always goes by the dates.
     #[inline(never)]

@@ -109,6 +109,8 @@ fn with_billing(kinds: Kinds) -> Kinds {
     with_both_forms!(kinds, "bill" => Bill, "tariff" => Tariff, "close" => Close, "so_far" => SoFar, "invoice" => Invoices)
         .overload::<Bill<i64, FallbackPrice<i64>>>("bill")
         .overload::<Bill<f64, FallbackPrice<f64>>>("bill")
+        .migration(Bill::widened::<()>)
+        .migration(Bill::widened::<FallbackPrice<f64>>)
         .overload::<Tariff<i64, HolidayTariff<i64>>>("tariff")
         .overload::<Tariff<f64, HolidayTariff<f64>>>("tariff")
         .overload::<Close<i64, SettlingParams>>("close")

@@ -1,7 +1,6 @@
 //! Keeps the facts from wave to wave, and tells what a wave has changed of a sum over them.
 
 use super::keyed::limits_of;
-use super::number::Number;
 use super::revised::Scope;
 use super::rules::definition::Definition;
 use super::rules::edits::EditDate;
@@ -112,14 +111,9 @@ impl Books {
             }
         }
         // A total that replaces another goes on with its wirings.
-        let (forebears, mut heirs) = (successions(old, &self.facts, new, date.from_ms.is_some()), heirs.to_vec());
+        let (forebears, mut heirs) = (successions(old, &self.facts, new), heirs.to_vec());
         for (&id, was) in &forebears {
-            let mut total = Number::ZERO;
-            if !old.rests_on_keys(*was) {
-                self.facts.growth(*was, Stretch::ALL, &|_| NEVER, &mut |part| total += part.value);
-            }
-            let definition = &mut self.facts.definitions[was.index()];
-            (heirs[was.index()], definition.was_lost, definition.inherited) = (Some(id), true, Some(total));
+            (heirs[was.index()], self.facts.definitions[was.index()].was_lost) = (Some(id), true);
         }
         // What a removed running total has given stays, so it goes on with copies of the facts that it had.
         let mut copies = BTreeMap::new();

@@ -7,10 +7,10 @@ use super::rules::definition::{Definition, Listing, Role};
 use super::rules::edits::EditDate;
 use super::rules::time::{Moment, Onset};
 use super::{Memory, Oracle, edited_engine};
-use wavefront_graph::{Edit, Graph, RuleSet, SignalId, WaveTime};
+use wavefront_graph::{Edit, Graph, RuleSet, SignalId, Value, WaveTime};
 
 impl Oracle {
-    /// Puts an edit in force from this wave on, which is the next. Gives the signals that start without a state, rising.
+    /// Puts an edit in force from this wave on, which is the next. Gives the signals that start afresh or in floats, rising.
     /// After an error, such as the refusal that a cluster would give, nothing has changed.
     pub fn edit(
         &mut self,
@@ -26,7 +26,7 @@ impl Oracle {
         let (old, new) = (self.state.graph.clone(), edited.graph().clone());
         let mut heirs = vec![None; old.len()];
         for (id, was) in new.ids().filter_map(|id| Some((id, new.predecessor(id, &old)?))) {
-            if new.converts(id, &old, was) {
+            if new.converts(id, &old, was) && !new.widens(id, &old, was) {
                 return Err(format!("the oracle cannot follow the migration of the type of {:?}", new.name(id)));
             }
             heirs[was.index()] = Some(id);
@@ -83,7 +83,7 @@ impl Oracle {
         (self.state.graph, self.state.doubts, self.state.error_count) = (new.clone(), doubts, 0);
         self.state.hear(witness);
         self.carry_models(&old, Moment::of_wave(wave, time));
-        Ok(new.ids().filter(|&id| new.predecessor(id, &old).is_none()).collect())
+        Ok(new.ids().filter(|&id| new.predecessor(id, &old).is_none_or(|was| new.widens(id, &old, was))).collect())
     }
 
     /// A cluster may refuse an edit that is dated before this time, as one that needs what it has forgotten.
@@ -107,7 +107,10 @@ impl Oracle {
                 self.models.extend(self.state.start(id));
                 continue;
             };
-            self.state.push(values[was.index()].clone());
+            self.state.push(match values[was.index()].clone() {
+                Value::Int(int) if new.widens(id, old, was) => Value::Float(int as f64),
+                value => value,
+            });
             if !new.is_source(id) {
                 let mut model = Model::new(&new, id, &self.state.memory);
                 model.inherit(std::mem::replace(&mut models[was.index() - old.source_count()], Model::Witnessed), now);

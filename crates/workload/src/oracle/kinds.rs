@@ -232,7 +232,6 @@ impl Model {
             (Self::Total { total, reach_ms }, Memory::Facts(books)) => {
                 **total = if books.is_afresh { Number::ZERO } else { **total };
                 let (definition, mut has_dated) = (&books.facts.definitions[view.id.index()], false);
-                let inherited = definition.inherited.filter(|_| !view.is_start);
                 if !view.is_start {
                     books.new_growth(view.id, reach_ms, &|_| NEVER, |part| {
                         **total += part.value;
@@ -241,7 +240,7 @@ impl Model {
                 }
                 match view.doubt.prices_own_reading && has_dated && !books.is_afresh {
                     true => Verdict::Fails,
-                    false => view.unless_failed(definition.price.iter().len(), **total - inherited.unwrap_or_default()),
+                    false => view.unless_failed(definition.price.iter().len(), **total),
                 }
             }
             (Self::Tariff(tariff), _) => {

@@ -11,13 +11,13 @@ use wavefront_graph::{Graph, RuleSet, SignalId};
 type Edition<'a> = (&'a Graph, &'a [Definition]);
 
 /// Each such signal of the new graph, with the one that it replaces. The facts are those before the edit.
-pub fn successions(old: &Graph, facts: &Facts, new: &Graph, is_dated: bool) -> BTreeMap<SignalId, SignalId> {
+pub fn successions(old: &Graph, facts: &Facts, new: &Graph) -> BTreeMap<SignalId, SignalId> {
     let (fresh, mut found, mut read) = (Books::new(new).facts, BTreeMap::new(), BTreeSet::new());
     let (before, after) = ((old, &facts.definitions[..]), (new, &fresh.definitions[..]));
     for id in new.ids().rev().filter(|_| new.rule_set() >= RuleSet::Five) {
         let Some(was) = old.find(new.name(id)) else { continue };
         if new.predecessor(id, old).is_none() {
-            if !(read.contains(&was) && is_alike((before, was), (after, id), is_dated)) {
+            if !(read.contains(&was) && is_alike((before, was), (after, id))) {
                 continue;
             }
             found.insert(id, was);
@@ -29,13 +29,12 @@ pub fn successions(old: &Graph, facts: &Facts, new: &Graph, is_dated: bool) -> B
     found
 }
 
-fn is_alike(((old, olds), was): (Edition, SignalId), ((new, news), id): (Edition, SignalId), is_dated: bool) -> bool {
+fn is_alike(((old, olds), was): (Edition, SignalId), ((new, news), id): (Edition, SignalId)) -> bool {
     let (before, after) = (&olds[was.index()], &news[id.index()]);
     let relay = before.role == Role::Relays && after.role == Role::Relays;
     let are_kin = match (standard_kind(old, was), standard_kind(new, id)) {
         ("linear", "sum") if after.is_float => false,
         ("sum" | "linear", "sum" | "linear") => relay && (before.is_float || !before.divides()),
-        ("bill", "bill") => !is_dated,
         kinds => kinds == ("lookup", "lookup"),
     };
     let is_plain = |meter: SignalId| meter.index() < old.len() && old.per(meter).is_none();

@@ -73,7 +73,7 @@ impl<'a> Amending<'a> {
         };
         let zones = old.dates.annals.zones.clone().into_iter().chain(old.zones.clone());
         let zones = zones.filter(|(name, _)| !new.zones.contains_key(name)).collect();
-        let forebears = new.forebears(old, namesakes, from_ms);
+        let forebears = new.forebears(old, namesakes);
         let successors = forebears.iter().map(|(&id, &was)| (was, id)).collect();
         let is_new = |id: SignalId| predecessors[id.index()].is_none() && !forebears.contains_key(&id);
         let handovers = new.handovers_after(old, from_ms, is_new);

@@ -5,20 +5,15 @@
 //! Where it cannot, the edit is refused.
 
 use crate::error::excerpt;
-use crate::{Data, Dated, ExactSum, Feed, Graph, GraphError, IntSum, RuleSet, SignalId, Sort};
+use crate::{Data, ExactSum, Feed, Graph, GraphError, IntSum, RuleSet, SignalId, Sort};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Graph {
-    /// Each such signal with its forebear in the `old` graph, for an edit of that date.
+    /// Each such signal with its forebear in the `old` graph.
     #[doc(hidden)]
-    pub fn forebears(
-        &self,
-        old: &Graph,
-        namesakes: &[Option<SignalId>],
-        from_ms: Option<u64>,
-    ) -> BTreeMap<SignalId, SignalId> {
+    pub fn forebears(&self, old: &Graph, namesakes: &[Option<SignalId>]) -> BTreeMap<SignalId, SignalId> {
         let pairs = self.ids().zip(namesakes).rev().filter_map(|(id, &was)| Some((id, was?)));
-        let mut found = BTreeMap::from_iter(pairs.clone().filter(|&(id, was)| self.can_succeed(id, old, was, from_ms)));
+        let mut found = BTreeMap::from_iter(pairs.clone().filter(|&(id, was)| self.can_succeed(id, old, was)));
         let (first, mut needed) = (found.keys().next().copied(), BTreeSet::<SignalId>::new());
         for (id, was) in pairs.take_while(|&(id, _)| first.is_some_and(|first| first <= id)) {
             if !needed.contains(&was) {
@@ -35,13 +30,9 @@ impl Graph {
     }
 
     /// Whether it replaces that signal, and would make the same amounts or prices of the same wirings.
-    fn can_succeed(&self, id: SignalId, old: &Graph, was: SignalId, from_ms: Option<u64>) -> bool {
-        // A bill that begins at 0 has nothing to take back for a date.
-        let sort = |graph: &Graph, id| {
-            let passes_on = !graph.is_source(id) && graph.is_total(id) && !graph.has_own_kind(id);
-            let is_bill = || from_ms.is_none() && graph.read_over_time(id).next().is_some();
-            let sort = passes_on.then(|| graph.setup(id).kind.traits.sort).filter(|_| !graph.gathers(id))?;
-            (sort == Sort::Relaying || is_bill()).then(|| (sort, graph.has_increments(id)))
+    fn can_succeed(&self, id: SignalId, old: &Graph, was: SignalId) -> bool {
+        let relays = |graph: &Graph, id| {
+            graph.is_fed(id) && graph.setup(id).kind.traits.sort == Sort::Relaying && !graph.gathers(id)
         };
         // Only a kind with weights rounds products of floats.
         let weighs = |graph: &Graph, id| graph.setup(id).kind.traits.weights.is_some();
@@ -49,7 +40,7 @@ impl Graph {
             && !self.inherits(id, old, was)
             && self.is_parted_like(id, old, was)
             && [old.value_type(was), f64::TYPE].contains(&self.value_type(id))
-            && (sort(self, id).is_some_and(|own| Some(own) == sort(old, was))
+            && ((relays(self, id) && relays(old, was) && self.has_increments(id) == old.has_increments(was))
                 || (self.looks_up(id) && old.looks_up(was)))
             && !old.divides(was)
             && !old.shares_plain_amounts(was)
@@ -92,7 +83,7 @@ impl Graph {
             let problem = format!("{problem}: keep it, and rewire its readers to a new signal under another name");
             Err(GraphError::about(self.role(id), self.name(id), problem))
         };
-        for (reader, was) in self.dropped_inputs(old).filter(|(_, was)| is_used(was) && old.is_fed(*was)) {
+        for (reader, was) in self.dropped_inputs().filter(|(_, was)| is_used(was) && old.is_fed(*was)) {
             if let Some(id) = self.find(old.name(was))
                 && old.find(self.name(reader)).is_some_and(|reader| old.feed(reader, was) == Feed::Amounts)
                 && self.keeps_a_source_of(old, was, &mut without_sources)
@@ -102,22 +93,46 @@ impl Graph {
                 return refuse(id, &format!("once it is replaced, late readings would not reach {keeper:?}"));
             }
         }
+        for (reader, was) in self.starved_readers(old).filter(|(_, was)| is_used(was)) {
+            if let Some((id, keeper)) = self.find(old.name(was)).zip(self.keeper(old, reader, &mut without_keepers)) {
+                let keeper = excerpt(self.name(keeper));
+                return refuse(id, &format!("with these inputs it would pass no late readings on to {keeper:?}"));
+            }
+        }
         let unsummed = self.unsummed_dividers(old).find(|(_, was)| is_used(was));
         unsummed.map_or(Ok(()), |(id, _)| refuse(id, "a divisor needs the sum of its amounts, which no `sum` keeps"))
     }
 
-    /// The signals of the `old` graph that the edit removes or replaces, each after a reader that stays.
-    pub(super) fn dropped_inputs(&self, old: &Graph) -> impl Iterator<Item = (SignalId, SignalId)> {
+    /// The signals of the old graph that the edit removes or replaces, each after a reader that stays.
+    pub(super) fn dropped_inputs(&self) -> impl Iterator<Item = (SignalId, SignalId)> {
         let amendments = self.dates.annals.amendments.iter();
-        let noted = amendments.flat_map(|(&reader, it)| it.removed.iter().map(move |&(was, _)| (reader, was)));
-        // A sum that becomes a level has no wirings left to amend.
-        let sums = old.reactors_of(Sort::Relaying).into_iter().filter(move |&sum| old.is_fed(sum));
-        let levels = sums.filter_map(move |sum| {
-            let id = self.find(old.name(sum))?;
-            (!self.has_dated_wiring(id) && self.inherits(id, old, sum)).then_some((id, sum))
+        amendments.flat_map(|(&reader, it)| it.removed.iter().map(move |&(was, _)| (reader, was)))
+    }
+
+    /// The totals of the `old` graph that stay but become levels or lose their increments, each after a reader that
+    /// stays and has had their amounts.
+    pub(super) fn starved_readers(&self, old: &Graph) -> impl Iterator<Item = (SignalId, SignalId)> {
+        let changeable = [Sort::Relaying, Sort::Level].into_iter().flat_map(move |sort| old.reactors_of(sort));
+        let weakened = changeable.filter(move |&was| old.is_total(was)).filter_map(move |was| {
+            let id = self.find(old.name(was))?;
+            let is_weaker = !self.is_total(id) || (old.has_increments(was) && !self.has_increments(id));
+            (is_weaker && self.inherits(id, old, was)).then_some((id, was))
         });
-        let inputs = levels.flat_map(move |(id, sum)| old.meters(sum).chain(old.reseated(sum)).map(move |it| (id, it)));
-        noted.chain(inputs.filter(move |&(_, was)| !self.has_heir_of(old, was)))
+        weakened.flat_map(move |(id, was)| {
+            let readers = self.readers_going_on(old, was).into_iter();
+            readers.filter(move |&reader| self.feed(reader, id) != Feed::Amounts).map(move |reader| (reader, was))
+        })
+    }
+
+    /// The reactors that go on with the past of those which have had the amounts of an `old` signal.
+    fn readers_going_on(&self, old: &Graph, was: SignalId) -> Vec<SignalId> {
+        let is_wired = |reader| old.dated().wires(reader).iter().any(|wire| wire.input == was);
+        let was_fed = |&it: &SignalId| old.feed(it, was) == Feed::Amounts && is_wired(it);
+        let going_on = |reader| {
+            let has_its_past = |&it: &_| self.inherits(it, old, reader) || self.can_succeed(it, old, reader);
+            self.find(old.name(reader)).filter(has_its_past)
+        };
+        old.readers(was).iter().copied().filter(was_fed).filter_map(going_on).collect()
     }
 
     /// Whether some source stays on which the amounts of an `old` signal rest.
@@ -136,18 +151,7 @@ impl Graph {
 
     /// The reactor, or one to which it has relayed, whose state has the amounts that it got before the latest edit.
     fn keeper(&self, old: &Graph, reactor: SignalId, without: &mut BTreeSet<SignalId>) -> Option<SignalId> {
-        let readers = |id| {
-            let Some(was) = old.find(self.name(id)) else { return Vec::new() };
-            let is_wired = |dated: Dated, reader, input| dated.wires(reader).iter().any(|wire| wire.input == input);
-            let was_fed = |&it: &SignalId| old.feed(it, was) == Feed::Amounts && is_wired(old.dated(), it, was);
-            let going_on = |reader| {
-                let has_its_past = |&it: &_| {
-                    self.inherits(it, old, reader) || self.can_succeed(it, old, reader, self.edited_from_ms())
-                };
-                self.find(old.name(reader)).filter(has_its_past)
-            };
-            Vec::from_iter(old.readers(was).iter().copied().filter(was_fed).filter_map(going_on))
-        };
+        let readers = |id| old.find(self.name(id)).map_or(Vec::new(), |was| self.readers_going_on(old, was));
         let keeps = |id| {
             let is_group = self.gathers(id) && self.space(id).is_some();
             self.has_dated_wiring(id) && (self.setup(id).kind.traits.sort != Sort::Relaying || is_group)

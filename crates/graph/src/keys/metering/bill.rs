@@ -10,10 +10,13 @@ use super::pull::{ALWAYS, join};
 use super::waiting::{Waiting, kept_waiting};
 use super::{Bounds, Grain, Intake, Sought, Teller};
 use crate::engine::widen;
+use crate::exact::widened;
 use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
+use crate::kinds::Kind;
 use crate::metering::piece::Piece;
 use crate::metering::pile::Pile;
 use crate::metering::prices::{Barred, Price, Schedule, UnitCost, Version, barred, parts};
+use crate::standard::Bill;
 use crate::store::Lost;
 use crate::{Error, ExactSum, Number, Result, RuleSet, SignalId, Value};
 use serde::{Deserialize, Serialize};
@@ -272,6 +275,22 @@ impl<N: Number> Operator for KeyedBill<N> {
         Reach::Parts(parts.filter(|&(_, &until_ms)| until_ms > self.moved_ms).map(|(index, _)| index).collect())
     }
 
+    /// Only a bill of ints migrates to a bill.
+    fn migrate(&self, kind_hash: u32, state: &[u8]) -> Result<Accounts<N>> {
+        if kind_hash != Kind::new::<Bill>("bill").hash() {
+            return Err(Error::new("it is that of another kind"));
+        }
+        let Accounts::<i64> { all: ints, until_ms, awaited, doubts, unknown, waiting } = postcard::from_bytes(state)?;
+        let mut all = KeyMap::default();
+        for (key, Account { owed, times }) in ints.iter() {
+            all.insert(key, Account { owed: widened::<N>(owed), times: times.clone() });
+        }
+        let widen = |(key, Unknown::<i64> { priceless, lost_ms, doubted, held })| {
+            (key, Unknown { priceless: priceless.widened(), lost_ms, doubted, held })
+        };
+        Ok(Accounts { all, until_ms, awaited, doubts, unknown: unknown.into_iter().map(widen).collect(), waiting })
+    }
+
     fn prefetch(&self, accounts: &Accounts<N>, part: PartView, shown: &KeyMap<Value>) {
         let (Setup { intake, grain, .. }, plans) = self.setup.as_ref().expect("the wave has begun");
         let keys = intake.run_keys(part);
@@ -323,23 +342,6 @@ impl<N: Number> Operator for KeyedBill<N> {
         let remaining = intake.skim(part, |run| charge(run).is_some());
         intake.each_key(part, remaining, shown, more, |mut news| {
             let (key, account) = (news.key, accounts.all.entry(news.key));
-            if intake.succeeds(part) {
-                // It finds out which amounts its readers have had, and which of those they doubt.
-                pulled.clear();
-                let sought = Sought { part, key, times: ALWAYS, bounds: None };
-                let lost = intake.puller.pull_inputs(intake.id, Version::Former, &sought, &mut pulled);
-                let times = doubts_of(&lost, wave).map(|doubt| doubt.window()).chain([pulled.times()]);
-                times.for_each(|times| account.reach(times, &mut accounts.until_ms));
-                pulled.undo();
-                pulled.extend(news.amounts);
-                pulled.undo();
-                grain.with_bounds(wave, key, |bounds| {
-                    let mut charging = costs.charging(&wave, key, Teller::<N>::new(key, bounds, &mut untold));
-                    charging.charge(&pulled, Version::Former);
-                    accounts.awaited.add_sum(key, charging.unpriced.awaited);
-                });
-                accounts.doubts.add(key, &pulled.doubts);
-            }
             intake.rewire(part, None, &mut news);
             account.reach(news.amounts.times(), &mut accounts.until_ms);
             untold.clear();

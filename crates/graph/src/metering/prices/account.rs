@@ -98,6 +98,18 @@ pub(crate) fn priced(piece: &Piece, price: Price, is_exact: bool) -> impl Iterat
     })
 }
 
+impl Account<i64> {
+    pub fn widened(self) -> Account<f64> {
+        let Self { owed, dated_until_ms, stranded_until_ms, unpriced } = self;
+        let unpriced = unpriced.map(|ints| {
+            let Unpriced { waiting, waiting_dates, priceless, unknown_ms, holding, error } = *ints;
+            let (waiting, priceless) = (waiting.widened(), priceless.widened());
+            Box::new(Unpriced { waiting, waiting_dates, priceless, unknown_ms, holding, error })
+        });
+        Account { owed: crate::exact::widened::<f64>(&owed), dated_until_ms, stranded_until_ms, unpriced }
+    }
+}
+
 impl<N: Number> Account<N> {
     /// Whether a price that changes only from this wave on leaves it as it is.
     #[inline]

@@ -70,13 +70,20 @@ fn a_lookup_goes_by_a_list_or_by_another_space_as_it_did_on_the_date() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
-fn a_late_reading_reaches_the_reader_of_a_sum_that_is_rewired_into_a_level() {
-    let mut rig = meters(&[each("level", "max", &["group_of"]), per("meter", daily("days", "net"))]);
-    let rewire = json!([{"name": "days", "replace": {"net": "used"}}, {"name": "net", "add": ["level"]}]);
-    if rig.edit(json!({"rewire": rewire}), None, NOW + 1).is_ok() {
-        rig.wave(NOW + 1).write("dial", 7, 1140, Some(THEN + DAY)).wave(NOW + 2);
-        assert_ne!(days(&rig, "days", Some(7))[0], 100, "an open bug");
+fn no_rewiring_cuts_a_former_reader_off_from_late_readings() {
+    let readers = [per("meter", daily("it", "net")), each("it", "bill", &["price", "net"])];
+    let inputs = [each("more", "max", &["group_of"]), each("more", "total", &["group_of"])];
+    for (reader, input) in itertools::iproduct!(readers, inputs) {
+        let still_gets_amounts = reader["kind"] == "close" && input["kind"] == "total";
+        let mut rig = meters(&[price(1), input, reader]);
+        edit(&mut rig, json!({"rewire": [{"name": "it", "replace": {"net": "used"}}]}), NOW + 1);
+        let rewiring = json!({"rewire": [{"name": "net", "add": ["more"]}]});
+        if still_gets_amounts {
+            edit(&mut rig, rewiring, NOW + 2).write("dial", 7, 1140, Some(THEN + DAY)).wave(NOW + 3);
+            assert_eq!(days(&rig, "it", Some(7))[0], 140);
+        } else {
+            assert_refused(&mut rig, rewiring);
+        }
     }
 }
 
@@ -247,7 +254,6 @@ fn a_series_has_an_undated_amount_where_the_clocks_stood() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_bill_that_has_come_to_floats_shows_the_same_whenever_a_reading_came() {
     let shown = [false, true].map(|is_late| {
         let flat = reactor("flat", "tariff", &[], json!({"zone": "UTC", "price": 30}));
@@ -256,7 +262,33 @@ fn a_bill_that_has_come_to_floats_shows_the_same_whenever_a_reading_came() {
         edit(&mut rig, json!({"retune": [{"name": "flat", "params": {"price": 30.5}}]}), NOW + 1);
         rig.write("dial", 7, 1140, Some(THEN + 2 * DAY)).wave(NOW + 2).json("bill")
     });
-    assert_eq!(shown[0], shown[1], "an open bug");
+    assert_eq!(shown, [json!({"7": 4200.0}), json!({"7": 4200.0})]);
+}
+
+#[test]
+fn a_bill_keeps_what_it_owes_and_what_waits_when_it_comes_to_floats() {
+    let gross = |weight: Json| reactor("gross", "linear", &["spot"], json!({"weights": [weight]}));
+    for (space, from_ms) in itertools::iproduct!([None, Some("meter")], [None, Some(THEN + DAY)]) {
+        let mut own = [json!({"name": "volume"}), reactor("bill", "bill", &["gross", "volume"], Json::Null)];
+        own.iter_mut().for_each(|signal| signal["per"] = json!(space));
+        let shown = [false, true].map(|is_late| {
+            let spot = json!({"name": "spot", "starts_empty": true});
+            let mut rig = KeyedRig::new(&[&own[..], &[spot, gross(2.into())]].concat());
+            (!is_late).then(|| rig.write("spot", 0, 5, Some(THEN)));
+            rig.series("volume", 7, THEN, DAY, &[100, 40]).wave(NOW);
+            rig.edit(json!({"reactors": [gross(2.5.into())]}), from_ms, NOW + 1).unwrap().wave(NOW + 1);
+            let bill = rig.write("spot", 0, 5, Some(THEN)).write("volume", 7, 1, None).wave(NOW + 2).json("bill");
+            bill.get("7").unwrap_or(&bill).clone()
+        });
+        assert_eq!(shown, [if from_ms.is_some() { 1512.5 } else { 1412.5 }; 2], "{space:?}");
+    }
+}
+
+#[test]
+fn version_4_begins_a_bill_of_floats_at_0() {
+    let mut rig = meters_under(RuleSet::Four, &[price(3), each("bill", "bill", &["price", "used"])]);
+    let fallback = json!({"retune": [{"name": "bill", "params": {"fallback_price": 0.5}}]});
+    assert_eq!(edit(&mut rig, fallback, NOW + 1).json("bill"), json!({"7": 0.0}));
 }
 
 #[test]

@@ -23,7 +23,6 @@ pub use amounts::{Share, Walk};
 pub use retention::limits_of;
 
 use super::doubts::Doubt;
-use super::number::Number;
 use super::rules::Facts;
 use super::rules::time::{Moment, NEVER, Onset};
 use retention::Retention;
@@ -61,8 +60,6 @@ pub struct KeyJudge {
     memo: Memo,
     twins: Twins,
     statements: BTreeMap<(SignalId, u64), Statements>,
-    /// What each key had come to in the total that a signal has replaced.
-    inherited: BTreeMap<(SignalId, u64), Number>,
     /// By space, the keys that have been written to or grouped into.
     keys: BTreeMap<String, BTreeSet<u64>>,
     /// Those of all spaces together.
@@ -136,13 +133,6 @@ impl KeyJudge {
         let carried = std::mem::take(&mut self.statements).into_iter();
         self.statements = carried.filter_map(|((was, key), it)| Some(((*heirs.get(&was)?, key), it))).collect();
         self.quarantined = self.quarantined.iter().filter_map(|(was, key)| Some((*heirs.get(was)?, *key))).collect();
-        self.inherited =
-            self.inherited.iter().filter_map(|((was, key), it)| Some(((*heirs.get(was)?, *key), *it))).collect();
-        for (was, id) in
-            old.ids().filter(|was| !heirs.contains_key(was)).filter_map(|was| Some((was, new.find(old.name(was))?)))
-        {
-            self.inherited.extend(self.memo.totals(was).map(|(key, total)| ((id, key), total)));
-        }
         self.twins.carry(old, new);
         self.memo = Memo::default();
     }

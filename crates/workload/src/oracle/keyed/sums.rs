@@ -108,11 +108,6 @@ impl Memo {
         }
     }
 
-    /// By key, what a running total has come to by the last call of [`Self::sums`].
-    pub fn totals(&self, id: SignalId) -> impl Iterator<Item = (u64, Number)> {
-        self.0.get(&id).into_iter().flat_map(|(_, known)| known).map(|(&key, it)| (key, it.whole.amount(NEVER)))
-    }
-
     /// Also tells whether they may differ from those of the last call.
     pub fn sums(&mut self, scene: Scene, members: &BTreeSet<u64>, id: SignalId, key: u64) -> (&Sums, bool) {
         let (basis, known) = self.0.entry(id).or_insert_with(|| {

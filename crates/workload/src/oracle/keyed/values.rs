@@ -188,7 +188,7 @@ impl KeyJudge {
             let statements = self.statements.entry((id, key)).or_default();
             return statements.follow(scene, id, (sums, are_new), shown);
         }
-        let (end_ms, inherited) = (sums.present_ms, definition.inherited.and(self.inherited.get(&(id, key)).copied()));
+        let end_ms = sums.present_ms;
         // An amount without a price spoils only its own group and period.
         let is_dated = definition.role != Role::Adds;
         let spoils = |value: &Value| value.is_error() && !(is_dated && says(value, "no price"));
@@ -198,7 +198,7 @@ impl KeyJudge {
                 Right::Open
             }
             _ if sums.unpriced.contains(&end_ms) => Right::Fails("one of its amounts has no price"),
-            _ => Right::Comes(sums.amount(end_ms) - inherited.unwrap_or_default()),
+            _ => Right::Comes(sums.amount(end_ms)),
         };
         right.check(shown.or(Some(&Value::Int(0))))
     }

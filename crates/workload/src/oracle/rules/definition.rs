@@ -18,8 +18,6 @@ pub struct Definition {
     pub is_float: bool,
     /// What a running total of ints shows before any amount, by the latest graph.
     pub start: Number,
-    /// If it goes on with the amounts of a total that it has replaced, what that had come to. A bill begins at 0 anyway.
-    pub inherited: Option<Number>,
     /// Some reactor has lost it as an input.
     pub was_lost: bool,
     /// At the latest edit, a cluster took it for used since it may lack some of its amounts.

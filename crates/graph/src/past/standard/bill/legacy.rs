@@ -7,7 +7,7 @@ use super::{Bill, Entry, Ledger};
 use crate::metering::piece::{Arrival, Piece};
 use crate::metering::prices::{Account, Price, Version, When};
 use crate::past::history::InheritedPrice;
-use crate::{History, Number, Result};
+use crate::{Error, History, Number, Result};
 use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -18,6 +18,15 @@ pub(crate) struct Legacy<N: Number> {
     prices: History,
     until_ms: u64,
     amounts: OldAmounts,
+}
+
+impl Legacy<i64> {
+    pub fn widened(self) -> Result<Box<Legacy<f64>>> {
+        let Self { old: None, prices, until_ms, amounts } = self else {
+            return Err(Error::new("it has not run since the upgrade"));
+        };
+        Ok(Box::new(Legacy { old: None, prices, until_ms, amounts }))
+    }
 }
 
 impl<N: Number> Legacy<N> {
