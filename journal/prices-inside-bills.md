@@ -38,6 +38,17 @@ A barred time may have been an error, whose amounts took the next good price. So
 
 A quarantined price is an error from its wave on. The bar carries that wave's time, since the values that a keyed price showed are gone once it is replaced.
 
+## Times that the waves have shown
+Holding every amount made a bill unknown where 0.4.0 was right: a late reading for a time at which the price had shown a sound value.
+
+| | |
+|---|---|
+| Take the shown value | It is wrong after a back-dated edit or a withdrawal, and for a price that reads the time. |
+| Record with each value its inputs, and whether it read the time | Every price would pay in every wave, and its parts may run in other cells. |
+| **Run it again, and take the result if it equals the shown one** | Chosen. The run makes it right, and the copies had agreed on the shown one. |
+
+Only undated inputs are tried, since the price has run on those, and a dated one is the likely cause of its bar. A failure there gets its own mark, so that costs can still be taken back.
+
 ## What is left
 - A bill that shows an error hides what it charges from the ballot. If its copies' states then differ, the bill itself is quarantined, as nothing tells which state is right.
 - An account holds 4,096 amounts. Past that, or if held amounts expire, or if dated ones of a plain bill were waiting when the bar came, it needs a `fallback_price` even with a new price.

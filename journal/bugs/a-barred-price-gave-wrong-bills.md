@@ -6,6 +6,6 @@
 
 **Fix.** [Amounts are held, and billed ones are taken back at their own price](../prices-inside-bills.md#what-a-barred-price-is-worth). Version 4 is unchanged.
 
-**Cost.** Where the shown value happened to be right, the bill is now unknown until it gets a new price. A `fallback_price` waits for that too.
+**Cost.** The bill is unknown until it gets a new price, unless [a new run confirms the shown value](a-barred-price-hid-its-sound-past.md). A `fallback_price` waits for that too.
 
 **Test.** `barred_prices` in the graph crate draws readings, edits and bars against a twin without bars.

@@ -242,9 +242,9 @@ fn a_faulty_price_costs_its_bill_nothing(fault: i64) {
         let saved = |(status, receipt): (u16, Value)| receipt["time_ms"].as_u64().filter(|_| status == 200);
         eventually("a write", || saved(node.try_write(seq, json!([update]))))
     };
-    let shown = || {
+    let shows = |bill: i64| {
         let read = || node.call("GET", "/v1/read?signals=bill", "").1["values"]["bill"].take();
-        eventually("the bill", || Some(read()).filter(|it| !it.is_null()))
+        assert_eq!(eventually("the bill", || Some(read()).filter(|it| !it.is_null())), bill);
     };
     let good_ms = write(1, json!({"source": "in", "value": 4})) + 1;
     write(2, json!({"source": "meter", "value": 1000}));
@@ -253,16 +253,9 @@ fn a_faulty_price_costs_its_bill_nothing(fault: i64) {
     write(5, json!({"source": "in", "value": 5}));
     assert_eq!(edit(&cluster, json!({"reactors": [price("max")]})).0, 200);
     // As after any error of a price, the reading has the next good one.
-    assert_eq!(shown(), 4500);
+    shows(4500);
     write(6, json!({"source": "meter", "value": 10, "at_ms": good_ms}));
-    // What the barred price showed then need not be what it was, so this one is held for a price of its date.
-    let held = shown();
-    assert!(held["error"].as_str().is_some_and(|it| it.contains("\"price\", which is barred")), "{held}");
-    let reactors = json!([{"name": "sound", "kind": "max", "inputs": ["in"]},
-        {"name": "bill", "kind": "bill", "inputs": ["sound", "meter"]}]);
-    let body = json!({"edit": {"reactors": reactors}, "from_ms": good_ms}).to_string();
-    let answer = eventually("the edit", || Some(node.call("POST", "/v1/graph", &body)).filter(|it| it.0 != 503));
-    assert_eq!((answer.0, shown()), (200, json!(4040 - 100 * fault)), "{}", answer.1);
+    shows(4540);
     assert_unharmed(cluster);
 }
 

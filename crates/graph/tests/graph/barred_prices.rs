@@ -243,6 +243,44 @@ fn a_price_that_fails_again_leaves_no_wrong_bill() {
     });
 }
 
+/// The prices come with the waves here, and the readings lie among those.
+#[test]
+fn a_barred_price_still_counts_for_the_times_in_which_it_was_shown() {
+    for_each_seed(|rng| {
+        let mut twins = Twins::new(&json!({}));
+        let start_ms = twins.now_ms;
+        let mut play = |twins: &mut Twins, has_corrections: bool| {
+            for (key, (meter, source)) in
+                (0..KEYS).zip([("use", "rate"); KEYS as usize]).chain([(0, ("plain_use", "spot"))])
+            {
+                let [at_ms, corrected_ms] =
+                    [(); 2].map(|()| rng.random_range(start_ms..twins.now_ms + 1500) / 500 * 500);
+                if twins.now_ms == start_ms || rng.random_bool(0.5) {
+                    let is_good = !has_corrections || rng.random_bool(0.8);
+                    twins.write(source, key, Some(5 * rng.random_range(0..3) + i64::from(is_good)), None, None);
+                }
+                if has_corrections && corrected_ms < start_ms + 3000 && rng.random_bool(0.5) {
+                    let poison = rng.random_bool(0.6).then(|| POISON + rng.random_range(0..5));
+                    twins.write(source, key, Some(6), None, None);
+                    twins.write(source, key, poison, Some(corrected_ms), None);
+                }
+                let amount = rng.random_bool(0.8).then(|| rng.random_range(1..20));
+                twins.write(meter, key, amount, Some(at_ms), (at_ms % 1000 > 0).then_some(at_ms + 900));
+            }
+            twins.wave();
+            twins.compare(has_corrections);
+        };
+        (0..3).for_each(|_| play(&mut twins, false));
+        twins.bar(BarMark::None);
+        (0..12).for_each(|nth| play(&mut twins, nth >= 3));
+        twins.bar(BarMark::Unconfirmed);
+        (0..2).for_each(|_| play(&mut twins, true));
+        twins.edit(&prices("mended"), Some(0));
+        twins.wave();
+        twins.compare(true);
+    });
+}
+
 #[test]
 fn amounts_wait_for_the_successor_of_a_quarantined_price() {
     for_each_seed(|rng| {

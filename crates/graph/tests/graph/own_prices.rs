@@ -69,9 +69,7 @@ fn a_bill_that_gives_up_a_price_kind_goes_by_what_was_shown_or_is_unknown_in_ver
     goes_by_what_was_shown(RuleSet::Four);
 }
 
-/// An open bug: here what it showed is exact, and yet the amount is held.
 #[test]
-#[should_panic = "barred"]
 fn a_late_reading_has_the_price_that_was_sound_then() {
     goes_by_what_was_shown(RuleSet::Five);
 }

@@ -122,7 +122,8 @@ impl<'a> Scene<'a> {
         let known = self.quarantines.iter().filter(|it| it.logged <= wave || (it.from <= wave && is_struck(it)));
         let known = Vec::from_iter(known.flat_map(Quarantine::bars));
         let next = |bar: PriceBar| {
-            let steps = [BarMark::None, BarMark::Final].map(|mark| PriceBar { mark, ..bar.clone() });
+            let steps =
+                [BarMark::None, BarMark::Unconfirmed, BarMark::Final].map(|mark| PriceBar { mark, ..bar.clone() });
             steps.into_iter().find(|bar| !known.iter().any(|known| covers(known, bar)))
         };
         let bars = Vec::from_iter(prices.map(|it| self.for_cell(it)).filter_map(next));
@@ -244,11 +245,14 @@ mod tests {
         let keys = keys_of(first[0].extent());
         assert!(!first[0].stands() && first[0].bars().eq([&PriceBar::new("price", "same", keys)]));
         assert!(scene(&program, &first, "bill").outvoted(7).is_none());
-        let again = scene(&program, &first, "bill").blame(&Failure::Disagreed, 10).dated(10, 11, false);
+        let second = scene(&program, &first, "bill").blame(&Failure::Disagreed, 9).dated(9, 10, false);
+        assert!(!second.stands() && second.bars().map(|it| it.mark).eq([BarMark::Unconfirmed]));
+        let two = [first[0].clone(), second.clone()];
+        let again = scene(&program, &two, "bill").blame(&Failure::Disagreed, 10).dated(10, 11, false);
         assert!(!again.stands() && again.bars().map(|it| it.mark).eq([BarMark::Final]));
-        let both = [first[0].clone(), again];
-        assert!(scene(&program, &both, "bill").outvoted(12).is_none());
-        assert!(scene(&program, &both, "bill").blame(&Failure::Disagreed, 12).dated(12, 14, false).stands());
+        let all = [first[0].clone(), second, again];
+        assert!(scene(&program, &all, "bill").outvoted(12).is_none());
+        assert!(scene(&program, &all, "bill").blame(&Failure::Disagreed, 12).dated(12, 14, false).stands());
         assert!(scene(&program, &[], "used").outvoted(5).is_none());
     }
 }

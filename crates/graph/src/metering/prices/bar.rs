@@ -19,6 +19,8 @@ pub struct PriceBar {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BarMark {
     None,
+    /// It has failed for a time whose value the waves had shown, and no longer runs to confirm one.
+    Unconfirmed,
     /// It has failed again, and does not even run to take back what it has billed.
     Final,
     /// It is quarantined, and so an error, from the wave of this time and number on.
@@ -31,7 +33,7 @@ impl BarMark {
     pub(super) fn stamp(self) -> Option<Stamp> {
         match self {
             Self::Stops(time_ms, wave) | Self::Resumes(time_ms, wave) => Some(Stamp { time_ms, wave }),
-            Self::None | Self::Final => None,
+            Self::None | Self::Unconfirmed | Self::Final => None,
         }
     }
 }
@@ -67,6 +69,7 @@ impl PriceBar {
                 ["in", "parts", start, "until", end] => {
                     bar.keys = BarredKeys::Parts(start.parse().ok()?..end.parse().ok()?)
                 }
+                ["run", "as", "shown"] => bar.mark = BarMark::Unconfirmed,
                 ["run", "again"] => bar.mark = BarMark::Final,
                 ["stopped", "at", time, "in", wave] => {
                     bar.mark = BarMark::Stops(time.parse().ok()?, wave.parse().ok()?)
@@ -112,6 +115,7 @@ impl fmt::Display for PriceBar {
         }
         match self.mark {
             BarMark::None => {}
+            BarMark::Unconfirmed => write!(out, "run as shown, ")?,
             BarMark::Final => write!(out, "run again, ")?,
             BarMark::Stops(time_ms, wave) => write!(out, "stopped at {time_ms} in {wave}, ")?,
             BarMark::Resumes(time_ms, wave) => write!(out, "resumed at {time_ms} in {wave}, ")?,
@@ -140,7 +144,7 @@ mod tests {
     fn a_bar_reads_back_from_a_cause_and_from_a_state_and_no_piece_of_one_panics() {
         let texts = ["a", "a\"", "\"", "of kind \"b\"", "for key 7", "ø ø"];
         let keys = [BarredKeys::All, BarredKeys::One(u64::MAX), BarredKeys::Parts(3..7)];
-        let marks = [BarMark::None, BarMark::Final, BarMark::Stops(5, 1), BarMark::Resumes(9, 2)];
+        let marks = [BarMark::None, BarMark::Unconfirmed, BarMark::Final, BarMark::Stops(5, 1), BarMark::Resumes(9, 2)];
         for (price, kind, keys, mark) in itertools::iproduct!(texts, texts, keys, marks) {
             for bar in [PriceBar { mark, ..PriceBar::new(price, kind, keys) }, PriceBar::of_kind(kind)] {
                 let cause = format!("{bar} overflowed its stack");

@@ -1,7 +1,7 @@
 //! What is known of a price that its reader has given up.
 
 use super::formula::{Formula, barred, has_bars};
-use super::price::Way;
+use super::price::{Reruns, Way};
 use super::{BarMark, Price, Stamp, UnitCost, Version, When};
 use crate::author::reactor::UNKNOWN;
 use crate::metering::piece::Piece;
@@ -51,7 +51,7 @@ impl Price<'_> {
 
     /// For amounts that were billed before the bar.
     pub(super) fn rerunning(mut self) -> Self {
-        self.way.reruns = true;
+        self.way.reruns = Reruns::Everywhere;
         self
     }
 
@@ -63,7 +63,7 @@ impl Price<'_> {
 
     /// Whether this wave may have changed what a billed part costs, whose price is barred.
     pub fn may_have_moved(mut self, part: &Piece, own_moves: &[Range<u64>]) -> bool {
-        self.way = Way { reruns: true, is_literal: true };
+        self.way = Way { reruns: Reruns::Everywhere, is_literal: true };
         let last = part.arrival.map_or(When::dated(part.to_ms - 1), When::undated);
         let may_borrow = || self.quote_or_bar(last, Version::Former).value.is_some_and(|it| it.is_error());
         own_moves.iter().any(|times| part.wired_in(times.clone()).is_some()) || may_borrow()
@@ -75,7 +75,9 @@ impl Price<'_> {
         if !self.has_bars() {
             return vec![(piece.clone(), UnitCost::Forgotten)];
         }
-        let is_replaced = || matches!(self.cost(When::undated(self.arrival), Version::Present).0, UnitCost::Known(_));
+        let mut strict = self;
+        strict.way.reruns = Reruns::Nowhere;
+        let is_replaced = || matches!(strict.cost(When::undated(self.arrival), Version::Present).0, UnitCost::Known(_));
         let estimate = |cost| match cost {
             // It undoes an amount whose former price nobody knows, which so keeps that.
             UnitCost::Known(_) => cost,

@@ -86,8 +86,8 @@ pub(super) struct Occasion {
     pub key: Option<u64>,
     /// The quarantines up to this count.
     pub stamp: Stamp,
-    /// Whether it has given this result before, so that only a final bar keeps it from running.
-    pub is_rerun: bool,
+    /// If it has given this result before: the mark that a failure earns. Only that or a final one then keeps it from running.
+    pub rerun: Option<BarMark>,
     /// What a user's kind gives after reading the time holds no further than this.
     pub timed_until_ms: u64,
 }
@@ -170,10 +170,10 @@ impl Formula {
                 _ if self.1 < RuleSet::Five => run_afresh(setup, inputs, &board, self, key, clock_ms)?,
                 Some(BarMark::Stops(..)) => (Error::new(QUARANTINED).into_value(name), u64::MAX),
                 _ if marks.is_empty() => run(setup, inputs, &board, self, key, clock_ms, BarMark::None)?,
-                _ if !occasion.is_rerun || marks.contains(&BarMark::Final) => {
-                    return Ok((barred_value(name), u64::MAX));
-                }
-                _ => run(setup, inputs, &board, self, key, clock_ms, BarMark::Final)?,
+                _ => match occasion.rerun.filter(|mark| !marks.contains(mark) && !marks.contains(&BarMark::Final)) {
+                    Some(mark) => run(setup, inputs, &board, self, key, clock_ms, mark)?,
+                    None => return Ok((barred_value(name), u64::MAX)),
+                },
             };
             let is_timed = setup.kind.codec.is_authors() && board.has_read_time.get();
             let own_ms = if is_timed { own_ms.min(occasion.timed_until_ms) } else { own_ms };

@@ -6,7 +6,7 @@ use super::keyed::{KeyedFacts, is_unmapped};
 use super::remains::Leaf;
 use super::schedule::{Basis, Schedule};
 use super::source::{KeyTerm, KeyTerms, SourceTerm, Undone, with_next};
-use super::{Quote, Record, Stamp, When};
+use super::{BarMark, Quote, Record, Stamp, When};
 use crate::engine::Facts;
 use crate::metering::piece::{Arrival, Scalar};
 use crate::past::history::InheritedPrice;
@@ -26,10 +26,18 @@ type Asked = (usize, Way);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Way {
-    /// It runs in spite of its bar.
-    pub reruns: bool,
+    pub reruns: Reruns,
     /// A lookup keeps its plan's error, and a barred time does not count as one that may take a later price.
     pub is_literal: bool,
+}
+
+/// Where a price runs in spite of its bar.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Reruns {
+    Nowhere,
+    #[default]
+    WhereShown,
+    Everywhere,
 }
 
 /// A wave takes a price through these in turn.
@@ -229,10 +237,29 @@ impl<'a> Price<'a> {
         let occasion = Occasion {
             key: self.key.map(|(_, key)| key),
             stamp: when.stamp.min(last),
-            is_rerun: self.way.reruns,
+            rerun: (self.way.reruns == Reruns::Everywhere).then_some(BarMark::Final),
             timed_until_ms: u64::MAX,
         };
-        match self.shared_value_at(basis, formula, values, occasion, quote.since, when) {
+        // Undated inputs came with the waves, in which the price has run on them. No wave need have seen a reading.
+        let seen = (!has_dates && self.way.reruns == Reruns::WhereShown && self.has_bars()).then(|| values.clone());
+        let mut worked = self.shared_value_at(basis, formula, values, occasion, quote.since, when);
+        if let (Ok((value, wake_ms)), Some(values)) = (&mut worked, seen)
+            && is_barred(value)
+        {
+            // What it showed may be of another definition or time, so it counts only if a new run confirms it.
+            let (shown, rerun) = (self.shown(basis, when.stamp, is_before), Some(BarMark::Unconfirmed));
+            if let Some(shown) = shown.value.filter(|it| !it.is_error())
+                && let Ok((again, until_ms)) =
+                    value_at(formula, values, Occasion { rerun, ..occasion }, quote.since, when)
+            {
+                *wake_ms = until_ms;
+                if again == shown {
+                    *value = again;
+                }
+            }
+            quote.narrow(shown.since, shown.next);
+        }
+        match worked {
             Ok((value, wake_ms)) => Quote { value: Some(value), wake_ms: wake_ms.min(quote.wake_ms), ..quote },
             // Version 4 takes what it showed for its value, unless a reading may have come late.
             Err(Unworked::Barred) if has_dates => quote,

@@ -115,7 +115,7 @@ impl Graph {
     /// What a reactor without inputs or state would show in this wave, but for the latest edit.
     pub(crate) fn unedited_value(&self, id: SignalId, arrival: Arrival) -> Option<Value> {
         let (_, form) = self.dated_before().price_forms(id).pop()?;
-        let occasion = Occasion { key: None, stamp: arrival.into(), is_rerun: false, timed_until_ms: u64::MAX };
+        let occasion = Occasion { key: None, stamp: arrival.into(), rerun: None, timed_until_ms: u64::MAX };
         Some(Formula::new(self, form.terms())?.at(Vec::new(), occasion, arrival.clock_ms()).ok()?.0)
     }
 }
