@@ -1,6 +1,7 @@
 //! A signal's past as rows, whatever protocol asks for them.
 
 use crate::Handle;
+use crate::access::censor::Censor;
 use crate::access::{Caller, Denial};
 use crate::scanning::{self, Scan};
 use crate::serving::aside_if;
@@ -37,20 +38,15 @@ impl Asked {
         caller.check_read([self.signal.as_str()])
     }
 
-    fn query(&self, program: &Program) -> Result<SeriesQuery, Refusal> {
+    fn query(&self, program: &Program, censor: Option<&Censor>) -> Result<SeriesQuery, Refusal> {
         let graph = program.graph();
         if graph.rule_set().is_past() {
             return Err(Refusal::Unavailable(wavefront_core::RULES_UNRAISED.into()));
         }
         let unknown = || Refusal::Invalid(format!("the graph has no signal {:?}", self.signal));
-        SeriesQuery::new(
-            graph,
-            graph.find(&self.signal).ok_or_else(unknown)?,
-            self.key,
-            self.times.clone(),
-            self.step_ms,
-        )
-        .map_err(invalid)
+        let signal = graph.find(&self.signal).ok_or_else(unknown)?;
+        SeriesQuery::new(graph, signal, self.key, self.times.clone(), self.step_ms)
+            .map_err(|refusal| invalid(censor.and_then(|it| it.refusal_of_series(graph, signal)).unwrap_or(refusal)))
     }
 }
 
@@ -58,7 +54,8 @@ pub async fn read(handle: &Handle, asked: Asked) -> Result<Series, Refusal> {
     let mut tries = 0;
     loop {
         let program = handle.program()?;
-        let (graph, query) = (program.graph(), handle.stand_by(&program, asked.query(&program)).await?);
+        let (graph, query) =
+            (program.graph(), handle.stand_by(&program, asked.query(&program, handle.censor.as_ref())).await?);
         let inquiry = Inquiry::Series(program.clone(), query.clone());
         let Some(Scan { wave, pages, .. }) = scanning::begin(handle, &program, inquiry, &mut tries).await? else {
             continue;

@@ -5,9 +5,26 @@
 use crate::error::excerpt;
 use crate::{Graph, GraphError, SignalId, Sort};
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 /// For each total that relays a sum which jumps as a key appears: that sum, and the first reactor that divides it.
 type Relaying = BTreeMap<SignalId, (SignalId, Option<SignalId>)>;
+
+pub struct RoundingProblem<'a> {
+    /// Of the sum, and of the reactor that divides it.
+    pub names: [&'a str; 2],
+}
+
+impl fmt::Display for RoundingProblem<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let [sum, divider] = self.names.map(excerpt);
+        write!(
+            out,
+            "{divider:?} divides {sum:?}, to which a new key adds an offset or an initial that has no date: \
+             divide in floats, or sum keys that begin at 0"
+        )
+    }
+}
 
 impl Graph {
     pub(super) fn check_keyed_divisors(&self, first: usize) -> Result<(), GraphError> {
@@ -23,7 +40,8 @@ impl Graph {
     }
 
     /// Why a running total has a right value but no right amounts, if so.
-    pub(crate) fn rounding_problem(&self, total: SignalId) -> Option<String> {
+    #[doc(hidden)]
+    pub fn rounding_problem(&self, total: SignalId) -> Option<RoundingProblem<'_>> {
         let mut relaying = Relaying::new();
         let relays = (!self.is_source(total) && self.rests_on_keys(total)).then(|| self.relays_up_to(total))?;
         relays.range(..total).for_each(|&id| _ = self.relay(id, &mut relaying));
@@ -31,7 +49,7 @@ impl Graph {
     }
 
     /// Notes the reactor, after its inputs. Tells what is wrong with its amounts.
-    fn relay(&self, id: SignalId, relaying: &mut Relaying) -> Option<String> {
+    fn relay(&self, id: SignalId, relaying: &mut Relaying) -> Option<RoundingProblem<'_>> {
         let relays = self.setup(id).kind.traits.sort == Sort::Relaying && self.is_total(id);
         let behind = self.meters(id).filter_map(|input| relaying.get(&input).copied()).max_by_key(|it| it.1);
         let jumps = || self.grows_with_each_key(id) || (relays && self.may_lack_a_start(id));
@@ -41,11 +59,7 @@ impl Graph {
         if relays && (divider.is_some() || !self.gathers(id) || self.space(id).is_none()) {
             relaying.insert(id, (sum, divider));
         }
-        let [sum, divider] = [sum, divider?].map(|it| excerpt(self.name(it)));
-        Some(format!(
-            "{divider:?} divides {sum:?}, to which a new key adds an offset or an initial that has no date: \
-             divide in floats, or sum keys that begin at 0"
-        ))
+        Some(RoundingProblem { names: [sum, divider?].map(|it| self.name(it)) })
     }
 
     /// Whether one input can have amounts while another, which begins with something, lacks the key and counts as 0.

@@ -6,7 +6,7 @@ use super::Caller;
 use serde_json::Value as Json;
 use std::sync::Arc;
 use wavefront_core::{Frame, Status};
-use wavefront_graph::{Graph, KeyDelta, RowPage, SignalId, Value};
+use wavefront_graph::{Graph, GraphError, KeyDelta, RowPage, SignalId, Value};
 
 const WITHHELD: &str = "the cause lies in a signal that this token may not read";
 
@@ -58,6 +58,12 @@ impl Censor {
             }
         }
         shown
+    }
+
+    /// What to say in its place, if it would name signals beyond the token.
+    pub fn refusal_of_series(&self, graph: &Graph, signal: SignalId) -> Option<GraphError> {
+        let is_shown = graph.rounding_problem(signal)?.names.iter().all(|name| self.0.may_read(name));
+        (!is_shown).then(|| GraphError::new(format!("{:?} has no series: {WITHHELD}", graph.name(signal))))
     }
 
     pub fn rows(&self, graph: &Graph, signal: SignalId, page: &mut RowPage) {
