@@ -232,7 +232,9 @@ def plain(frame):
 def python_sink(client):
     while not stop.is_set():
         record, until = new_stream("python"), time.time() + random.choice([0.5, 3, 10])
-        sink = client.sink(*record["patterns"], after=record["after"], every_wave=record["every"], keys=record["keys"])
+        sink = client.sink(
+            *record["patterns"], after=record["after"], every_wave=record["every"], keys=record["keys"] or None
+        )
         with sink, contextlib.suppress(*[wavefront.HistoryGone] * any("history_s=" in it for it in A.set)):
             while time.time() < until and not stop.is_set():
                 if frame := sink.next(timeout=random.choice([0, 0.01, 0.5])):
@@ -277,7 +279,7 @@ def named_sink(client, name):
                 continue
             counts["watch failed: " + done.stderr[:40]] += 1
         else:
-            with client.sink(*patterns, name=name, keys=keys, every_wave=True) as sink:
+            with client.sink(*patterns, name=name, keys=keys or None, every_wave=True) as sink:
                 record["frames"] += [plain(next(sink)) for _ in range(random.randint(1, 300))]
             wave = random.choice(record["frames"])["wave"]
         while committed != wave:
