@@ -27,7 +27,8 @@ pub(crate) struct Grain {
     pub is_each: bool,
     /// No edit has one date for dated amounts and another for undated ones.
     pub has_one_time: bool,
-    calendars: Vec<Calendar>,
+    /// Each with the time before which no amount reaches its reader.
+    calendars: Vec<(u64, Calendar)>,
     cuts: Vec<u64>,
     /// Some calendar keeps bounds that its zone's present rules do not tell.
     is_by_quarter_hours: bool,
@@ -73,9 +74,9 @@ impl Grain {
     /// Of any total, also a plain one or one that gathers. The graph has been settled.
     pub fn of(wave: KeyedWave, total: SignalId) -> Self {
         let (graph, mut grain) = (wave.graph(), Self::default());
-        // Each with whether it lies beyond a reactor that gathers.
-        let (mut unvisited, mut seen) = (vec![(total, graph.gathers(total))], BTreeSet::new());
-        while let Some((id, is_gathered)) = unvisited.pop() {
+        // Each with whether it lies beyond a reactor that gathers, and from when amounts reach it.
+        let (mut unvisited, mut seen) = (vec![(total, graph.gathers(total), 0)], BTreeSet::new());
+        while let Some((id, is_gathered, from_ms)) = unvisited.pop() {
             grain.is_each |= graph.feeds_a_join(id);
             for &reader in graph.readers(id).iter().filter(|&&reader| takes_amounts(graph, reader, id)) {
                 grain.is_wanted = true;
@@ -85,30 +86,34 @@ impl Grain {
                 let rounds = (graph.divides(reader) && !is_gathered)
                     || (traits.weights.is_some() && graph.value_type(reader) == f64::TYPE);
                 grain.is_each |= graph.purposes(reader).any(|named| named == (id, Purpose::EachAmount));
+                let from_ms =
+                    if graph.rule_set() >= RuleSet::Five { from_ms.max(wired_from_ms(graph, reader, id)) } else { 0 };
                 match traits.sort {
-                    _ if !seen.insert((reader, is_gathered)) => {}
-                    Sort::Following => grain.add_calendars(graph, reader),
+                    _ if !seen.insert((reader, is_gathered, from_ms)) => {}
+                    Sort::Following => grain.add_calendars(graph, reader, from_ms),
                     // A group's sums cannot be cut later, when its own mapping changes.
                     Sort::Relaying if graph.gathers(reader) && !(has_price && is_gathered) => {
                         grain.mappings.extend(has_price.then(|| Mapping::of(wave, reader)));
-                        unvisited.push((reader, true));
+                        unvisited.push((reader, true, from_ms));
                     }
-                    Sort::Adding | Sort::Relaying if !has_price && !rounds => unvisited.push((reader, is_gathered)),
+                    Sort::Adding | Sort::Relaying if !has_price && !rounds => {
+                        unvisited.push((reader, is_gathered, from_ms))
+                    }
                     _ => grain.is_each = true,
                 }
             }
         }
         let recent = vec![Cell::default(); RECENT_LEN].into();
         let cuts = match graph.rule_set() >= RuleSet::Five && !graph.gathers(total) {
-            true => seen.into_iter().flat_map(|(reader, _)| cuts_of(graph, reader)).sorted().dedup().collect(),
+            true => seen.into_iter().flat_map(|(reader, ..)| cuts_of(graph, reader)).sorted().dedup().collect(),
             false => graph.cuts().to_vec(),
         };
         Self { recent, cuts, has_one_time: graph.has_one_time(), ..grain }
     }
 
-    fn add_calendars(&mut self, graph: &Graph, reader: SignalId) {
+    fn add_calendars(&mut self, graph: &Graph, reader: SignalId, from_ms: u64) {
         for dated in [graph.dated_before(), graph.dated()] {
-            self.calendars.extend(Calendar::in_graph(graph, dated, reader));
+            self.calendars.extend(Calendar::in_graph(graph, dated, reader).map(|calendar| (from_ms, calendar)));
         }
         self.is_by_quarter_hours |= graph.setup(reader).zone_updates > 0;
     }
@@ -142,7 +147,9 @@ impl Grain {
     fn find(&self, time_ms: u64) -> Range<u64> {
         let next = self.cuts.partition_point(|&cut_ms| cut_ms <= time_ms);
         let uncut = *self.cuts[..next].last().unwrap_or(&0)..*self.cuts.get(next).unwrap_or(&u64::MAX);
-        let periods = self.calendars.iter().map(|calendar| period_of(calendar, time_ms));
+        let periods = self.calendars.iter().map(|&(from_ms, ref calendar)| {
+            if time_ms < from_ms { 0..from_ms } else { common(from_ms..u64::MAX, period_of(calendar, time_ms)) }
+        });
         let stretch = periods.chain(self.is_by_quarter_hours.then(|| quarter_hour_of(time_ms))).fold(uncut, common);
         let mut known = self.known.borrow_mut();
         if known.len() >= KNOWN_MAX {
@@ -173,6 +180,13 @@ fn cuts_of(graph: &Graph, id: SignalId) -> impl Iterator<Item = u64> {
     let wires = [graph.dated_before(), graph.dated()].into_iter().flat_map(move |dated| dated.wires(id));
     let bounds = wires.flat_map(|wire| [wire.from_ms, wire.until_ms, wire.undated.start, wire.undated.end]);
     bounds.chain(graph.restated(id).iter().map(|&(_, from_ms)| from_ms))
+}
+
+/// The first time of which the reader takes amounts of this input, before or after the latest edit.
+fn wired_from_ms(graph: &Graph, reader: SignalId, input: SignalId) -> u64 {
+    let wires = [graph.dated_before(), graph.dated()].into_iter().flat_map(|dated| dated.wires(reader));
+    let times = wires.filter(|wire| wire.input == input).flat_map(|wire| [wire.from_ms..wire.until_ms, wire.undated]);
+    times.filter(|times| !times.is_empty()).map(|times| times.start).min().unwrap_or(0)
 }
 
 fn takes_amounts(graph: &Graph, reader: SignalId, id: SignalId) -> bool {

@@ -43,6 +43,23 @@ fn a_sum_that_waits_for_a_price_is_parted_for_an_added_reader() {
 }
 
 #[test]
+fn a_calendar_cuts_no_sum_from_before_its_reader_was_wired() {
+    let hours = |input| per("meter", reactor("hours", "close", &[input], json!({"zone": "UTC", "period": "hour"})));
+    let cases = [
+        (vec![], vec![hours("bill")]),
+        (vec![hours("used")], vec![hours("bill")]),
+        (vec![], vec![each("due", "sum", &["bill"]), hours("due")]),
+    ];
+    for (had, added) in cases {
+        let mut rig = waiting(&had);
+        rig.write("dial", 7, 1100, Some(LATER - 3 * DAY)).wave(LATER - 3 * DAY);
+        edit(&mut rig, json!({"reactors": added}), LATER - 2 * DAY);
+        assert_eq!(priced_after_expiry(&mut rig, 3), 315, "{added:?}");
+        assert_eq!(days(&rig, "days", Some(7))[0], 300);
+    }
+}
+
+#[test]
 fn a_sum_that_waits_for_a_price_is_parted_by_a_late_mapping() {
     let mut rig = waiting(&[groups("bill")]);
     rig.write("group_of", 7, 2, Some(THEN + 6 * HOUR)).wave(NOW + 1);
