@@ -10,7 +10,7 @@ An invoice reads each meter's ends again, and looks at the pages that have a tie
 Pulling all amounts again was ruled out: each period with an expired reading would become an error.
 
 **Removals.** Version 4 counted a doubted reading before a removal. Nothing tells an error code from a true last reading, and a correction must take back what was counted.
-So a track lists the dated removals that followed a doubt at the upgrade, and those and its undated ones keep the old rule. One time for all came first, and [billed later imports](bugs/an-error-code-was-billed-after-the-upgrade.md). A date in the graph would not do, since waves run by the old rules after any date that the leader can know.
+So a track lists the doubted readings that a removal followed at the upgrade, and only those keep the old rule. One time for all came first, and [billed later imports](bugs/an-error-code-was-billed-after-the-upgrade.md). A date in the graph would not do, since waves run by the old rules after any date that the leader can know.
 
 **The oracle.** It shared no code with invoices, but it had their formulas, and its cases had no removed dial, no bound below 0 and no long interval.
 It now follows the manual, and a second generated test draws those.

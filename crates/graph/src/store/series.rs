@@ -106,10 +106,9 @@ impl Series {
         self.sequence(key, u64::from(until_ms == 0)..=until_ms.saturating_sub(1), Direction::Falling)
     }
 
-    /// All that it has ever had begins before this time.
-    pub fn end_ms(&self) -> u64 {
-        let heads = self.dated.heads().chain(self.undated().heads());
-        heads.map(|(_, head)| head.end_ms().max(head.first_ms)).max().unwrap_or(0)
+    /// Those that are kept, by key and then in their order.
+    pub fn all_undated(&self) -> impl Iterator<Item = Sample> {
+        samples(self.undated().heads().flat_map(|head| self.undated().range(head, 0..=u64::MAX, Direction::Rising)))
     }
 
     /// The latest end among a key's kept samples and its newest, which need not end last.

@@ -215,6 +215,26 @@ fn a_removal_confirms_nothing_that_is_sent_after_the_upgrade_whatever_its_date()
     }
 }
 
+#[test]
+fn an_undated_removal_confirms_only_the_reading_that_version_4_has_counted() {
+    const CODE: i64 = 99_999_999;
+    let used = |meter: &Meter| meter.per.map_or(meter.rig.json("used"), |_| meter.rig.json("used")["7"].clone());
+    let cases: [(_, &[_], _); 4] = [
+        (1006, &[-1], [6, 5]),
+        (CODE, &[-1], [CODE - 1000, 5]),
+        (1006, &[-1, 0, 3], [9, 8]),
+        (1006, &[CODE, -1], [CODE - 1000; 2]),
+    ];
+    for (per, (last, undated, expected)) in itertools::iproduct!([None, Some("meter")], cases) {
+        let mut meter = Meter::new(&by_dial(json!({"no_meter": -1}), &json!({})), per, RuleSet::Four);
+        meter.send("dial", &[(day(0), 1000), (day(5), 1005), (day(9), last)]);
+        undated.iter().for_each(|&value| _ = meter.rig.write("dial", 7, value, None));
+        meter.settle();
+        meter.upgrade();
+        assert_eq!([used(&meter), used(meter.send("dial", &[(day(9), CODE + 1)]))], expected, "{per:?}, {undated:?}");
+    }
+}
+
 fn by_plans() -> [Json; 5] {
     let lines = json!([{"name": "use", "of": "used", "plans": [1], "price": 1},
                        {"name": "demand", "of": "used", "highest": 1, "interval": "day", "price": 1_000_000}]);

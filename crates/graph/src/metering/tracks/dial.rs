@@ -41,16 +41,17 @@ pub(super) enum NoMeter {
     None,
     /// Version 4 lets it confirm a doubted reading before it.
     Confirming(i64),
-    /// What that version has counted must still be taken back by a correction, so those removals keep its rule.
-    ConfirmingOnly(i64, Option<Box<Confirmed>>),
+    /// What that version has counted must still be taken back by a correction, so those readings keep its rule.
+    ConfirmingOnly(i64, BTreeSet<Confirmed>),
 }
 
-/// The removals by which version 4 may have counted a doubted reading.
-#[derive(Clone, Serialize, Deserialize)]
+/// A doubted reading that version 4 may have counted, since a removal followed it.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Confirmed {
-    /// By key and time.
-    pub dated: BTreeSet<(u64, u64)>,
-    pub undated_until_ms: u64,
+    key: u64,
+    removal_stamp: u64,
+    at_ms: u64,
+    value_bits: u64,
 }
 
 impl NoMeter {
@@ -61,13 +62,10 @@ impl NoMeter {
         }
     }
 
-    /// Whether the key's removal with this [stamp] confirms a doubted reading.
-    pub fn confirms_at(&self, key: u64, stamp: u64) -> bool {
+    /// Whether a removal settles whatever doubt it [ends](Dial::doubt_before).
+    pub fn confirms(&self, doubt: Option<Confirmed>) -> bool {
         let Self::ConfirmingOnly(_, confirmed) = self else { return true };
-        confirmed.as_ref().is_some_and(|it| match stamp & 1 {
-            0 => it.dated.contains(&(key, stamp >> 1)),
-            _ => stamp >> 1 < it.undated_until_ms,
-        })
+        doubt.is_some_and(|doubt| confirmed.contains(&doubt))
     }
 }
 
@@ -250,13 +248,23 @@ impl<N: Number> Dial<N> {
         self.doubt.is_some() && next.pace.interval.is_none()
     }
 
+    /// What a removal with this [stamp] would confirm, if it came next.
+    pub fn doubt_before(&self, key: u64, removal_stamp: u64) -> Option<Confirmed> {
+        let Shown { value, at_ms, .. } = self.doubt.as_ref()?[0];
+        let value_bits = match value.into() {
+            Scalar::Int(int) => int as u64,
+            Scalar::Float(float) => float.to_bits(),
+        };
+        Some(Confirmed { key, removal_stamp, at_ms, value_bits })
+    }
+
     /// Given its last reading: from when its rise is not known, if that reading is doubted or off the dial.
     pub fn doubted_from_ms(&self, face: &Face, last: &Sample) -> Option<u64> {
         let is_off = Shown::<N>::of(last).is_none_or(|shown| !face.can_show(shown.value));
         self.high.filter(|_| is_off || self.doubt.is_some()).map(|high| high.at_ms)
     }
 
-    /// What a removal that [confirms](NoMeter::confirms_at) adds: the doubted reading, if the dial can have got there.
+    /// What a removal that [confirms](NoMeter::confirms) adds: the doubted reading, if the dial can have got there.
     fn last_rise(&self, face: &Face) -> Option<Rise<N>> {
         let (high, [last, _]) = (self.high?, **self.doubt.as_ref()?);
         let is_possible = |turn: &Turn<N>| last.value > high.value || turn.size() <= face.capped::<N>(turn.size(), 2);
@@ -282,7 +290,8 @@ impl<N: Number> Rule for Dial<N> {
         (made.own, made.own_ms) = (0, 0);
         if is_no_meter(face.no_meter.code(), &sample.value) {
             let removed = std::mem::replace(self, Self { verdict: Verdict::Ignored, ..Self::default() });
-            let rise = removed.last_rise(face).filter(|_| face.no_meter.confirms_at(sample.key, stamp(sample)));
+            let doubt = removed.doubt_before(sample.key, stamp(sample));
+            let rise = removed.last_rise(face).filter(|_| face.no_meter.confirms(doubt));
             return made.pieces.extend(rise.into_iter().flat_map(|rise| rise.pieces(sample.key)));
         }
         self.verdict = match (Shown::of(sample).filter(|shown| face.can_show(shown.value)), self.high) {

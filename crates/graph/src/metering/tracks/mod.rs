@@ -78,8 +78,9 @@ impl Tracks {
             let Err(place) = self.0.binary_search_by_key(&of, |track| track.of) else { continue };
             let mut notes = match of {
                 Tracking::Dial { rollover, is_net, is_float, no_meter } => {
-                    let form =
-                        |code| if confirms { NoMeter::Confirming(code) } else { NoMeter::ConfirmingOnly(code, None) };
+                    let form = |code| {
+                        if confirms { NoMeter::Confirming(code) } else { NoMeter::ConfirmingOnly(code, [].into()) }
+                    };
                     let no_meter = no_meter.map_or(NoMeter::None, form);
                     match (Face { rollover, is_net, no_meter }) {
                         face if is_float => Notes::FloatDial(Landmarks::new(face)),

@@ -123,7 +123,7 @@ impl<R: Rule> Landmarks<R> {
         state
     }
 
-    fn state_before(&self, series: &Series, key: u64, until: u64) -> R {
+    pub fn state_before(&self, series: &Series, key: u64, until: u64) -> R {
         last_before(series, key, until).map(|last| self.state_after(&last)).unwrap_or_default()
     }
 
