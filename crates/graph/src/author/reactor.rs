@@ -272,7 +272,7 @@ impl<'a, P> Wave<'a, P> {
 
 const MISSING: &str = "no value, for lack of a reading";
 pub(crate) const UNKNOWN: &str = "give it a fallback_price to go on with an estimate";
-const WITHOUT_DATES: &str = "it has no right value, since dated readings move ";
+pub(crate) const WITHOUT_DATES: &str = "it has no right value, since dated readings move ";
 const UNPRICED: &str = "unknown, since an amount has no price: send the price or the mapping of its time";
 /// They may stand before that, around a name.
 const QUARANTINED: [&str; 2] = ["the price \"", "\" is quarantined, so it is "];

@@ -51,7 +51,13 @@ impl Circuit {
             }
             None => {
                 let runner = self.runner(holder).expect("its owner is asked");
-                let rows = runner.statements(self.held.time.clock_ms(), crate::keys::Site { graph, id: holder })?;
+                let mut rows = runner.statements(self.held.time.clock_ms(), crate::keys::Site { graph, id: holder })?;
+                for row in &mut rows {
+                    if let Some(Err(error)) = row.statement.map(|(end_ms, _)| facts.check_period(&(row.at_ms..end_ms)))
+                    {
+                        (row.value, row.details) = (error.into_value(graph.name(holder)), None);
+                    }
+                }
                 sheet.push_statements(0, rows, Some(facts.value(holder)), graph.name(holder));
             }
         }

@@ -208,6 +208,7 @@ impl<N: Number> Reactor for SoFar<N> {
         wave.wake_at_clock(present.end);
         let amount = self.periods.amount(&present);
         total.check()?;
+        total.facts().map_or(Ok(()), |facts| facts.check_period(&present))?;
         self.follower.amount_of(present, &amount?)
     }
 
@@ -272,6 +273,7 @@ where
         let Some(Stated { start_ms, amount, revision }) = self.statements.stated.get(end_ms) else {
             return Ok(Closing::default());
         };
+        total.facts().map_or(Ok(()), |facts| facts.check_period(&(start_ms..end_ms)))?;
         let amount = self.follower.amount_of(start_ms..end_ms, &amount);
         let amount = amount.map_err(|error| error.of_period([start_ms, end_ms, revision], wave.rule_set()))?;
         Ok(Closing { start_ms, end_ms, amount, revision: Some(revision) })

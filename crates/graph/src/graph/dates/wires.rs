@@ -4,7 +4,7 @@ use super::chronicle::{Chronicle, Measure, Seat};
 use super::steps::{Axis, Succession};
 use super::{Dated, UNLISTED};
 use crate::{Graph, SignalId, Tracking, Value};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -135,6 +135,17 @@ impl Graph {
     pub(super) fn measures_by(&self, reactor: SignalId, chronicle: Option<&Chronicle>) -> Succession<Measure> {
         let kept = chronicle.and_then(|chronicle| chronicle.measure.clone());
         kept.unwrap_or_else(|| Succession::always(self.present_measure(reactor)))
+    }
+
+    /// Until when it has had amounts, by any path, of the signals that the latest edit removes.
+    pub(crate) fn dropped_until_ms(&self, reactor: SignalId) -> Option<u64> {
+        let (mut seen, mut unvisited) = (BTreeSet::from([reactor]), vec![reactor]);
+        while let Some(id) = unvisited.pop() {
+            let inputs = self.dated_before().wires(id).into_iter().map(|wire| wire.input);
+            unvisited.extend(inputs.filter(|&input| self.has_dated_wiring(input) && seen.insert(input)));
+        }
+        let amendments = seen.iter().filter_map(|id| self.dates.annals.amendments.get(id));
+        amendments.flat_map(|it| &it.removed).map(|&(_, until_ms)| until_ms).max()
     }
 
     /// From when it has had some running total as an input.

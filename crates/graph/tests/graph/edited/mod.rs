@@ -2,6 +2,7 @@
 
 mod corrections;
 mod forgotten;
+mod levels;
 mod moves;
 mod prices;
 mod set_back;
