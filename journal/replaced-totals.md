@@ -18,7 +18,21 @@ A `lookup` in such a bill's price goes to floats with it, and must hand on its p
 
 It does not work for a group or a division of ints, whose past amounts are in their state, nor from floats to ints, nor between unrelated kinds. Those were removals at first, and late readings for the time before reached nobody.
 They are now refused, since only the old reactor can make those amounts, and users can keep it by giving the new one another name. The refusal is narrow: the total has had updates, a source behind it stays, and a reader that stays holds its amounts.
-A user's kind is exempt, since replacing it is how a quarantine ends.
 
 One state does matter: the sum of all amounts, by which a later divisor rounds. A `sum` keeps none, and keeping one would cost 24 bytes a key. Pulling it from the readings fails once they have expired.
 So the successor takes it from its inputs' values where those are just its amounts. The graph records where they were not, and refuses a first divisor there.
+
+## Where the past is gone
+
+A user's kind cannot be refused in the same way, since replacing it is how a quarantine ends. And what 0.4.0 has replaced is past refusing.
+
+| Option | Why not |
+|---|---|
+| Give the successor the former's wirings | New code would take back amounts that the old never gave. Its value would count late readings and not timely ones. |
+| Rebuild the wirings of a `sum` of 0.4.0 from its definition, which is kept for prices | That was the plan. But a definition holds for all times, even if the sum was added for a new tenant, and the readers' own dates were dropped. A correction could go to the wrong customer. |
+| Set the reading aside at its source | Its other readers can count it rightly. And a dial's next rise still begins before the edit. |
+| Make the successor unknown | Only a bill has a param that ends that. One old correction would stop all of a key's later statements. |
+| The successor lists the amount as set aside | Chosen. A `close` does the same for amounts from before an earlier release's periods. |
+
+The graph now records these totals. For those of 0.4.0 it does so once, at the upgrade, since later edits leave the same traces without the loss.
+An input that the former had and the successor lacks has no way to it. Version 5 refuses that. For a total with state, 0.4.0 did not even record which inputs those were, so such a replacement stays a removal for them.

@@ -140,7 +140,7 @@ impl Cell {
     }
 
     pub fn set_aside(&self, signals: &[SignalId]) -> Vec<(SignalId, SetAside)> {
-        let lists = |signal| self.engine.set_aside(signal).into_iter().chain(self.engine.set_aside_by_parts(signal));
+        let lists = |signal| self.engine.all_set_aside(signal);
         signals.iter().map(|&it| (it, SetAside::merged(lists(it)))).filter(|(_, aside)| aside.count > 0).collect()
     }
 

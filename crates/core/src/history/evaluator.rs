@@ -220,7 +220,7 @@ impl Evaluator {
 
     /// A signal with `per` has a list for each part.
     pub fn set_aside(&self, signal: SignalId) -> impl Iterator<Item = &SetAside> {
-        self.engine.set_aside(signal).into_iter().chain(self.engine.set_aside_by_parts(signal))
+        self.engine.all_set_aside(signal)
     }
 
     pub fn extract(&self, query: &SeriesQuery) -> Extract {

@@ -3,6 +3,7 @@
 use super::Selection;
 use super::cursor::Cursor;
 use super::scan::Sought;
+use super::selection::ByCell;
 use super::state::Hash;
 use crate::program::plan::CellId;
 use crate::program::{Program, codec};
@@ -81,16 +82,17 @@ type Orders<'a> = (&'a Arc<Program>, Vec<(CellId, Sought)>);
 impl Inquiry {
     /// `None` unless it opens a scan of the cells' present state.
     pub(crate) fn orders(&self) -> Option<Orders<'_>> {
-        let of = |selection: &Selection, sought: fn(_) -> Sought| {
-            selection.by_cell().into_iter().map(|(cell, own)| (cell, sought(own))).collect()
-        };
+        let of =
+            |cells: ByCell, sought: fn(_) -> Sought| cells.into_iter().map(|(cell, own)| (cell, sought(own))).collect();
         Some(match self {
             Self::Series(program, query) if let Holders::Owners(holders) = query.holders(program.graph()) => {
                 let cells = BTreeSet::from_iter(holders.into_iter().map(|holder| program.cell_of(holder)));
                 (program, cells.into_iter().map(|cell| (cell, Sought::Series(query.clone()))).collect())
             }
-            Self::Values(selection) => (&selection.program, of(selection, Sought::Values)),
-            Self::SetAside(it) if it.program.graph().has_keys() => (&it.program, of(it, Sought::SetAside)),
+            Self::Values(selection) => (&selection.program, of(selection.by_cell(), Sought::Values)),
+            Self::SetAside(it) if it.program.graph().has_keys() => {
+                (&it.program, of(it.by_every_cell(), Sought::SetAside))
+            }
             _ => return None,
         })
     }

@@ -94,8 +94,17 @@ impl Selection {
 
     /// With no signal left, any cell can tell that the waves go on.
     pub(crate) fn by_cell(&self) -> ByCell {
+        self.by_cells_of(self.holders())
+    }
+
+    /// The same with the cells that only gather for them, which may set readings aside.
+    pub(crate) fn by_every_cell(&self) -> ByCell {
+        self.by_cells_of(self.signals.iter().flat_map(|&signal| self.program.graph().units_of(signal)))
+    }
+
+    fn by_cells_of(&self, units: impl IntoIterator<Item = SignalId>) -> ByCell {
         let mut by_cell = BTreeMap::<CellId, Vec<SignalId>>::from_iter(self.signals.is_empty().then_some((0, vec![])));
-        for id in self.holders() {
+        for id in units {
             let (signals, signal) =
                 (by_cell.entry(self.program.cell_of(id)).or_default(), self.program.graph().visible(id));
             signals.extend((signals.last() != Some(&signal)).then_some(signal));

@@ -355,10 +355,15 @@ impl Circuit {
         aside.filter(|aside| aside.count > 0)
     }
 
+    pub fn lapsed(&self, id: SignalId) -> Option<&SetAside> {
+        Some(&self.held.facts.get(&self.held.slot(id)?)?.lapsed).filter(|aside| aside.count > 0)
+    }
+
     pub fn set_aside_count(&self) -> u64 {
         let sources = (0..).zip(&self.inlets).filter(|(_, inlet)| inlet.is_owned);
         let reactors = self.reactors.iter().map(Owned::set_aside);
         let plain = sources.map(|(slot, _)| self.held.sources.aside(slot)).chain(reactors).flatten();
+        let plain = plain.chain(self.held.graph.unwired().filter_map(|id| self.lapsed(id)));
         plain.chain(self.keyed.set_aside().map(|(_, aside)| aside)).map(|aside| aside.count).sum()
     }
 

@@ -15,7 +15,7 @@ use crate::metering::tracks::Tracks;
 use crate::source::Sources;
 use crate::standard::fresh::outages::Outages;
 use crate::store::{Sample, Series};
-use crate::{Change, Graph, IntSum, SignalId, Value, WaveTime};
+use crate::{Change, Graph, IntSum, SetAside, SignalId, Value, WaveTime};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,9 @@ pub(crate) struct SignalFacts {
     /// Of the [timekeeper](Graph::timekeeper). They are saved apart, since version 4 had none.
     #[serde(skip)]
     pub outages: Outages,
+    /// What came for the time before it [replaced another total](crate::graph::dates::Lapse). Likewise.
+    #[serde(skip)]
+    pub(super) lapsed: SetAside,
 }
 
 impl SignalFacts {
@@ -66,6 +69,7 @@ impl SignalFacts {
             && self.undivided == IntSum::default()
             && !self.lacks_start
             && self.outages.is_empty()
+            && self.lapsed.count == 0
     }
 }
 

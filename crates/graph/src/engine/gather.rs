@@ -162,6 +162,9 @@ impl Circuit {
         let Owned { id, hidden_edge, duties, .. } = self.reactors[place];
         let (mut intake, mut amends) = (std::mem::take(&mut self.board.intake), Vec::new());
         intake.fault = self.note_faults(place);
+        if self.held.graph.lapse(id).is_some() {
+            self.set_lapsed_aside(place);
+        }
         let (facts, graph) = (Facts::of(&self.held, &self.board), &self.held.graph);
         let restated = if self.held.is_edit_wave { graph.restated(id) } else { &[] };
         let mut gatherer = Gatherer { supplies: facts, counts: duties.counts, restated, intake: &mut intake };

@@ -10,6 +10,7 @@ mod gather;
 mod ids;
 mod jumps;
 mod keyed;
+mod lapses;
 mod layout;
 mod marks;
 mod numerators;
@@ -157,6 +158,13 @@ impl Engine {
     pub fn set_aside_by_parts(&self, id: SignalId) -> impl Iterator<Item = &SetAside> {
         let all = self.keyed_circuit().into_iter().flat_map(KeyedCircuit::set_aside);
         all.filter(move |&(signal, aside)| signal == id && aside.count > 0).map(|(_, aside)| aside)
+    }
+
+    /// All the signal's lists that are here: its own, its parts', and that of the time before it replaced another total.
+    #[doc(hidden)]
+    pub fn all_set_aside(&self, id: SignalId) -> impl Iterator<Item = &SetAside> {
+        let lapsed = if let ByRules::Present(circuit) = &self.0 { circuit.lapsed(id) } else { None };
+        self.set_aside(id).into_iter().chain(lapsed).chain(self.set_aside_by_parts(id))
     }
 
     /// How many readings the owned signals have set aside. It looks at each that may have some.

@@ -7,6 +7,7 @@ use super::facts::SignalFacts;
 use super::{Borrowed, Outputs, SignalState, Unsaved, on_reactor, refusal};
 use crate::append::append;
 use crate::chunk::{scoped, set_chunk_bytes};
+use crate::metering::lapsed::{put_lapsed, split_lapsed};
 use crate::{Chunk, GraphError, Result, SavedState, SignalId, Value};
 use std::collections::BTreeSet;
 
@@ -16,6 +17,7 @@ const FACTS: [u8; 9] = [u8::MAX; 9];
 const WITH_OUTAGES: [u8; 9] = [u8::MAX - 1; 9];
 
 pub(crate) fn put_facts(out: &mut Vec<u8>, facts: &SignalFacts) {
+    put_lapsed(out, &facts.lapsed);
     let appended = match facts.outages.is_empty() {
         true => append(out, &(FACTS, facts)),
         false => append(out, &(WITH_OUTAGES, facts, &facts.outages)),
@@ -25,12 +27,13 @@ pub(crate) fn put_facts(out: &mut Vec<u8>, facts: &SignalFacts) {
 
 /// Takes off what [`put_facts`] wrote, if it did.
 pub(crate) fn split_facts(bytes: &[u8]) -> Result<(Option<SignalFacts>, &[u8])> {
+    let (lapsed, bytes) = split_lapsed(bytes)?;
     if let Some(bytes) = bytes.strip_prefix(&WITH_OUTAGES) {
         let ((facts, outages), rest) = postcard::take_from_bytes(bytes)?;
-        return Ok((Some(SignalFacts { outages, ..facts }), rest));
+        return Ok((Some(SignalFacts { outages, lapsed, ..facts }), rest));
     }
     let Some(bytes) = bytes.strip_prefix(&FACTS) else { return Ok((None, bytes)) };
-    Ok(postcard::take_from_bytes(bytes).map(|(facts, rest)| (Some(facts), rest))?)
+    Ok(postcard::take_from_bytes(bytes).map(|(facts, rest)| (Some(SignalFacts { lapsed, ..facts }), rest))?)
 }
 
 /// A state without a reactor's own bytes, from which one starts afresh and goes on with the record.

@@ -101,6 +101,7 @@ impl Circuit {
                 known_growth: Vec::new(),
                 undivided: Default::default(),
                 lacks_start: false,
+                lapsed: Default::default(),
                 ..all
             });
             if self.start_facts(slot, shared, &saved.value, saved.outputs.last_change) {

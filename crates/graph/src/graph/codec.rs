@@ -1,7 +1,7 @@
 //! The two forms in which a graph travels: encoded, which anyone may send, and folded, which nodes trust.
 
 use super::assemble::Assembly;
-use super::dates::{Annals, Dates, Handovers};
+use super::dates::{Annals, Dates, Handovers, Unwired};
 use super::lineage::{Lineage, RuleSet};
 use super::packed::{NameReader, read_inputs};
 use super::remembering::Remembering;
@@ -74,6 +74,8 @@ enum Extra {
     UpgradedTo(RuleSet),
     /// Follows the dates.
     Successors(std::collections::BTreeMap<SignalId, bool>),
+    /// Follows the dates.
+    Unwired(Unwired),
 }
 
 impl Default for Extras {
@@ -117,6 +119,7 @@ impl Extras {
         let handovers = (!self.annals.handovers.is_empty()).then(|| Extra::Handovers(self.annals.handovers.clone()));
         let successors =
             (!self.annals.successors.is_empty()).then(|| Extra::Successors(self.annals.successors.clone()));
+        let unwired = (!self.annals.unwired.is_empty()).then(|| Extra::Unwired(self.annals.unwired.clone()));
         let typed = (!self.typed_by_amounts.is_empty()).then(|| Extra::TypedByAmounts(self.typed_by_amounts.clone()));
         let all = [
             zones,
@@ -125,6 +128,7 @@ impl Extras {
             dates,
             handovers,
             successors,
+            unwired,
             tenures,
             formers,
             prices,
@@ -156,6 +160,7 @@ impl Extras {
                 Extra::Dates(annals, settlement) => (extras.annals, extras.settlement) = (annals, settlement),
                 Extra::Handovers(all) => Arc::get_mut(&mut extras.annals).expect("they are new").handovers = all,
                 Extra::Successors(all) => Arc::get_mut(&mut extras.annals).expect("they are new").successors = all,
+                Extra::Unwired(all) => Arc::get_mut(&mut extras.annals).expect("they are new").unwired = all,
                 Extra::TypedByAmounts(setups) => extras.typed_by_amounts = setups,
                 Extra::UpgradedTo(rule_set) => extras.lineage.upgraded_to = Some(rule_set),
                 Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),

@@ -6,14 +6,14 @@ use crate::metering::prices::{Record, bits_of, unwritten_spell};
 use crate::runner::Runner;
 use crate::source::Sources;
 use crate::store::Series;
-use crate::{Graph, Kept, Result, RuleSet, SignalId, SignalState};
+use crate::{Graph, Kept, Result, RuleSet, SignalId, SignalState, Tracking};
 
 impl Graph {
     /// The state is that of the signal's owner.
     #[doc(hidden)]
     pub fn kept(&self, id: SignalId, state: &SignalState) -> Kept {
         let read = || match self.part(id) {
-            Some(part) => crate::keys::kept_by_part(state, self.is_source(part.signal)),
+            Some(part) => self.kept_by_part(part.signal, state),
             None if self.is_source(id) => self.kept_by_source(id, state),
             None if self.is_wired_by_the_wave(id) && self.rule_set() >= RuleSet::Five => Ok(Kept {
                 undated_until_ms: self.runner(id, state)?.map_or(u64::MAX, |it| it.revocable_from_ms()),
@@ -29,6 +29,18 @@ impl Graph {
             None => kept_of_reactor(state),
         };
         scoped(&state.chunks, read).0.unwrap_or(Kept { has_updates: true, from_ms: u64::MAX, ..Kept::default() })
+    }
+
+    fn kept_by_part(&self, id: SignalId, state: &SignalState) -> Result<Kept> {
+        let kept = crate::keys::kept_by_part(state, self.is_source(id))?;
+        // A dial's first reading gives a register a key, but no amount. Rises that cannot cancel show in its value.
+        let only_rises = |tracking| matches!(tracking, Tracking::Dial { is_net: false, .. });
+        let adds_rises =
+            || self.setup(id).recipe.tracking().into_iter().chain(self.changed_trackings(id)).all(only_rises);
+        if kept.has_updates && self.rule_set() >= RuleSet::Five && self.is_tracking(id) && adds_rises() {
+            return Ok(Kept { has_updates: crate::keys::has_grown(state)?, ..kept });
+        }
+        Ok(kept)
     }
 
     fn may_have_inherited_prices(&self, id: SignalId) -> bool {

@@ -60,7 +60,8 @@ impl Graph {
     #[doc(hidden)]
     pub fn under(self, rule_set: RuleSet) -> Self {
         let lineage = Lineage { rule_set, ..self.lineage };
-        self.with_lineage(lineage)
+        let leaves_four = self.rule_set() == RuleSet::Four && rule_set > RuleSet::Four;
+        if leaves_four { self.noting_replacements() } else { self }.with_lineage(lineage)
     }
 
     /// How many edits have led to it. Unlike its [digest](Self::digest), that never comes back when an edit is undone.

@@ -167,13 +167,18 @@ impl Graph {
 
     /// Before this time it had amounts of removed signals, which its inputs cannot tell again.
     pub(crate) fn untold_until_ms(&self, id: SignalId) -> u64 {
+        self.pulled_by(id).into_iter().map(|id| self.dated().removed_until_ms(id)).max().unwrap_or(0)
+    }
+
+    /// The total, and those behind it that work out their amounts from their inputs' when it asks for them.
+    pub(super) fn pulled_by(&self, id: SignalId) -> BTreeSet<SignalId> {
         let has_all = |it| self.is_source(it) || (self.has_own_amounts(it) && !self.begins_to_divide(it));
         let (mut seen, mut unvisited) = (BTreeSet::from([id]), vec![id]);
         while let Some(id) = unvisited.pop() {
             unvisited
                 .extend(self.dated().wires(id).iter().map(|it| it.input).filter(|&it| !has_all(it) && seen.insert(it)));
         }
-        seen.into_iter().map(|id| self.dated().removed_until_ms(id)).max().unwrap_or(0)
+        seen
     }
 
     /// Whether its wiring holds from an edit's wave, whatever date that has.

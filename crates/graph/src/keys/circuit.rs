@@ -1,16 +1,18 @@
 //! The keyed signals of one engine, wave by wave. A wave costs the parts that it touches.
 
 use super::delta::DeltaWriter;
+use super::lapses;
 use super::operator::AnyOperator;
 use super::part::{Body, HeldPart};
 use super::queue::WriteQueue;
 use super::source::{SourceRules, Writing};
 use super::{KeyDelta, KeyMap, KeyedWave, News, Output, PartView, Reach, Run, Shape, SourcePart, Starts, Told};
 use crate::engine::Facts;
+use crate::graph::dates::Lapse;
 use crate::metering::prices::{Barred, add_bar, barring};
 use crate::store::{Series, keeping_pages_open};
 use crate::time::BY_CLOCKS;
-use crate::{Fact, KeySpace, Part, RuleSet, Sender, SetAside, SignalId, Value, WaveTime};
+use crate::{Fact, Graph, KeySpace, Part, RuleSet, Sender, SetAside, SignalId, Value, WaveTime};
 use bytes::Bytes;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -168,15 +170,23 @@ impl KeyedSignal {
         }
     }
 
+    /// The side that reads the inputs has it.
+    fn lapse<'a>(&self, graph: &'a Graph) -> Option<&'a Lapse> {
+        graph.lapse(self.id).filter(|_| self.is_partial == graph.gathers(self.id))
+    }
+
     /// The owned parts that must run, rising.
     fn parts_to_run(&mut self, before: &[Self], facts: Facts, time: WaveTime) -> Vec<u32> {
-        let mut indexes = self.due(time);
+        let (mut indexes, lapse) = (self.due(time), self.lapse(facts.graph()));
         let Role::Reactor(Reactor { operator, aligned, plain, has_new_parts }) = &mut self.role else { return indexes };
         match operator.begin(KeyedWave { facts, signals: before, plain }) {
             _ if std::mem::take(has_new_parts) || facts.is_edit_wave() => return self.owned.clone(),
             Reach::All => return self.owned.clone(),
             Reach::Parts(more) => indexes.extend(more),
             Reach::None => {}
+        }
+        if lapse.is_some_and(|it| lapses::concerns_the_first(it, KeyedWave { facts, signals: before, plain })) {
+            indexes.push(0);
         }
         for input in aligned.iter().map(|&place| &before[place]) {
             let has_news = |&&index: &&u32| input.parts[index as usize].as_ref().is_some_and(|it| !it.news.is_empty());
@@ -214,6 +224,7 @@ impl KeyedSignal {
 
     fn run_part(&mut self, index: u32, before: &[Self], facts: Facts, values: &mut Vec<(u64, Option<Value>)>) {
         self.touch(index);
+        let lapse = self.lapse(facts.graph());
         let (Role::Reactor(reactor), Some(HeldPart { body: Body::Reactor(running), values: shown, ledger, news, .. })) =
             (&mut self.role, self.parts[index as usize].as_deref_mut())
         else {
@@ -229,6 +240,10 @@ impl KeyedSignal {
             let out = &mut Output { shown, ledger: ledger.as_deref(), amounts, changes, values, wakes };
             let run = || keeping_pages_open(|| reactor.operator.run(&mut running.state, view, out));
             barring(&running.quarantine.price_kinds, run);
+        }
+        if let Some(lapse) = lapse {
+            let part = Part { signal: self.id, index, is_partial: self.is_partial };
+            lapses::set_aside(lapse, part, view, &mut running.lapsed);
         }
         let inputs = reactor.aligned.iter().filter_map(|&place| before[place].parts[index as usize].as_deref());
         running.quarantine.overrule(shown, inputs.map(|input| &input.news), values);
@@ -466,13 +481,14 @@ impl KeyedCircuit {
     /// What each owned part has set aside.
     pub fn set_aside(&self) -> impl Iterator<Item = (SignalId, &SetAside)> {
         self.signals.iter().flat_map(|signal| {
-            signal.owned_parts().filter_map(|(_, part)| match (&signal.role, &part.body) {
+            let lists = signal.owned_parts().flat_map(|(_, part)| match (&signal.role, &part.body) {
                 (Role::Reactor(reactor), Body::Reactor(running)) => {
-                    Some((signal.id, reactor.operator.set_aside(&running.state)?))
+                    [reactor.operator.set_aside(&running.state), Some(&running.lapsed)]
                 }
-                (_, Body::Source(source)) => Some((signal.id, source.aside()?)),
-                _ => None,
-            })
+                (_, Body::Source(source)) => [source.aside(), None],
+                _ => [None; 2],
+            });
+            lists.flatten().map(|list| (signal.id, list))
         })
     }
 }

@@ -6,7 +6,7 @@ use super::operator::AnyState;
 use super::quarantine::Quarantine;
 use super::{Amounts, KeyMap, Ledger, SourcePart, Starts};
 use crate::metering::amounts::empty_for_next_wave;
-use crate::{Change, Outputs, Value};
+use crate::{Change, Outputs, SetAside, Value};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -38,6 +38,8 @@ pub(super) struct Running {
     pub wakes: Vec<u64>,
     pub has_run: bool,
     pub quarantine: Quarantine,
+    /// See [`lapses`](super::lapses).
+    pub lapsed: SetAside,
 }
 
 /// What a part has done in the open wave.

@@ -3,6 +3,7 @@
 use super::{KeyMap, SourcePart};
 use crate::append::append;
 use crate::chunk::scoped;
+use crate::metering::piece::Scalar;
 use crate::{Chunk, Kept, Result, SignalState, Value};
 
 /// The state's chunks are in scope.
@@ -12,6 +13,12 @@ pub(crate) fn kept_by_part(state: &SignalState, is_source: bool) -> Result<Kept>
     }
     let (values, source): (KeyMap<Value>, SourcePart) = postcard::from_bytes(&state.state)?;
     Ok(source.kept(!values.is_empty()))
+}
+
+/// Whether any key of a reactor's part shows something but 0. The state's chunks are in scope.
+pub(crate) fn has_grown(state: &SignalState) -> Result<bool> {
+    let (values, _) = postcard::take_from_bytes::<KeyMap<Value>>(&state.state)?;
+    Ok(values.unordered().any(|(_, value)| Scalar::of_value(value).is_none_or(|it| it.to_float() != 0.0)))
 }
 
 /// With each value that a key shows, or that a source keeps, in another `Custom` type.

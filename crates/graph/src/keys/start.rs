@@ -11,6 +11,7 @@ use super::{KeyMap, KeyedCircuit, Ledger, Operators, Site, SourcePart};
 use crate::append::append;
 use crate::chunk::{scoped, set_chunk_bytes};
 use crate::engine::{Borrowed, Saved, refusal};
+use crate::metering::lapsed::{put_lapsed, split_lapsed};
 use crate::time::BY_CLOCKS;
 use crate::{Error, Graph, GraphError, Outputs, Part, Result, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
@@ -179,14 +180,16 @@ impl KeyedSignal {
                             wakes: Vec::new(),
                             has_run: false,
                             quarantine: Quarantine::default(),
+                            lapsed: Default::default(),
                         }
                     } else {
+                        let (lapsed, rest) = split_lapsed(rest)?;
                         let (header, rest) = postcard::take_from_bytes::<Header>(rest)?;
                         let other_kind = Some(header.kind_hash).filter(|&saved| saved != kind_hash());
                         let state = reactor.operator.restore(other_kind, rest)?;
                         let is_outdated = reactor.operator.is_outdated(&state) && !header.wakes.contains(&0);
                         let wakes = Vec::from_iter(header.wakes.into_iter().chain(is_outdated.then_some(0)));
-                        Running { state, wakes, has_run: header.has_run, quarantine: header.quarantine }
+                        Running { state, wakes, has_run: header.has_run, quarantine: header.quarantine, lapsed }
                     };
                     reactor.has_new_parts |= !running.has_run;
                     self.wakes.extend(running.wakes.iter().map(|&wake_ms| (wake_ms, index)));
@@ -210,7 +213,8 @@ impl KeyedSignal {
         }
         match (&self.role, &part.body) {
             (_, Body::Source(source)) => append(out, source).expect("numbers and values encode"),
-            (Role::Reactor(reactor), Body::Reactor(Running { state, wakes, has_run, quarantine })) => {
+            (Role::Reactor(reactor), Body::Reactor(Running { state, wakes, has_run, quarantine, lapsed })) => {
+                put_lapsed(out, lapsed);
                 let header = Header {
                     kind_hash: graph.setup(self.id).kind_hash,
                     wakes: wakes.clone(),

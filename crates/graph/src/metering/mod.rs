@@ -2,6 +2,7 @@
 
 pub(crate) mod amounts;
 pub(crate) mod invoices;
+pub(crate) mod lapsed;
 pub(crate) mod long_spans;
 pub(crate) mod periods;
 pub(crate) mod piece;

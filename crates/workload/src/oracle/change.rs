@@ -2,6 +2,7 @@
 
 use super::doubts::{self, Doubt};
 use super::kinds::{Model, is_forgotten, is_unknown};
+use super::number::Number;
 use super::rules::Facts;
 use super::rules::definition::{Definition, Listing, Role};
 use super::rules::edits::EditDate;
@@ -48,9 +49,14 @@ impl Oracle {
             let is_partial =
                 doubt.kept_from_ms > 0 || definition.listings.iter().any(|it| is_removed(it) || may_lack_some(it));
             may_lack.push(definition.is_total && !definition.is_source() && is_partial);
+            // A dial's first reading is no update of its register, though that gets the key.
+            let has_only_keys = old.per(id).is_some()
+                && super::standard_kind(&old, id) == "register"
+                && definition.form.all().all(|form| form.params["net"] != true)
+                && self.state.shown[id.index()].values.values().all(|it| Number::of(it).is_some_and(Number::is_zero));
             books.facts.definitions[id.index()].counts_as_used = may_lack[id.index()] && !unused.contains(&id);
             books.facts.definitions[id.index()].was_unfed =
-                books.facts.is_unfed(id).filter(|_| new.rule_set() >= RuleSet::Five);
+                books.facts.is_unfed(id).or(has_only_keys.then_some(true)).filter(|_| new.rule_set() >= RuleSet::Five);
         }
         let before = books.facts.definitions[..old.len()].to_vec();
         let date = EditDate { wave: Onset { date_ms: time.clock_ms(), time_ms: time.time_ms }, from_ms };

@@ -50,6 +50,7 @@ impl Graph {
         amending.note_losses();
         amending.carry_inherited_prices();
         amending.note_successors();
+        amending.note_unwired();
         for id in self.ids() {
             let naming = namings.get(&id).filter(|_| from_ms.is_some());
             if naming.is_some() || !amending.is_untouched(id) {
@@ -121,6 +122,13 @@ impl<'a> Amending<'a> {
         let sums = self.forebears.iter().filter(|&(&id, _)| new.is_total(id) && new.value_type(id) == i64::TYPE);
         self.annals.successors =
             earlier.chain(sums.map(|(&id, &was)| (id, new.shows_amounts_of(id, old, was)))).collect();
+    }
+
+    fn note_unwired(&mut self) {
+        let entry = |(id, was): (_, &Option<_>)| {
+            Some((id, self.new.unwired_after(id, self.old, (*was)?, self.wired_as(id).is_some())?))
+        };
+        self.annals.unwired = self.new.ids().zip(self.namesakes).filter_map(entry).collect();
     }
 
     fn has_the_same_inputs(&self, id: SignalId, was: SignalId) -> bool {

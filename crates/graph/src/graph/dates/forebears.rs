@@ -83,10 +83,10 @@ impl Graph {
             let problem = format!("{problem}: keep it, and rewire its readers to a new signal under another name");
             Err(GraphError::about(self.role(id), self.name(id), problem))
         };
-        for (reader, was) in self.dropped_inputs().filter(|(_, was)| is_used(was) && old.is_fed(*was)) {
+        for (reader, was) in self.dropped_inputs().filter(|(_, was)| is_used(was) && !old.is_source(*was)) {
             if let Some(id) = self.find(old.name(was))
                 && old.find(self.name(reader)).is_some_and(|reader| old.feed(reader, was) == Feed::Amounts)
-                && self.keeps_a_source_of(old, was, &mut without_sources)
+                && self.would_miss_readings(id, old, was, &mut without_sources)
                 && let Some(keeper) = self.keeper(old, reader, &mut without_keepers)
             {
                 let keeper = excerpt(self.name(keeper));
@@ -125,7 +125,7 @@ impl Graph {
     }
 
     /// The reactors that go on with the past of those which have had the amounts of an `old` signal.
-    fn readers_going_on(&self, old: &Graph, was: SignalId) -> Vec<SignalId> {
+    pub(super) fn readers_going_on(&self, old: &Graph, was: SignalId) -> Vec<SignalId> {
         let is_wired = |reader| old.dated().wires(reader).iter().any(|wire| wire.input == was);
         let was_fed = |&it: &SignalId| old.feed(it, was) == Feed::Amounts && is_wired(it);
         let going_on = |reader| {
@@ -133,6 +133,20 @@ impl Graph {
             self.find(old.name(reader)).filter(has_its_past)
         };
         old.readers(was).iter().copied().filter(was_fed).filter_map(going_on).collect()
+    }
+
+    /// Whether late readings can come for a replaced total, which its namesake does not even [set aside](super::unwired).
+    fn would_miss_readings(&self, id: SignalId, old: &Graph, was: SignalId, without: &mut BTreeSet<SignalId>) -> bool {
+        if !old.is_users_total(was) {
+            return self.keeps_a_source_of(old, was, without);
+        }
+        let heard = BTreeSet::from_iter(self.present_seats(id).into_keys().filter_map(|input| {
+            let has_dates = self.is_source(input) || self.feed(id, input) == Feed::Amounts;
+            self.predecessor(input, old).filter(|_| has_dates)
+        }));
+        let inputs = old.dated().wires(was).into_iter().map(|wire| wire.input);
+        let mut unheard = inputs.filter(|it| !heard.contains(it) && old.feed(was, *it) != Feed::Values);
+        unheard.any(|input| self.keeps_a_source_of(old, input, without))
     }
 
     /// Whether some source stays on which the amounts of an `old` signal rest.
@@ -150,7 +164,7 @@ impl Graph {
     }
 
     /// The reactor, or one to which it has relayed, whose state has the amounts that it got before the latest edit.
-    fn keeper(&self, old: &Graph, reactor: SignalId, without: &mut BTreeSet<SignalId>) -> Option<SignalId> {
+    pub(super) fn keeper(&self, old: &Graph, reactor: SignalId, without: &mut BTreeSet<SignalId>) -> Option<SignalId> {
         let readers = |id| old.find(self.name(id)).map_or(Vec::new(), |was| self.readers_going_on(old, was));
         let keeps = |id| {
             let is_group = self.gathers(id) && self.space(id).is_some();
@@ -161,7 +175,7 @@ impl Graph {
 }
 
 /// `without` has the signals from which earlier searches have found none.
-fn search(
+pub(super) fn search(
     first: SignalId,
     next: impl Fn(SignalId) -> Vec<SignalId>,
     is_sought: impl Fn(SignalId) -> bool,

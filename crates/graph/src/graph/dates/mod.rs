@@ -6,6 +6,7 @@
 mod amending;
 mod bearers;
 pub(crate) mod chronicle;
+mod divided;
 mod forebears;
 mod forms;
 pub(crate) mod moves;
@@ -24,6 +25,7 @@ pub(super) use bearers::Handovers;
 pub use forms::{Errors, PriceForm, Spell, Term};
 pub use needs::Kept;
 pub use shown::EditDate;
+pub(crate) use unwired::{Lapse, Unwired};
 pub use wires::Wire;
 
 use crate::zones::Zones;
@@ -76,7 +78,7 @@ pub struct Upgrade {
 }
 
 /// What is stored. Removed parts of prices are numbered on after the graph's signals.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Annals {
     /// As before the latest edit.
     chronicles: BTreeMap<SignalId, Chronicle>,
@@ -104,6 +106,8 @@ pub(crate) struct Annals {
     /// The sums of ints that have had a [forebear](Graph::forebears), each with whether it began with that one's sum.
     #[serde(skip)]
     pub(super) successors: BTreeMap<SignalId, bool>,
+    #[serde(skip)]
+    pub(super) unwired: Unwired,
 }
 
 /// What led to a graph.
@@ -126,6 +130,7 @@ pub(crate) struct Dates {
     outcomes: [OnceLock<Amended>; 3],
     may_restate_the_past: OnceLock<bool>,
     starts: OnceLock<starts::Starts>,
+    lapses: OnceLock<BTreeMap<SignalId, Lapse>>,
 }
 
 struct Amended {
@@ -222,6 +227,7 @@ impl Annals {
                 && it.seats.iter().all(|reseating| is_edge(&reseating.input, id))
         }) && (graph.len()..graph.len() + self.retired.len()).all(is_defined)
             && self.lost.iter().chain(self.left_tracks.iter().map(|(id, _)| id)).all(exists)
+            && self.unwired.keys().all(|id| exists(id) && !graph.is_source(*id))
             && self.inherited_prices.iter().all(|(reader, source)| is_edge(source, reader) && graph.is_source(*source))
     }
 }

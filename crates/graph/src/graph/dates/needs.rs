@@ -2,7 +2,7 @@
 
 use super::chronicle::Amendment;
 use super::steps::{Steps, Succession};
-use super::{Dated, Era, Judgement, PriceForm, Settlement, Spell, UNLISTED};
+use super::{Dated, Era, Judgement, PriceForm, Settlement, Spell, UNLISTED, Wire};
 use crate::error::excerpt;
 use crate::metering::QUARTER_HOUR_MS;
 use crate::{Feed, Graph, GraphError, RuleSet, SignalId, SignalState, Sort, WaveTime};
@@ -166,6 +166,7 @@ impl Graph {
         let judgement = Judgement { unused: self.unused(old, &kept), removed_until_ms, errors, bits };
         self.check_replacements(old, &judgement.unused)?;
         let settlement = Settlement { wave: 0, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement };
+        self.check_divided_inputs(old, time.time_ms, |was| !settlement.is_unused(was))?;
         self.check_whole_periods(&settlement).map(|()| settlement.judgement)
     }
 
@@ -216,9 +217,24 @@ impl Graph {
                 partial.insert(was);
             }
         }
-        let has_expired = |was| old.keyed_origins(was).into_iter().any(|source| kept(source).from_ms > 0);
+        let has_expired = |was| {
+            let kept_ms = old.keyed_origins(was).into_iter().map(|source| kept(source).from_ms).max();
+            kept_ms.is_some_and(|kept_ms| kept_ms > old.first_wired_ms(was))
+        };
         unused.retain(|&was| !partial.contains(&was) && !has_expired(was));
         unused
+    }
+
+    /// No amount of a total lies before this time.
+    fn first_wired_ms(&self, total: SignalId) -> u64 {
+        let mut firsts = BTreeMap::new();
+        for id in self.feeding([total].into_iter()).into_iter().filter(|&id| self.is_fed(id) && self.rests_on_keys(id))
+        {
+            let first_ms =
+                |wire: Wire| wire.from_ms.min(wire.undated.start).max(*firsts.get(&wire.input).unwrap_or(&0));
+            firsts.insert(id, self.dated().wires(id).into_iter().map(first_ms).min().unwrap_or(0));
+        }
+        firsts.remove(&total).unwrap_or(0)
     }
 
     fn kept_from_ms(&self, id: SignalId, Kept { has_updates, from_ms, undated_until_ms, .. }: Kept) -> u64 {

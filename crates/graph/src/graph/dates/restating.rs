@@ -13,7 +13,7 @@ pub(super) struct Restating {
     /// For each reactor that the edit concerns, the inputs that it gets again, each from a time.
     pub restated: BTreeMap<SignalId, Vec<(SignalId, u64)>>,
     /// The least of those times for each input.
-    from_ms: BTreeMap<SignalId, u64>,
+    pub from_ms: BTreeMap<SignalId, u64>,
     /// The reactors that need all their amounts from a time, for a reader or for another price.
     pub recounted: BTreeMap<SignalId, u64>,
     /// The same without what only a first divisor asks for, if the edit has one.

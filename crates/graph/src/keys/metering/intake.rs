@@ -126,7 +126,7 @@ impl Intake {
 
     /// Those of the first lead that has runs. Few reactors have two.
     pub fn first_amounts<'a>(&self, part: PartView<'a>) -> &'a Amounts {
-        let mut all = self.leads(part.wave).iter().filter_map(|lead| amounts_of(lead, part));
+        let mut all = self.leads(part.wave).iter().filter_map(|lead| led_by(lead, part));
         all.find(|amounts| amounts.step_count() > 0).unwrap_or(Amounts::NONE)
     }
 
@@ -148,7 +148,7 @@ impl Intake {
         // A key's first run also brings it all amounts of a plain input.
         let is_calm = !part.wave.facts.is_edit_wave() && self.leads(part.wave).iter().all(|lead| lead.is_keyed);
         for (place, lead) in self.leads(part.wave).iter().enumerate() {
-            for run in amounts_of(lead, part).unwrap_or(Amounts::NONE).runs() {
+            for run in led_by(lead, part).unwrap_or(Amounts::NONE).runs() {
                 // A key's runs stay in order.
                 let is_usual = is_calm && lead.passes_whole(run) && !declined.contains(&run.key);
                 if !(is_usual && (!has_errors || self.check(part, run.key).is_ok()) && take(run)) {
@@ -214,7 +214,7 @@ impl Intake {
                 let changes = part.news(lead.input).changes.iter();
                 items.extend(changes.map(|change| (change.key, Item::Change(place, change))));
             }
-            if let Some(amounts) = amounts_of(lead, part) {
+            if let Some(amounts) = led_by(lead, part) {
                 items.extend(amounts.pieces.iter().map(|piece| (piece.key, Item::Piece(place, piece))));
                 items.extend(amounts.doubts.iter().map(|doubt| (doubt.key, Item::Doubt(place, doubt))));
             }
@@ -297,13 +297,16 @@ impl Intake {
     }
 }
 
-/// What a keyed input has for this lead in the open wave.
-fn amounts_of<'a>(lead: &Lead, part: PartView<'a>) -> Option<&'a Amounts> {
-    match lead.tap.supply {
-        _ if !lead.is_keyed => None,
-        Supply::Track(of) => part.source(lead.input)?.tracked(of),
-        _ => Some(&part.news(lead.input).amounts),
+/// What a keyed input has of this supply in the open wave.
+pub(crate) fn amounts_of(input: SignalId, supply: Supply, part: PartView<'_>) -> Option<&Amounts> {
+    match supply {
+        Supply::Track(of) => part.source(input)?.tracked(of),
+        _ => Some(&part.news(input).amounts),
     }
+}
+
+fn led_by<'a>(lead: &Lead, part: PartView<'a>) -> Option<&'a Amounts> {
+    lead.is_keyed.then(|| amounts_of(lead.input, lead.tap.supply, part))?
 }
 
 /// An unknown input shows before any other error.

@@ -10,8 +10,10 @@ use crate::metering::piece::Piece;
 use crate::metering::prices::Version;
 use crate::metering::quotient::{placed, replace};
 use crate::standard::LinearParams;
-use crate::{Data, ExactSum, IntSum, Number, SignalId, Value};
+use crate::store::Lost;
+use crate::{Data, ExactSum, IntSum, Number, RuleSet, SignalId, Value};
 use std::borrow::Cow;
+use std::ops::Range;
 
 pub(crate) struct KeyedLinear<N> {
     params: LinearParams<N>,
@@ -109,7 +111,11 @@ fn divide(intake: &Intake, part: PartView, [before, after]: [IntSum; 2], KeyNews
     let Some(first_ms) = firsts.chain(edited_ms).min() else { return };
     let sought = Sought { part, key: *key, times: first_ms..u64::MAX, bounds: None };
     let (terms, expired) = puller.terms(*id, &sought, &mut Amounts::default());
-    join(lost, expired);
+    // Before its first divisor nothing rounds, so no amount of then depends on another.
+    let graph = part.wave.graph();
+    let rounds_from_ms = || graph.undivided_until_ms(*id).min(edited_ms.unwrap_or(u64::MAX));
+    let matters = |times: &Range<u64>| graph.rule_set() < RuleSet::Five || rounds_from_ms() < times.end;
+    join(lost, Lost { dated: expired.dated.filter(matters), undated: expired.undated.filter(matters) });
     let former = condense(terms.iter().cloned().chain(growth.into_iter().map(Piece::undone)).collect(), true);
     let old = puller.divided(*id, if is_edit { Version::Former } else { Version::Present }, &sought, former, before);
     let doubts = std::mem::take(&mut amounts.doubts);

@@ -88,12 +88,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
             for times in
                 self.hear(place, reported, restated.is_some() || (is_outdated && has_brackets()), terms, clock_ms)?
             {
-                let recent = times.end.saturating_sub(RECENT_MS)..times.end;
-                self.touch(
-                    if past.puts_off(&(times.start..recent.start)) { recent } else { times },
-                    terms,
-                    &mut touched,
-                )?;
+                self.touch_standing(times, terms, past, &mut touched)?;
             }
             self.doubt(source, doubted);
             if let Some(news_ms) = news_ms
@@ -119,6 +114,9 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
                 .chain(pieces)
                 .try_for_each(|it| self.touch(it, terms, &mut touched))?;
         }
+        for times in self.newly_served(terms, &touched, is_outdated) {
+            self.touch_standing(times, terms, past, &mut touched)?;
+        }
         for (end_ms, start_ms) in touched {
             let Stated { amount: page, revision, .. } = self.pages.get(end_ms).unwrap_or_default();
             let mut open = OpenPage::new(page, start_ms..end_ms, terms)?;
@@ -127,6 +125,32 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
             self.put(end_ms, Stated { start_ms, amount: open.page, revision });
         }
         if is_outdated { self.review(terms, past) } else { Ok(()) }
+    }
+
+    /// Version 4 took a `flat` bracket around 0 without a `meter` or `plan`. That is charged from the first period on that
+    /// has a page, so an earlier amount adds the periods in between.
+    fn newly_served(&self, terms: &Terms<N>, touched: &Touched, is_outdated: bool) -> Vec<Range<u64>> {
+        let uncounted = terms.editions().filter(|(it, _)| it.counted().is_none() && terms.rule_set >= RuleSet::Five);
+        let bracketing = uncounted.filter(|(it, _)| it.params.lines.iter().any(Line::brackets_zero));
+        let served = |(_, times): (_, Range<u64>)| {
+            let known_ms = self.pages.at_or_after(0).map(|(_, first)| first.start_ms);
+            let first_ms = touched.values().next().copied().into_iter().chain(known_ms).min()?;
+            let until_ms = known_ms.filter(|_| !is_outdated).unwrap_or(self.opened_ms);
+            Some(first_ms.max(times.start)..until_ms.min(times.end))
+        };
+        bracketing.filter_map(served).filter(|times| !times.is_empty()).collect()
+    }
+
+    /// For the standing charges of these times.
+    fn touch_standing(
+        &self,
+        times: Range<u64>,
+        terms: &Terms<N>,
+        past: &impl Past,
+        touched: &mut Touched,
+    ) -> Result<()> {
+        let recent = times.end.saturating_sub(RECENT_MS)..times.end;
+        self.touch(if past.puts_off(&(times.start..recent.start)) { recent } else { times }, terms, touched)
     }
 
     /// Looks again at the periods whose lines version 4 may have got wrong. Only those that change get another statement.

@@ -102,12 +102,14 @@ impl<N: Number> Terms<N> {
         let input = |&name: &&str| {
             let (input, times) = (graph.find(name).filter(|it| wired.contains(it)), times_of(name, &all));
             let wires = dated.wires(id).into_iter().filter(|it| Some(it.input) == input && it.from_ms < it.until_ms);
+            // Version 4 wired the namesake of a replaced total for all times.
+            let replaced_ms = input.and_then(|input| dated.unwired_until_ms(input)).unwrap_or(0);
+            let starts = wires.map(|it| it.from_ms.max(replaced_ms));
             Input {
                 hash: xxh3_64(name.as_bytes()),
                 id: input,
                 is_fine: named.iter().any(|it| it.input == name && it.purpose == Purpose::EachAmount),
-                removed: times.start
-                    ..wires.map(|it| it.from_ms).fold(dated.removed_until_ms(id).min(times.end), u64::min),
+                removed: times.start..starts.fold(dated.removed_until_ms(id).min(times.end), u64::min),
             }
         };
         let (sources, places) = Self::sources(graph, id, list(false), &all)?;
@@ -134,7 +136,7 @@ impl<N: Number> Terms<N> {
         let (mut inputs, grids) = (Vec::from_iter(names.iter().map(input)), RefCell::default());
         let gone =
             names.iter().zip(&inputs).filter(|(_, it)| !it.removed.is_empty()).map(|it| times_of(it.0, &all).end);
-        // Version 4 wired the namesake of a replaced total for all times, and left no record of which that was.
+        // Until version 5 is in force, nothing tells which total was replaced.
         if gone.chain(sources.iter().filter(|it| it.id.is_none()).map(|it| it.times.end)).all(|it| it < removed_ms) {
             inputs.iter_mut().for_each(|input| input.removed = 0..removed_ms);
         }

@@ -89,17 +89,6 @@ fn no_rewiring_cuts_a_former_reader_off_from_late_readings() {
 
 #[test]
 #[should_panic = "an open bug"]
-fn a_late_reading_reaches_the_reader_of_a_total_that_version_4_has_replaced() {
-    let mut rig = meters_under(RuleSet::Four, &[invoice("net")]);
-    edit(&mut rig, json!({"reactors": [each("net", "linear", &["used"])]}), NOW + 1);
-    let mut rig = raised(rig);
-    rig.wave(NOW + 2).write("dial", 7, 1140, Some(THEN + DAY)).wave(NOW + 3);
-    let amount = days(&rig, "invoice", Some(7))[0].take();
-    assert!(amount == 70.0 || amount["error"].is_string(), "an open bug: {amount}");
-}
-
-#[test]
-#[should_panic = "an open bug"]
 fn the_series_of_a_group_has_an_undated_amount_where_the_clocks_stood() {
     let closed = per("group", daily("days", "groups"));
     let mut rig = meters(&[source("volume"), each("all", "total", &["volume"]), groups("all"), closed]);
@@ -301,16 +290,45 @@ fn expired_amounts_take_a_first_price_of_floats() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
-fn a_keyed_division_takes_an_amount_for_the_time_of_a_removed_input() {
+fn a_keyed_division_keeps_its_inputs_while_an_amount_can_come_for_their_time() {
     let mut rig = meters(&[source("dial2"), each("heat", "register", &["dial2"])]);
     let half = per("meter", reactor("half", "linear", &["used", "heat"], json!({"weights": [1, 1], "divisor": 2})));
     rig.series("dial2", 7, THEN, DAY, &[0, 6]).wave(NOW);
     rig.edit(json!({"reactors": [half, per("meter", daily("days", "half"))]}), Some(0), NOW).unwrap().wave(NOW);
     let half = per("meter", reactor("half", "linear", &["used"], json!({"weights": [1], "divisor": 2})));
-    edit(&mut rig, json!({"reactors": [half], "remove": ["heat"]}), NOW + 1);
+    let refusal = rig.edit(json!({"reactors": [half], "remove": ["heat"]}), None, NOW + 1).err().unwrap();
+    assert!(refusal.to_string().contains("disconnect that now, and remove it after 2024-12-05"), "{refusal}");
+    edit(&mut rig, json!({"reactors": [half]}), NOW + 1);
     rig.write("dial", 7, 1140, Some(THEN + 2 * DAY)).wave(NOW + 2);
-    assert_eq!(days(&rig, "days", Some(7)), json!([53, 20]), "an open bug");
+    assert_eq!(days(&rig, "days", Some(7)), json!([53, 20]));
+    assert!(rig.edit(json!({"remove": ["heat"]}), None, NOW + 60 * DAY).is_err());
+    edit(&mut rig, json!({"remove": ["heat"]}), NOW + 60 * DAY + 1);
+}
+
+#[test]
+fn a_keyed_division_takes_an_amount_for_the_time_of_an_input_that_was_removed_before_it_divided() {
+    let mut rig = meters(&[source("dial2"), each("heat", "register", &["dial2"])]);
+    let both = [each("net", "linear", &["used", "heat"]), per("meter", daily("days", "net"))];
+    rig.edit(json!({"reactors": both}), Some(0), NOW).unwrap().series("dial2", 7, THEN, DAY, &[0, 7]).wave(NOW);
+    edit(&mut rig, json!({"reactors": [divided(&["used"], 2)], "remove": ["heat"]}), NOW + 1);
+    rig.write("dial", 7, 1140, Some(THEN + 2 * DAY)).series("dial", 7, NOW + 1, HOUR, &[1140, 1141]).wave(NOW + DAY);
+    rig.wave(NOW + DAY);
+    assert_eq!(days(&rig, "days", Some(7)), json!([107, 40]));
+}
+
+#[test]
+fn a_bracket_around_0_of_version_4_is_charged_from_the_first_amount_whenever_that_came() {
+    let lines = json!([{"name": "fee", "of": "used", "flat": true, "above": -1, "up_to": 100, "price": 5}]);
+    let it = reactor("it", "invoice", &["used"], json!({"zone": "UTC", "period": "day", "lines": lines}));
+    for (per, early) in itertools::iproduct!([None, Some("meter")], 0..=2) {
+        let mut meter = Meter::new(&[json!({"name": "used", "merge": "sum"})], per, RuleSet::Four);
+        let events = [(day(38), 1), (day(35), 1)];
+        meter.edit(json!({"reactors": [it]}), None).send("used", &events[..early]);
+        meter.rig = raised(meter.rig);
+        meter.settle();
+        let rows = meter.send("used", &events[early..]).rows("it");
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| &row["amount"])), [5; 5], "{per:?} {early}");
+    }
 }
 
 /// What `it` shows without keys and with them, if it is added between two sendings of the dial's readings.
@@ -336,8 +354,7 @@ fn an_added_fresh_of_a_sum_is_the_same_by_key() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_register_with_one_reading_is_as_unused_by_key() {
     let [plain, keyed] = added_between(&[(day(38), 0)], &each("it", "total", &["used"]), &[(day(39), 5)]);
-    assert_eq!(plain, keyed, "an open bug");
+    assert_eq!([plain, keyed], [5, 5]);
 }

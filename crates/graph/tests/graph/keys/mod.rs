@@ -8,6 +8,7 @@ mod frame;
 mod groups;
 mod jumps;
 mod kinds;
+mod lapsed;
 mod late;
 mod regrouped;
 mod regular;

@@ -6,7 +6,7 @@ mod world;
 use draw::{READERS, SOURCES, Signals};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
-use wavefront_graph::{Graph, RuleSet, SignalId};
+use wavefront_graph::RuleSet;
 use world::{Results, World};
 
 const HOUR: u64 = 3_600_000;
@@ -30,8 +30,6 @@ struct Run {
     /// A price that loses its keys loses its past too, which its plain twin keeps. And the twin's wirings may get other
     /// dates, since it has no groups, and since its totals are unused for as long as they show 0.
     has_twin: bool,
-    /// A keyed quotient needs the amounts of a removed input to round those of the same time.
-    may_lack_terms: bool,
 }
 
 #[track_caller]
@@ -40,12 +38,6 @@ fn assert_same(what: &str, [expected, got]: [&Results; 2], concerns: impl Fn(&st
         let hour = end_ms.map(|end_ms| (end_ms as i64 - START as i64) / HOUR as i64);
         assert_eq!(expected.get(place), got.get(place), "{what}: {name} of key {key}, up to hour {hour:?}");
     }
-}
-
-fn has_lost(graph: &Graph, id: SignalId) -> bool {
-    let dated = graph.dated();
-    !graph.is_source(id)
-        && (dated.removed_until_ms(id) > 0 || dated.wires(id).iter().any(|it| has_lost(graph, it.input)))
 }
 
 impl Run {
@@ -60,16 +52,7 @@ impl Run {
             if let [Ok(short), Ok(long), Ok(plain), Ok(timely)] = worlds {
                 signals.values().for_each(|signal| println!("{signal}"));
                 let worlds = [short, long.uncut(), plain.uncut(), timely.uncut()];
-                return Self {
-                    random,
-                    signals,
-                    worlds,
-                    late: Vec::new(),
-                    now_ms: START,
-                    edits: 0,
-                    has_twin: true,
-                    may_lack_terms: false,
-                };
+                return Self { random, signals, worlds, late: Vec::new(), now_ms: START, edits: 0, has_twin: true };
             }
         }
     }
@@ -137,9 +120,6 @@ impl Run {
         let per = |signals: &Signals| signals.get("price").map(|it| it["per"].clone());
         self.has_twin &= per(&self.signals).zip(per(&new)).is_none_or(|(old, new)| old.is_null() || old == new);
         self.has_twin &= self.worlds[2].has_the_dates_of(&self.worlds[1]);
-        let graph = self.worlds[0].rig.whole.graph();
-        self.may_lack_terms |=
-            graph.ids().any(|id| graph.divides(id) && graph.space(id).is_some() && has_lost(graph, id));
         (self.signals, self.edits) = (new, self.edits + 1);
         let (date_ms, is_alone) = (from_ms.unwrap_or(self.now_ms), self.random.random_ratio(2, 3));
         if !is_alone {
@@ -168,22 +148,13 @@ impl Run {
         self.wave();
         let [short, long, plain, timely] = self.worlds.each_ref().map(World::results);
         println!("compared at hour {}", (self.now_ms - START) / HOUR);
-        let is_known = |name: &str, key, end_ms| {
-            let is_error = |all: &Results| all.get(&(name.into(), key, end_ms)).is_some_and(|it| it == "error");
-            !(self.may_lack_terms && (is_error(&long) || is_error(&timely)))
-        };
-        assert_same("expiry shows", [&long, &short], is_known);
-        assert_same("keys show", [&plain, &long], |name, key, end_ms| {
+        assert_same("expiry shows", [&long, &short], |_, _, _| true);
+        assert_same("keys show", [&plain, &long], |name, key, _| {
             let has_twin = self.has_twin && self.worlds[2].rig.whole.graph().find(&format!("{name}/{key}")).is_some();
-            has_twin
-                && self.signals[name]["per"] == "meter"
-                && self.worlds[1].has_everywhere(name, key)
-                && is_known(name, key, end_ms)
+            has_twin && self.signals[name]["per"] == "meter" && self.worlds[1].has_everywhere(name, key)
         });
         // These go by the waves, if they read a level.
-        assert_same("lateness shows", [&timely, &long], |name, key, end_ms| {
-            !["window", "peak"].contains(&name) && is_known(name, key, end_ms)
-        });
+        assert_same("lateness shows", [&timely, &long], |name, _, _| !["window", "peak"].contains(&name));
     }
 }
 

@@ -1,0 +1,156 @@
+//! What comes late for the time of a total whose past is gone is set aside.
+
+use super::replaced::{
+    DAY, HOUR, NOW, THEN, daily, days, each, edit, groups, invoice, meters_under, price, raised, source,
+};
+use super::rig::{KeyedRig, graph, per};
+use crate::rig::reactor;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
+use wavefront_graph::{Kinds, Reactor, Result, RuleSet, SetAside, Updates, View, Wave};
+
+#[derive(Default, Serialize, Deserialize)]
+struct Drawn(i64);
+
+impl Reactor for Drawn {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, meters: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+        for amount in meters.changes().flat_map(|change| change.amounts()) {
+            self.0 += if amount.is_taken_back { -amount.value } else { amount.value };
+            wave.pass_on(amount);
+        }
+        Ok(self.0)
+    }
+}
+
+/// Each with its key and its day.
+fn listed(rig: &KeyedRig, name: &str) -> Json {
+    let SetAside { readings, .. } = SetAside::merged(rig.whole.all_set_aside(rig.id(name)));
+    readings.iter().map(|it| json!([it.key, (it.at_ms - THEN) / DAY, it.value.as_json()])).collect()
+}
+
+/// Cut apart again.
+fn upgraded(rig: KeyedRig) -> KeyedRig {
+    let mut rig = raised(rig);
+    rig.restart_with(&rig.whole.graph().kinds().clone());
+    rig.wave(NOW + 2);
+    rig
+}
+
+fn own(space: Option<&str>, name: &str, kind: &str, input: &str) -> Json {
+    let mut signal = each(name, kind, &[input]);
+    signal["per"] = json!(space);
+    signal
+}
+
+/// `net` has had 100 on the first day.
+fn metered(rule_set: RuleSet, space: Option<&str>, kind: &str) -> KeyedRig {
+    let mut signals =
+        [source("dial"), own(space, "used", "register", "dial"), own(space, "net", kind, "used"), daily("days", "net")];
+    signals.iter_mut().for_each(|signal| signal["per"] = json!(space));
+    let kinds = Kinds::standard().kind::<Drawn>("drawn").kind::<Drawn>("mended");
+    let mut rig = KeyedRig::of(graph(&kinds, &signals).unwrap().under(rule_set));
+    rig.series("dial", 7, THEN, DAY, &[1000, 1100]).wave(NOW);
+    rig
+}
+
+#[test]
+fn a_late_reading_for_a_total_that_cannot_be_succeeded_is_set_aside() {
+    let cases = [
+        (RuleSet::Five, "drawn", "mended"),
+        (RuleSet::Five, "drawn", "total"),
+        (RuleSet::Four, "drawn", "mended"),
+        (RuleSet::Four, "sum", "linear"),
+        (RuleSet::Four, "total", "sum"),
+    ];
+    for ((rule_set, old, new), space) in itertools::iproduct!(cases, [None, Some("meter")]) {
+        let mut rig = metered(rule_set, space, old);
+        edit(&mut rig, json!({"reactors": [own(space, "net", new, "used")]}), NOW + 1);
+        let mut rig = upgraded(rig);
+        // What is said again for another reader is no news.
+        rig.edit(json!({"reactors": [own(space, "all", "total", "used")]}), Some(0), NOW + 3).unwrap().wave(NOW + 3);
+        rig.write("dial", 7, 1140, Some(THEN + 2 * DAY)).series("dial", 7, NOW + 1, HOUR, &[1140, 1145]);
+        edit(rig.wave(NOW + 2 * HOUR), json!({"remove": ["all"]}), NOW + 3 * HOUR);
+        assert_eq!(listed(&rig, "net"), json!([[7, 1, 40]]), "{old} {new} {space:?}");
+        assert_eq!(rig.whole.set_aside_count(), 1);
+    }
+}
+
+#[test]
+fn no_total_of_a_users_kind_gives_way_to_one_that_would_not_hear_its_meters() {
+    for space in [None, Some("meter")] {
+        let mut rig = metered(RuleSet::Five, space, "drawn");
+        let change =
+            json!({"sources": [{"name": "smart", "per": space}], "reactors": [own(space, "net", "mended", "smart")]});
+        let refusal = rig.edit(change, None, NOW + 1).err().unwrap().to_string();
+        assert!(refusal.ends_with("under another name"), "{refusal}");
+    }
+}
+
+/// Version 4 has taken a bill, and with it a sum, to floats.
+fn come_to_floats() -> KeyedRig {
+    let flat = reactor("flat", "tariff", &[], json!({"zone": "UTC", "price": 30}));
+    let billing = [each("rate", "lookup", &["group_of", "price", "flat"]), each("bill", "bill", &["rate", "used"])];
+    let more = [price(3), flat, each("owed", "sum", &["bill"]), invoice("owed")];
+    let mut rig = meters_under(RuleSet::Four, &[&more[..], &billing].concat());
+    edit(&mut rig, json!({"retune": [{"name": "flat", "params": {"price": 30.5}}]}), NOW + 1);
+    upgraded(rig)
+}
+
+#[test]
+fn so_is_a_late_price_or_plan_for_a_bill_that_version_4_has_replaced() {
+    let mut rig = come_to_floats();
+    rig.write("price", 0, 4, Some(THEN)).wave(NOW + 3).write("group_of", 7, 0, Some(THEN + DAY)).wave(NOW + 4);
+    rig.write("price", 0, 5, Some(NOW + 1)).write("dial", 7, 1140, Some(THEN + 2 * DAY)).wave(NOW + 5);
+    assert_eq!(listed(&rig, "bill"), json!([[0, 0, 4], [7, 1, 0], [7, 1, 40.0]]));
+}
+
+#[test]
+fn a_sum_of_all_keys_sets_aside_too() {
+    let mut rig =
+        meters_under(RuleSet::Four, &[reactor("all", "pick", &["used"], json!({"key": 7})), daily("days", "all")]);
+    edit(&mut rig, json!({"reactors": [reactor("all", "group_sum", &["used"], Json::Null)]}), NOW + 1);
+    let mut rig = upgraded(rig);
+    assert_eq!(listed(rig.write("dial", 7, 1140, Some(THEN + DAY)).wave(NOW + 3), "all"), json!([[7, 0, 40]]));
+}
+
+#[test]
+fn no_edit_rests_on_the_time_before_version_4_replaced_a_total() {
+    let is_refused = |rig: &mut KeyedRig, edit: Json| {
+        rig.edit(edit, Some(THEN), NOW + 5).is_err_and(|it| it.to_string().contains("has none of the past"))
+    };
+    let (mut rig, again) = (come_to_floats(), json!([{"name": "bill", "add": ["used"]}]));
+    assert!(is_refused(&mut rig, json!({"rewire": again})), "the invoice would count it twice");
+    assert!(is_refused(&mut rig, json!({"retune": [{"name": "flat", "params": {"price": 29.5}}]})));
+
+    let mut rig = meters_under(RuleSet::Four, &[invoice("net")]);
+    edit(&mut rig, json!({"reactors": [each("net", "linear", &["used"])], "remove": ["invoice"]}), NOW + 1);
+    let (mut rig, reader) = (upgraded(rig), json!({"reactors": [groups("net")]}));
+    assert!(is_refused(&mut rig, reader.clone()));
+    rig.edit(json!({"rewire": [{"name": "net", "add": ["used"]}]}), Some(THEN), NOW + 5).unwrap().wave(NOW + 5);
+    assert_eq!(rig.edit(reader, Some(THEN), NOW + 6).unwrap().wave(NOW + 6).json("groups"), json!({"1": 100}));
+}
+
+#[test]
+fn an_invoice_tells_which_of_its_totals_version_4_has_replaced() {
+    let invoice = |totals: &[&str]| {
+        let lines = Vec::from_iter(totals.iter().map(|it| json!({"name": it, "of": it, "price": 2, "plans": [1]})));
+        let params = json!({"zone": "UTC", "period": "day", "plan": "group_of", "lines": lines});
+        per("meter", reactor("invoice", "invoice", &[&["group_of"], totals].concat(), params))
+    };
+    let mut rig =
+        meters_under(RuleSet::Four, &[source("dial2"), each("heat", "register", &["dial2"]), invoice(&["net"])]);
+    edit(&mut rig, json!({"reactors": [each("net", "linear", &["used"])]}), NOW + 1);
+    let mut rig = upgraded(rig);
+    rig.edit(json!({"reactors": [invoice(&["net", "heat"])]}), Some(THEN + 3 * DAY), NOW + 3).unwrap().wave(NOW + 3);
+    rig.series("dial2", 7, THEN + 3 * DAY, HOUR, &[0, 5]).wave(NOW + DAY);
+    rig.edit(json!({"reactors": [invoice(&["net"])]}), Some(THEN + 4 * DAY), NOW + DAY).unwrap().wave(NOW + DAY);
+    edit(&mut rig, json!({"remove": ["heat"]}), NOW + 2 * DAY);
+    assert_eq!(days(&rig, "invoice", Some(7))[0], 200);
+    let amount =
+        days(rig.write("group_of", 7, 2, Some(THEN + 12 * HOUR)).wave(NOW + 3 * DAY), "invoice", Some(7))[0].take();
+    assert!(amount["error"].is_string(), "{amount}");
+}
