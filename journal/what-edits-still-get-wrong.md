@@ -6,4 +6,3 @@ None of the options below was built. Each was judged by reading the code.
 |---|---|---|
 | A mending edit takes out a meter that 0.3.0 removed | Keep a period whose readings add up to less than its amount | That is also what the errors look like that it is to mend, such as a rise booked at its end. 0.3.0 kept no trace of a removed signal. |
 | | Refuse a date before the last edit of 0.3.0 | No cluster that was ever edited could mend its older invoices. |
-| An added plain `fresh` of a `sum` lacks its earlier increments, where a keyed one has them | Work them out from the meters, as the keyed one does | A plain reader's cell does not hold the meters behind its input. |

@@ -8,14 +8,14 @@ use super::ids::Ids;
 use crate::keys::KeyView;
 use crate::keys::Ledger;
 use crate::live::{Board, Role, SlotNames, Wires};
-use crate::metering::piece::{Arrival, Piece};
+use crate::metering::piece::{Arrival, Phase, Piece};
 use crate::metering::prices::{Prices, Record, Stamp};
 use crate::metering::quotient::Quotient;
 use crate::metering::tracks::Tracks;
 use crate::source::Sources;
 use crate::standard::fresh::outages::Outages;
 use crate::store::{Sample, Series};
-use crate::{Change, Graph, IntSum, SetAside, SignalId, Value, WaveTime};
+use crate::{Change, Graph, IntSum, SetAside, SignalId, Value, ValueType, WaveTime};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -218,7 +218,12 @@ impl Circuit {
         }
         let own = signal.new_value().map(|value| crate::Reading::new(value.clone()).into());
         let mut changes = Vec::from_iter(own.into_iter().chain(self.board.changes(signal).cloned()));
-        if goes_by_meter(&held.graph, held.ids[slot as usize]) {
+        let id = held.ids[slot as usize];
+        if held.is_edit_wave && held.graph.is_newly_watched(id) {
+            changes =
+                all_increments(held.pieces.get(&slot).map_or(&[], Vec::as_slice), held.graph.value_type(id), arrival);
+        }
+        if goes_by_meter(&held.graph, id) {
             changes.iter_mut().for_each(|change| (change.key, change.via) = (change.meter(), 0));
         }
         if let Some(series) = &mut facts.series {
@@ -232,6 +237,14 @@ impl Circuit {
         }
         held.grown.push(slot);
     }
+}
+
+/// Those that stand after a wave in which a total has restated them all. Earlier undated ones get their dates.
+fn all_increments(pieces: &[Piece], value_type: ValueType, now: Arrival) -> Vec<Change<Value>> {
+    let is_new = |arrival: &Arrival| arrival.wave == now.wave;
+    let standing = pieces.iter().filter(|it| it.phase == Phase::Restated || it.arrival.as_ref().is_some_and(is_new));
+    let dated = standing.map(|piece| Piece { arrival: piece.arrival.filter(is_new), ..piece.clone() });
+    super::pieces::increments(&Vec::from_iter(dated), value_type)
 }
 
 /// Increments may have the same key and be of different meters, whose samples must not mix.

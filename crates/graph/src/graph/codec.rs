@@ -76,6 +76,8 @@ enum Extra {
     Successors(std::collections::BTreeMap<SignalId, bool>),
     /// Follows the dates.
     Unwired(Unwired),
+    /// Follows the dates.
+    NewlyWatched(std::collections::BTreeSet<SignalId>),
 }
 
 impl Default for Extras {
@@ -120,6 +122,7 @@ impl Extras {
         let successors =
             (!self.annals.successors.is_empty()).then(|| Extra::Successors(self.annals.successors.clone()));
         let unwired = (!self.annals.unwired.is_empty()).then(|| Extra::Unwired(self.annals.unwired.clone()));
+        let watched = Some(self.annals.newly_watched.clone()).filter(|it| !it.is_empty()).map(Extra::NewlyWatched);
         let typed = (!self.typed_by_amounts.is_empty()).then(|| Extra::TypedByAmounts(self.typed_by_amounts.clone()));
         let all = [
             zones,
@@ -129,6 +132,7 @@ impl Extras {
             handovers,
             successors,
             unwired,
+            watched,
             tenures,
             formers,
             prices,
@@ -161,6 +165,7 @@ impl Extras {
                 Extra::Handovers(all) => Arc::get_mut(&mut extras.annals).expect("they are new").handovers = all,
                 Extra::Successors(all) => Arc::get_mut(&mut extras.annals).expect("they are new").successors = all,
                 Extra::Unwired(all) => Arc::get_mut(&mut extras.annals).expect("they are new").unwired = all,
+                Extra::NewlyWatched(all) => Arc::get_mut(&mut extras.annals).expect("they are new").newly_watched = all,
                 Extra::TypedByAmounts(setups) => extras.typed_by_amounts = setups,
                 Extra::UpgradedTo(rule_set) => extras.lineage.upgraded_to = Some(rule_set),
                 Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),

@@ -51,6 +51,7 @@ impl Graph {
         amending.carry_inherited_prices();
         amending.note_successors();
         amending.note_unwired();
+        amending.annals.newly_watched = self.newly_watched_after(old, &amending.predecessors);
         for id in self.ids() {
             let naming = namings.get(&id).filter(|_| from_ms.is_some());
             if naming.is_some() || !amending.is_untouched(id) {

@@ -17,6 +17,7 @@ mod shown;
 pub(crate) mod starts;
 pub(crate) mod steps;
 mod unwired;
+mod watches;
 mod whole_periods;
 mod wires;
 
@@ -108,6 +109,9 @@ pub(crate) struct Annals {
     pub(super) successors: BTreeMap<SignalId, bool>,
     #[serde(skip)]
     pub(super) unwired: Unwired,
+    /// See [`watches`].
+    #[serde(skip)]
+    pub(super) newly_watched: BTreeSet<SignalId>,
 }
 
 /// What led to a graph.
@@ -227,7 +231,7 @@ impl Annals {
                 && it.seats.iter().all(|reseating| is_edge(&reseating.input, id))
         }) && (graph.len()..graph.len() + self.retired.len()).all(is_defined)
             && self.lost.iter().chain(self.left_tracks.iter().map(|(id, _)| id)).all(exists)
-            && self.unwired.keys().all(|id| exists(id) && !graph.is_source(*id))
+            && self.unwired.keys().chain(&self.newly_watched).all(|id| exists(id) && !graph.is_source(*id))
             && self.inherited_prices.iter().all(|(reader, source)| is_edge(source, reader) && graph.is_source(*source))
     }
 }
@@ -310,6 +314,7 @@ impl Graph {
         let wires_a_total = || self.dates.annals.amendments.values().flat_map(|it| &it.seats).any(is_of_total);
         self.edited_from_ms().is_some()
             || self.is_upgrade()
+            || !self.dates.annals.newly_watched.is_empty()
             || *self.dates.may_restate_the_past.get_or_init(|| self.new_dividers().next().is_some() || wires_a_total())
     }
 

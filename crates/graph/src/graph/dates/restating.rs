@@ -124,6 +124,10 @@ impl<'a> Dated<'a> {
         let dividing =
             graph.new_dividers().chain(upgraded).filter(|&id| graph.keeps_numerator(id) && has_first_divisors);
         dividing.for_each(|id| lower(&mut found.recounted, (id, 0)));
+        // Nor this, which only tells when meters last reported.
+        for &id in graph.dates.annals.newly_watched.iter().take_while(|_| self.era == Era::Settled) {
+            [&mut found.recounted, &mut found.from_ms].into_iter().for_each(|times| lower(times, (id, 0)));
+        }
         let mut unvisited = BTreeSet::from_iter(graph.dates.annals.amendments.keys().copied());
         unvisited.extend(found.recounted.keys());
         // Readers come after their inputs, so all that is asked of a reactor is known when it is visited.

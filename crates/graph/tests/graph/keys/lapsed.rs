@@ -90,6 +90,20 @@ fn no_total_of_a_users_kind_gives_way_to_one_that_would_not_hear_its_meters() {
     }
 }
 
+#[test]
+#[should_panic = "an open bug"]
+fn a_late_reading_is_not_lost_if_version_4_has_replaced_its_total_by_one_of_other_meters() {
+    let mut rig = metered(RuleSet::Four, None, "total");
+    edit(
+        &mut rig,
+        json!({"sources": [{"name": "smart"}], "reactors": [own(None, "net", "register", "smart")]}),
+        NOW + 1,
+    );
+    let mut rig = upgraded(rig);
+    rig.write("dial", 7, 1140, Some(THEN + DAY)).wave(NOW + 3);
+    assert!(days(&rig, "days", None)[0] != 100 || rig.whole.set_aside_count() > 0, "an open bug");
+}
+
 /// Version 4 has taken a bill, and with it a sum, to floats.
 fn come_to_floats() -> KeyedRig {
     let flat = reactor("flat", "tariff", &[], json!({"zone": "UTC", "price": 30}));

@@ -346,11 +346,26 @@ fn added_between(first: &[(u64, i64)], it: &Json, second: &[(u64, i64)]) -> [Jso
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn an_added_fresh_of_a_sum_is_the_same_by_key() {
-    let fresh = reactor("it", "fresh", &["net"], json!({"ms": DAY}));
-    let [plain, keyed] = added_between(&[(day(39), 0), (day(40), 5)], &fresh, &[]);
-    assert_eq!(plain, keyed, "an open bug");
+    let cases =
+        [("fresh", 40, 1), ("fresh", 39, 0), ("fresh_sum", 40, 5), ("stale_count", 39, 1), ("stale_count", 40, 0)];
+    for (kind, last_day, right) in cases {
+        let watcher = reactor("it", kind, &["net"], json!({"ms": DAY}));
+        let shown = added_between(&[(day(37), 0), (day(38), 3), (day(last_day), 8)], &watcher, &[]);
+        assert_eq!(shown, [right; 2], "{kind} {last_day}");
+    }
+}
+
+#[test]
+fn an_added_fresh_of_a_sum_knows_the_age_of_undated_rises_and_changes_no_other_reader() {
+    let mut signals = vec![source("dial"), each("used", "register", &["dial"]), each("net", "sum", &["used"])];
+    signals.extend([each("count", "count", &["net"]), each("all", "total", &["net"]), each("it", "max", &["dial"])]);
+    for (mut meter, of_key) in Meter::both(&signals).into_iter().zip([|it| json!(it), |it: i64| json!({"7": it})]) {
+        [0, 3, 8].into_iter().for_each(|dial| _ = meter.rig.write("dial", 7, dial, None).wave(meter.now_ms));
+        meter.edit(json!({"reactors": [reactor("it", "fresh", &["net"], json!({"ms": 90_000}))]}), None);
+        assert_eq!(["it", "count", "all"].map(|name| meter.rig.json(name)), [1, 2, 8].map(of_key));
+        assert_eq!(meter.edit(json!({"sources": [source("other")]}), None).rig.json("it"), of_key(0));
+    }
 }
 
 #[test]
