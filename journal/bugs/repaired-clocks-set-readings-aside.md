@@ -10,6 +10,6 @@
 
 **Cost.** A leader that did not see the clocks jump ahead cannot tell their repair from a step back. So it follows a second jump to that same wrong time at once.
 
-**Still open.** A leader that has restarted since the step back has only wave time to go by. It doubts the rest of the return for a minute, and all of it if the rest is over a minute.
+A leader that had restarted since the step back was [mended later](a-restarted-leader-doubted-mended-clocks.md).
 
-**Test.** `clocks_return_at_once_to_the_time_that_a_young_leader_took_over`, and the tests of repairs in the simulator's `clocks`, of which one is expected to fail.
+**Test.** `clocks_return_at_once_to_the_time_that_a_young_leader_took_over`, and the tests of repairs in the simulator's `clocks`.

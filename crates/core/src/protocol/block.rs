@@ -85,6 +85,8 @@ pub enum LogCommand {
     Expire(Wave),
     /// The members that were drained while they were away, so that nobody waits for them. From version 5 on.
     Forsake(std::collections::BTreeSet<crate::types::NodeId>),
+    /// In each block whose time is ahead of clocks that may yet be mended. From version 5 on.
+    SetBack(crate::log::time::SetBack),
 }
 
 /// A named sink, as one reader follows it.

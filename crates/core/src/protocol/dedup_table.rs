@@ -196,7 +196,7 @@ impl DedupTable {
             }
             LogCommand::QuietSink(_) => {}
             LogCommand::Clocks(_) | LogCommand::Signpost(_) | LogCommand::Outage(_) | LogCommand::Homes(_) => {}
-            LogCommand::Expire(_) | LogCommand::Forsake(_) => {}
+            LogCommand::Expire(_) | LogCommand::Forsake(_) | LogCommand::SetBack(_) => {}
             LogCommand::DropSink { sink } => _ = (self.sinks.remove(sink), self.quiet_sinks.remove(sink)),
             LogCommand::Quarantine(quarantine) => self.quarantines.push(quarantine.clone()),
             LogCommand::Enrol(_) => {}

@@ -147,9 +147,15 @@ fn a_new_leader_follows_clocks_that_are_repaired_after_over_a_minute() {
     assert_repair_is_followed_at_once("at = 1.9, nodes = 'all', for = 0.2");
 }
 
-/// An open bug: only wave time outlasts the restart. That has run slowly, and understates the time that the clocks left.
 #[test]
-#[should_panic(expected = "the repair was doubted")]
+fn clocks_that_were_set_back_in_a_long_outage_are_followed_once_repaired() {
+    assert_repair_is_followed_at_once("at = 1, nodes = 'all', for = 65");
+    assert_repair_is_followed_at_once(
+        "at = 1, nodes = 'all', for = 20 }, { do = 'kill', at = 50, nodes = 'all', for = 1",
+    );
+}
+
+#[test]
 fn nodes_that_restart_long_after_a_step_back_follow_the_repair() {
     assert_repair_is_followed_at_once("at = 40, nodes = 'all', for = 1");
 }

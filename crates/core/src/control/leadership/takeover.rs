@@ -124,6 +124,7 @@ impl Leader {
         peers.find_near();
         let (mut clocks, programs, tempo) = (tally.clocks.clone(), follower.programs().cloned().collect(), cx.tempo);
         clocks.former_ms = follower.time.former_ms;
+        clocks.set_back = blocks.last().and_then(Block::set_back).unwrap_or_default();
         let start = TermStart { roster, peers, checkpoint, blocks, saved, clocks, programs, view, tempo };
         let mut leader = Self { timeline: Timeline::new(cx, campaign, next_wave), ..Self::new(cx, start)? };
         // Writers have a backlog by now. Until the other disks report, this one stands for them.

@@ -5,11 +5,11 @@ use super::poll::Poll;
 use crate::context::Context;
 use crate::control::members::peers::Peers;
 use crate::log::election::campaign::Clocks;
-use crate::log::time::STEP_MS_MAX;
+use crate::log::time::{STEP_MS_MAX, SetBack};
 use crate::protocol::message::ClockReading;
 use crate::types::roster::Roster;
 use crate::types::timeout::Timeout;
-use crate::types::{Micros, NodeId, Wave};
+use crate::types::{Micros, NodeId, Version, Wave};
 use std::collections::BTreeSet;
 use wavefront_graph::WaveTime;
 
@@ -89,6 +89,11 @@ impl Clock {
         (self.last.time_ms - self.last.clock_ms()) as i64 - self.median.jump_ms()
     }
 
+    /// What the last wave's block is to tell later leaders.
+    pub fn set_back(&self, cx: &Context) -> Option<SetBack> {
+        self.median.expected_return().filter(|_| self.is_ahead() && cx.bus.version() >= Version::FIVE)
+    }
+
     pub fn read(&self, cx: &Context) -> ClockReading {
         self.median.read(cx)
     }
@@ -120,6 +125,7 @@ impl Clock {
         if self.last.time_ms == cx.now.clock_ms(self.median.offset_ms) {
             self.slow_from = (self.last.time_ms, cx.mono_us());
         }
+        self.median.is_unseen &= self.is_ahead();
         match (was_ahead, self.is_ahead()) {
             (false, true) => {
                 let ahead_s = self.ahead_ms() / 1000;

@@ -7,7 +7,7 @@
 use super::poll::{Poll, STEP_MS};
 use crate::context::Context;
 use crate::log::election::campaign::Clocks;
-use crate::log::time::slew_ms_max;
+use crate::log::time::{SetBack, slew_ms_max};
 use crate::protocol::message::ClockReading;
 use crate::types::roster::Roster;
 use crate::types::{Micros, Wave};
@@ -17,6 +17,8 @@ use wavefront_graph::WaveTime;
 const INSIST_US: Micros = 60_000_000;
 /// How far the leader's steady clock may take it beyond what a majority has reached.
 const LEAD_MS_MAX: i64 = STEP_MS / 2;
+/// How long an outage may have been in which the clocks were set back. A wrong year is still doubted.
+const OUTAGE_MS_MAX: i64 = 86_400_000;
 /// The pace of wave time while it is ahead: a half, and a margin for the drift of the steady clock.
 pub(super) const SLOW_PERCENT: u64 = 51;
 
@@ -38,6 +40,8 @@ pub struct Median {
     ceiling: Option<(i64, Micros)>,
     /// The times from which it was set back, each with until when the clocks may return to it.
     former: Vec<(i64, Micros)>,
+    /// See [`SetBack::is_unseen`].
+    pub is_unseen: bool,
     /// Times ahead of it, rising, each with since when the clocks have been that far without a break.
     insisted: Vec<(i64, Micros)>,
 }
@@ -51,7 +55,8 @@ impl Median {
             None => (wave, walls.after(logged_ms), walls.latest()),
         };
         let wave_ms = cx.now.clock_offset_ms(last.time_ms);
-        let former_ms = clocks.former_ms.filter(|_| wave_ms > offset_ms + STEP_MS).unwrap_or(wave_ms).max(wave_ms);
+        let known_ms = clocks.former_ms.max(Some(offset_ms.saturating_add(clocks.set_back.by_ms)));
+        let former_ms = known_ms.filter(|_| wave_ms > offset_ms + STEP_MS).unwrap_or(wave_ms).max(wave_ms);
         let former = (former_ms, cx.mono_us() + catch_up_us(wave_ms - offset_ms).max(INSIST_US));
         Self {
             offset_ms,
@@ -60,6 +65,7 @@ impl Median {
             has_jumped: false,
             ceiling: ceiling_ms.filter(|_| !walls.bears_out(offset_ms)).map(|ms| (ms, cx.mono_us())),
             former: Vec::from_iter((former_ms > offset_ms).then_some(former)),
+            is_unseen: clocks.set_back.is_unseen || offset_ms + STEP_MS < logged_ms,
             insisted: vec![],
         }
     }
@@ -104,7 +110,8 @@ impl Median {
         let insisted = self.insisted.iter().filter(|&&(_, us)| cx.since(us) >= INSIST_US).map(|&(ms, _)| ms);
         let ceiling = self.ceiling.map(|(ms, us)| ms + slew_ms_max(cx.since(us) as i64 / 1000));
         // Clocks that go far past an expected time have not come back to it.
-        let expected = self.former.iter().map(|&(ms, _)| ms).chain(ceiling);
+        let outage_ms = if self.is_unseen { OUTAGE_MS_MAX } else { 0 };
+        let expected = self.former.iter().map(|&(ms, _)| ms + outage_ms).chain(ceiling);
         let expected = expected.filter(|ms| target_ms <= ms + INSIST_US as i64 / 1000);
         let allowed_ms = insisted.chain(expected).fold(self.offset_ms, i64::max);
         if target_ms <= allowed_ms + STEP_MS {
@@ -118,6 +125,11 @@ impl Median {
             cx.warn("clocks_jumped", news);
         }
         allowed_ms
+    }
+
+    pub fn expected_return(&self) -> Option<SetBack> {
+        let by_ms = self.former.iter().map(|&(ms, _)| ms - self.offset_ms).max()?;
+        Some(SetBack { by_ms, is_unseen: self.is_unseen })
     }
 
     /// How far the clocks have jumped ahead of it.

@@ -157,6 +157,7 @@ impl Leader {
         for quiet in take(&mut self.retention.quiet).into_values() {
             self.decree(&mut draft, LogCommand::QuietSink(quiet));
         }
+        draft.log_commands.extend(self.clock.set_back(cx).map(LogCommand::SetBack));
         draft.log_commands.extend(self.checkpoints.decide_expiry(cx, receipt.wave));
         draft.log_commands.extend(self.seeding.enrol(cx, overview!(self), receipt.wave));
         let offered = self.offers.take(cx, (receipt.wave, self.stamp()), &mut self.pace.backlogs);

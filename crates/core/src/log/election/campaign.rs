@@ -134,6 +134,8 @@ pub struct Clocks {
     pub walls_ms: BTreeMap<NodeId, i64>,
     /// The time from which this node saw them set back.
     pub former_ms: Option<i64>,
+    /// What the log's last block tells of that.
+    pub set_back: crate::log::time::SetBack,
 }
 
 impl Clocks {
