@@ -6,6 +6,6 @@
 
 **Cause.** Undated updates are stored by wave time, and a series looked only in its own times.
 
-**Fix.** From version 5 on, a source notes how far the two times have been apart, and a series looks that much further. One that a group answers from its own sums, without the sources, still goes by wave time.
+**Fix.** From version 5 on, a source notes how far the two times have been apart, and a series looks that much further. A group answers from its own sums, without the sources, and so notes it too.
 
-**Test.** `keys::late::a_series_has_an_undated_amount_where_the_clocks_stood`.
+**Test.** `keys::late::a_series_has_an_undated_amount_where_the_clocks_stood` and `the_series_of_a_group_has_an_undated_amount_where_the_clocks_stood`.

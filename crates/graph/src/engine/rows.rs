@@ -37,8 +37,9 @@ impl Circuit {
         crate::IntSum::go_by(graph.rule_set());
         let (mut sheet, mut next_key) = (Sheet::new(query, graph), None);
         if query.step_ms.is_some() {
-            let plain = (0..self.held.sources.len() as u32).map(|slot| self.held.sources.series(slot));
-            sheet.skew_ms = plain.chain(self.keyed.all_series()).map(|series| series.skew_ms()).max().unwrap_or(0);
+            let plain = (0..self.held.sources.len() as u32).map(|slot| self.held.sources.series(slot).skew_ms());
+            let gathered = self.held.facts.values().filter_map(|facts| Some(facts.ledger.as_ref()?.skew_ms()));
+            sheet.skew_ms = plain.chain(gathered).chain(self.keyed.skews_ms()).max().unwrap_or(0);
         }
         match graph.part(holder) {
             Some(part) => next_key = self.keyed.write_rows(part, facts, first_key, &mut sheet),

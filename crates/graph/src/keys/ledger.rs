@@ -6,12 +6,14 @@ use super::{Amounts, KeyMap, News, Run, Shape};
 use crate::engine::{Facts, pieces, widen};
 use crate::metering::piece::{Arrival, Original, Phase, Piece, Scalar};
 use crate::store::{Lost, Series};
-use crate::{Change, Data, Error, ExactSum, Graph, IntSum, KeySpace, Number, Reading, SignalId, Table, Value};
+use crate::{Change, Data, Error, ExactSum, Graph, IntSum, KeySpace, Number, Reading, RuleSet, SignalId, Table, Value};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 const DAY_MS: u64 = 86_400_000;
+/// No amount ends at 0, so the [skew](Ledger::skew_ms) is kept there as a length. Version 4 had no field for it.
+const SKEW: (u64, u64) = (0, 0);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
@@ -105,6 +107,11 @@ impl Ledger {
         self.numerators.get(key).copied().unwrap_or_default()
     }
 
+    /// The most by which the clocks and wave time were apart in an undated amount of any key.
+    pub fn skew_ms(&self) -> u64 {
+        if let Some(&[Entry::Sum { length_ms, .. }]) = self.amounts.get(SKEW).as_deref() { length_ms } else { 0 }
+    }
+
     /// Adds the key's amounts that touch these times, uncut.
     pub fn pull(&self, key: u64, times: Range<u64>, out: &mut Amounts) -> Lost {
         let last = slot(times.end.saturating_add(self.length_ms_max), u16::MAX);
@@ -137,6 +144,10 @@ impl Ledger {
     /// Adds a wave's amounts.
     pub fn keep(&mut self, pieces: impl Iterator<Item = Piece>, graph: &Graph, id: SignalId, arrival: Arrival) {
         for piece in pieces.filter(|it| !it.is_unknown()) {
+            let skew_ms = piece.arrival.map_or(0, |it| it.behind_ms.unsigned_abs());
+            if skew_ms > 0 && skew_ms > self.skew_ms() && graph.rule_set() >= RuleSet::Five {
+                self.amounts.insert(SKEW, vec![Entry::Sum { length_ms: skew_ms, int: 0 }]);
+            }
             if graph.value_type(id) == f64::TYPE {
                 self.add::<f64>(piece, false)
             } else {
@@ -237,7 +248,7 @@ impl Ledger {
         self.first_day = first_day;
         let stays = |entry: &Entry, slot: u64| keeps_sums && slot as u16 == 0 && entry.piece(slot).0.arrival.is_none();
         let is_old = |((_, slot), entries): &((u64, u64), Vec<Entry>)| {
-            slot >> u16::BITS <= first_day * DAY_MS && !entries.iter().all(|entry| stays(entry, *slot))
+            (1..=first_day * DAY_MS).contains(&(slot >> u16::BITS)) && !entries.iter().all(|entry| stays(entry, *slot))
         };
         for (place @ (_, slot), mut entries) in Vec::from_iter(self.amounts.iter().filter(is_old)) {
             entries.retain(|entry| stays(entry, slot));

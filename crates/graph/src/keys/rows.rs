@@ -26,10 +26,13 @@ impl KeyedCircuit {
         place.is_some_and(|place| self.signals[place].owned.binary_search(&index).is_ok())
     }
 
-    /// Of each part of a source that is held.
-    pub fn all_series(&self) -> impl Iterator<Item = &crate::store::Series> {
+    /// The [skews](crate::store::Series::skew_ms) of the parts that are held.
+    pub fn skews_ms(&self) -> impl Iterator<Item = u64> {
         let parts = self.signals.iter().flat_map(|signal| &signal.parts).flatten();
-        parts.filter_map(|part| if let Body::Source(source) = &part.body { Some(source.series()) } else { None })
+        parts.filter_map(|part| match &part.body {
+            Body::Source(source) => Some(source.series().skew_ms()),
+            _ => part.ledger.as_ref().map(|ledger| ledger.skew_ms()),
+        })
     }
 
     /// Writes an owned part's keys from this one on. Gives the first for which the sheet has no room.

@@ -88,7 +88,6 @@ fn no_rewiring_cuts_a_former_reader_off_from_late_readings() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn the_series_of_a_group_has_an_undated_amount_where_the_clocks_stood() {
     let closed = per("group", daily("days", "groups"));
     let mut rig = meters(&[source("volume"), each("all", "total", &["volume"]), groups("all"), closed]);
@@ -104,7 +103,7 @@ fn the_series_of_a_group_has_an_undated_amount_where_the_clocks_stood() {
     let alone =
         Engine::new(graph.clone(), &Vec::from_iter(graph.part_ids().filter(is_own)), &mut |id| saved.remove(&id));
     let (page, _) = alone.unwrap().extract(&query.unwrap()).page(Default::default()).unwrap();
-    assert_eq!(json!(page.keys[0].1[0].value.as_json()), 50_010, "an open bug");
+    assert_eq!(json!(page.keys[0].1[0].value.as_json()), 50_010);
 }
 
 #[test]
