@@ -54,8 +54,8 @@ Models that had written none of it judged by reading.
 | Edits that are refused as too early, and disks that the operator doubles | The brief allows both. Hours of refusal remain a bug. |
 | A lengthened `window` | Allowed, but only expired updates may be missing, so skipping it is too broad. |
 | A `window` with another step, eleven time-outs for a hang, and ages after the clocks went back | Not allowed. They stay as known gaps. |
-| The latch's new update (seed 866) | An excuse. A reading without an end matches any end, so the old oracle was right. It is an open bug. |
 | A bill that succeeds another (seed 1007) | It rightly begins at 0. That late readings from before then counted was [a bug](bugs/a-bill-of-floats-counted-only-late-readings.md), which the oracle followed. Both are gone. |
+| The latch's new update (seed 866) | An excuse. A reading without an end matches any end, so the old oracle was right. It is [fixed](bugs/an-end-acknowledged-a-latch.md). |
 | A scan that an edit overtakes | It may be refused only before its first page. The check now demands that. |
 | `facts` accepting two refusals by their text | Too loose. It now checks their conditions. |
 | A bill that was once circular may keep its error | Slightly loose, since a forgotten time counts as that too. It excuses no number. |

@@ -1,7 +1,8 @@
 //! Dated changes that can be taken back, as sources make them and accumulators pass them on.
 
-use crate::{Data, ExactSum, Number, Reading, Result};
+use crate::{Data, ExactSum, Number, Reading, Result, RuleSet};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// An update, a new reading, or another value for a reading that was seen before.
 ///
@@ -27,6 +28,10 @@ pub struct Change<T> {
     /// A hash of the inputs by which a register has passed it on, or 0.
     #[doc(hidden)]
     pub via: u64,
+    /// It is one of the two changes by which an interval takes the place of a reading without an end. Together they are a revision.
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub is_paired: bool,
 }
 
 /// The `origin` of a report, in which a `register` or an `energy` tells the `fresh` kinds of a meter that had readings,
@@ -42,14 +47,24 @@ pub(crate) const HANDOVER: Option<u64> = Some(2);
 /// An update without identity.
 impl<T> From<Reading<T>> for Change<T> {
     fn from(Reading { value, key, at_ms }: Reading<T>) -> Self {
-        Self { until_ms: None, key, at_ms, old: None, new: Some(value), final_ms: u64::MAX, origin: None, via: 0 }
+        Self {
+            until_ms: None,
+            key,
+            at_ms,
+            old: None,
+            new: Some(value),
+            final_ms: u64::MAX,
+            origin: None,
+            via: 0,
+            is_paired: false,
+        }
     }
 }
 
 impl<T> Change<T> {
     /// The update, unless this changes an earlier one.
     pub fn into_reading(self) -> Option<Reading<T>> {
-        let Self { key, at_ms, old: None, new: Some(value), .. } = self else { return None };
+        let Self { key, at_ms, old: None, new: Some(value), is_paired: false, .. } = self else { return None };
         Some(Reading { value, key, at_ms })
     }
 
@@ -59,7 +74,7 @@ impl<T> Change<T> {
     }
 
     pub(crate) fn is_new(&self) -> bool {
-        self.old.is_none() && self.origin.is_none()
+        self.old.is_none() && self.origin.is_none() && !self.is_paired
     }
 
     #[inline]
@@ -74,6 +89,7 @@ impl<T> Change<T> {
             final_ms: self.final_ms,
             origin: self.origin,
             via: self.via,
+            is_paired: self.is_paired,
         })
     }
 
@@ -83,6 +99,23 @@ impl<T> Change<T> {
             move |value| Amount { at_ms: self.at_ms, until_ms: self.until_ms, value, is_taken_back }
         };
         self.old.map(amount(true)).into_iter().chain(self.new.map(amount(false)))
+    }
+}
+
+/// Among changes with one cause, [pairs](Change::is_paired) each reading without an end that goes with the interval that comes.
+pub(crate) fn pair_ends<T>(changes: &mut [Change<T>], rule_set: RuleSet) {
+    let mut gone = BTreeMap::new();
+    for place in (0..changes.len()).take_while(|_| rule_set >= RuleSet::Five) {
+        let change = &changes[place];
+        match (change.at_ms, change.until_ms, &change.old, &change.new) {
+            (Some(at_ms), None, Some(_), None) => _ = gone.insert((change.meter(), at_ms), place),
+            (Some(at_ms), Some(_), None, Some(_)) => {
+                if let Some(first) = gone.remove(&(change.meter(), at_ms)) {
+                    (changes[first].is_paired, changes[place].is_paired) = (true, true);
+                }
+            }
+            _ => {}
+        }
     }
 }
 
@@ -119,7 +152,7 @@ impl<N: Number> Amount<N> {
 impl<N> From<Amount<N>> for Change<N> {
     fn from(Amount { at_ms, until_ms, value, is_taken_back }: Amount<N>) -> Self {
         let (old, new) = if is_taken_back { (Some(value), None) } else { (None, Some(value)) };
-        Self { key: 0, at_ms, until_ms, old, new, final_ms: u64::MAX, origin: None, via: 0 }
+        Self { key: 0, at_ms, until_ms, old, new, final_ms: u64::MAX, origin: None, via: 0, is_paired: false }
     }
 }
 

@@ -148,6 +148,15 @@ impl<N: Number> Bundle<N> {
 
 impl Change<Value> {
     /// Says that the value has changed by more than the growth that is passed on with it, since the graph has changed.
-    pub(crate) const JUMP: Self =
-        Self { until_ms: None, key: 0, at_ms: None, old: None, new: None, final_ms: u64::MAX, origin: None, via: 0 };
+    pub(crate) const JUMP: Self = Self {
+        until_ms: None,
+        key: 0,
+        at_ms: None,
+        old: None,
+        new: None,
+        final_ms: u64::MAX,
+        origin: None,
+        is_paired: false,
+        via: 0,
+    };
 }

@@ -517,8 +517,10 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
     /// How many earlier updates this wave takes back with nothing in their place, as a `register` may.
     #[inline]
     pub fn withdrawn_count(&self) -> u64 {
-        self.dated_signals().flat_map(|signal| self.wires.board.changes(signal)).filter(|it| it.new.is_none()).count()
-            as u64
+        self.dated_signals()
+            .flat_map(|signal| self.wires.board.changes(signal))
+            .filter(|it| it.new.is_none() && !it.is_paired)
+            .count() as u64
     }
 
     /// By how many this wave's updates, less the withdrawn ones, are more than the increments that they are parts of.

@@ -145,6 +145,7 @@ impl Memory {
             new: Some(reading.value),
             final_ms,
             origin: None,
+            is_paired: false,
             via: 0,
         })
     }
@@ -290,6 +291,7 @@ impl Memory {
                 new: Some(value),
                 final_ms,
                 origin: None,
+                is_paired: false,
                 via: 0,
             }
         })

@@ -4,6 +4,7 @@
 
 use super::logbook::{Intake, Logbook};
 use super::overlaps::{counted, rank};
+use crate::author::change::pair_ends;
 use crate::store::{Datum, Direction, Place};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,6 +71,7 @@ impl Logbook {
         let crowds = self.unusual.as_mut().map(|it| std::mem::take(&mut it.crowds));
         crowds.into_iter().flatten().for_each(|(key, crowd)| self.settle_crowd(key, &crowd, intake));
         intake.changes[first_change..].sort_by_key(|change| (change.key, change.new.is_some()));
+        pair_ends(&mut intake.changes[first_change..], intake.rules.rule_set);
     }
 
     fn settle_crowd(&mut self, key: u64, Crowd { times, news }: &Crowd, intake: &mut Intake) {

@@ -4,6 +4,7 @@
 //! only its neighbours, and never runs along a chain into what has expired.
 
 use super::logbook::{Intake, Logbook};
+use crate::author::change::pair_ends;
 use crate::store::{Datum, Direction};
 use crate::{Cause, RuleSet, Value};
 use std::cmp::Reverse;
@@ -72,6 +73,7 @@ impl Logbook {
             }
         }
         intake.changes[first_change..].sort_by_key(|change| change.new.is_some());
+        pair_ends(&mut intake.changes[first_change..], intake.rules.rule_set);
     }
 
     fn counts(&self, reading: &Datum) -> bool {

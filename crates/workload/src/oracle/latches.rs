@@ -60,7 +60,9 @@ impl Course {
                 self.counting.extend(entries.map(|it| (scene.graph.name(source).into(), own, it.at, it.length_ms)));
             }
         }
-        self.acknowledgements.extend(self.counting.difference(&counted).map(|&(_, _, at, _)| (at, scene.now.wave)));
+        // A reading without an end matches any end.
+        let new = self.counting.difference(&counted).filter(|it| !counted.contains(&(it.0.clone(), it.1, it.2, 0)));
+        self.acknowledgements.extend(new.map(|&(_, _, at, _)| (at, scene.now.wave)));
         let is_unseen = self.turns.iter().rfind(|turn| turn.1).is_some_and(|(rise, _)| {
             let mut later = self.acknowledgements.iter().filter(|&&(_, wave)| wave > rise.wave);
             !later.any(|(at, _)| !at.is_dated() || at.date_ms >= rise.date_ms)

@@ -86,6 +86,7 @@ fn recent(setup: &SourceSetup, saved: &SignalState) -> Option<Vec<Change<Value>>
             new: None,
             final_ms,
             origin: None,
+            is_paired: false,
             via: 0,
         };
         for (key, stamp) in memory.iter().flat_map(|memory| &memory.followed).flat_map(|followed| followed.iter()) {

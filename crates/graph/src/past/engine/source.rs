@@ -304,6 +304,7 @@ impl Source {
             new: Some(value),
             final_ms: time_of(date),
             origin: None,
+            is_paired: false,
             via: 0,
         };
         undated.filter(|&(.., date)| date % 2 == 1 || date == 0).map(change).collect()

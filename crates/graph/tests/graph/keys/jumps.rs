@@ -1,4 +1,4 @@
-//! A value that only an edit has changed acknowledges no alarm, and is not counted.
+//! A value that only an edit has changed, or that has only got an end, acknowledges no alarm, and is not counted.
 
 use super::replaced::{HOUR, NOW, edit};
 use super::rig::{KeyedRig, per};
@@ -113,5 +113,41 @@ fn a_retuned_tariff_jumps_unless_the_clocks_would_have_changed_it() {
         edit(&mut rig, json!({"retune": [{"name": "rate", "params": {"price": 2}}]}), NOW + hours * HOUR);
         let shown = ["alarm", "count"].map(|name| rig.json(name)["7"].take());
         assert_eq!(json!(shown), json!([!is_moved, 1 + i64::from(is_moved)]), "{hours}");
+    }
+}
+
+#[test]
+fn an_interval_in_place_of_a_reading_without_an_end_is_no_update() {
+    let cases = itertools::iproduct!([None, Some("meter")], [5, 6], [0, 100]);
+    for (space, value, withdrawn) in cases {
+        let high = json!({"name": "high", "type": "bool"});
+        let signals = [source("desk", "last"), high];
+        let signals = signals.into_iter().chain(readers("desk")).map(|it| with(it, &json!({"per": space})));
+        let mut rig = KeyedRig::new(&Vec::from_iter(signals));
+        let shown = |rig: &KeyedRig| {
+            json!(["alarm", "window", "count"].map(|it| space.map_or(rig.json(it), |_| rig.json(it)["7"].take())))
+        };
+        rig.write("high", 7, true, None).write("desk", 7, 5, Some(NOW)).wave(NOW);
+        // So many neighbours make a crowd.
+        (1..=withdrawn).for_each(|ms| _ = rig.write("desk", 7, Json::Null, Some(NOW + ms)).until(NOW + ms + 1));
+        rig.write("high", 7, false, None).wave(NOW + 200);
+        rig.write("desk", 7, value, Some(NOW)).until(NOW + 300).wave(NOW + 300);
+        assert_eq!(shown(&rig), json!([true, value, 1]), "{space:?} {withdrawn}");
+        rig.write("desk", 7, 1, Some(NOW + 300)).until(NOW + 400).wave(NOW + 400);
+        assert_eq!(shown(&rig), json!([false, value + 1, 2]));
+    }
+}
+
+#[test]
+fn a_reading_that_is_sent_with_and_without_its_end_ages_from_that_end() {
+    for ends in [[None, Some(NOW + 300)], [Some(NOW + 300), None]] {
+        let mut rig =
+            KeyedRig::new(&[source("desk", "last"), reactor("fresh", "fresh", &["desk"], json!({"ms": 500}))]);
+        for (end, time_ms) in ends.into_iter().zip([NOW + 400, NOW + 700]) {
+            rig.write("desk", 7, 5, Some(NOW));
+            end.map(|ms| rig.until(ms));
+            rig.wave(time_ms);
+        }
+        assert_eq!([799, 800].map(|ms| rig.wave(NOW + ms).json("fresh")), [1, 0]);
     }
 }

@@ -119,6 +119,13 @@ impl KeyedRig {
         self
     }
 
+    /// Gives the last reading an end.
+    pub fn until(&mut self, until_ms: u64) -> &mut Self {
+        let Some(Write::One(update)) = self.writes.last_mut() else { panic!("it follows a write") };
+        update.until_ms = Some(until_ms);
+        self
+    }
+
     /// Readings without spans.
     pub fn series(&mut self, name: &str, key: u64, start_ms: u64, step_ms: u64, ints: &[i64]) -> &mut Self {
         let (source, shape, ints) = (self.id(name), Shape::Point, ints.to_vec());

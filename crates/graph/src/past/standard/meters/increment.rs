@@ -43,6 +43,7 @@ impl<N: Number> Increment<N> {
             new: Some(more),
             final_ms,
             origin: SPLIT,
+            is_paired: false,
             via,
         };
         rests.into_iter().filter(|&(_, more)| more != 0).map(split)

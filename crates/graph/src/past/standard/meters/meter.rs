@@ -243,7 +243,17 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         });
         let (is_new, at_ms) = visit.heard;
         let (old, new) = ((!is_new).then_some(newest.value), (!newest.is_rest).then_some(newest.value));
-        Change { until_ms: None, key: 0, at_ms: Some(at_ms), old, new, final_ms: u64::MAX, origin: REPORT, via: 0 }
+        Change {
+            until_ms: None,
+            key: 0,
+            at_ms: Some(at_ms),
+            old,
+            new,
+            final_ms: u64::MAX,
+            origin: REPORT,
+            via: 0,
+            is_paired: false,
+        }
     }
 
     /// The last state that it keeps up to this stamp, with its own.
@@ -377,7 +387,17 @@ impl<N: Number, R: Rule<N>> Visit<N, R> {
         wave: &mut Wave<P>,
     ) {
         let lists = [&self.old[..], &self.new];
-        let like = Change { until_ms: None, key, at_ms: None, old: None, new: None, final_ms, origin: None, via };
+        let like = Change {
+            until_ms: None,
+            key,
+            at_ms: None,
+            old: None,
+            new: None,
+            final_ms,
+            origin: None,
+            is_paired: false,
+            via,
+        };
         for change in Increment::changes(lists, like.clone()) {
             change.clone().amounts().for_each(|amount| amount.add_to(total));
             wave.pass_on(Change { at_ms: change.at_ms.filter(|&at_ms| self.has_dates || at_ms != now_ms), ..change });
