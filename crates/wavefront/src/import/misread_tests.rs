@@ -111,11 +111,18 @@ fn the_offsets_of_the_given_zone_are_no_ranges() {
     assert_eq!(lengths(file, "--time-zone America/New_York"), [0; 2]);
 }
 
-/// An open bug. It is spelled just as a title that tells the account.
 #[test]
-#[should_panic]
 fn a_table_of_one_undated_row_is_no_title() {
     is_refused("Quelle;Wert\nlive;5\nsource,value\nlive,1\n", "", "line 2 seems to have readings");
+    let dated = "Quelle;Von;Bis;Wert\nlive;07.01.2027;08.01.2027;5\nsource,value\nlive,1\n";
+    is_refused(dated, "", "line 2 seems to have readings");
+}
+
+/// An open bug. It is spelled just as a title that tells the period and its sum.
+#[test]
+#[should_panic]
+fn a_table_of_one_row_without_a_source_is_no_title() {
+    is_refused("Von;Bis;Wert\n07.01.2027;08.01.2027;5\nvalue\n1\n", "--source live", "line 2 seems to have readings");
 }
 
 #[test]

@@ -61,7 +61,7 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head], separator: 
         part: 0,
     };
     let first_line = input.read(separator, reader.progress, |rows| file.read_records(rows, &mut draft))??;
-    titles::check(heads, |line| line < first_line)?;
+    titles::check(heads, reader.signals, |line| line < first_line)?;
     file.stretches.withdraw_gaps(&mut draft)?;
     let mut first = [0; 6];
     file.days.finish()?.scan(|&day| {

@@ -33,7 +33,7 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
             Table { header, stored, options, meters: &mut meters, numbers, stamps, qualities, shifts, filled, titles };
         let shown = input.read(header.separator, reader.progress, |rows| table.read_rows(rows, &mut draft))?;
         if std::mem::replace(&mut spelling, shown) == shown {
-            titles::check(heads, |line| table.titles.iter().any(|title| title.line == line))?;
+            titles::check(heads, reader.signals, |line| table.titles.iter().any(|title| title.line == line))?;
             table.stamps.check_hours()?;
             // A row's own problem has the better advice.
             table.stamps.check_offsets().or_else(|doubt| draft.problems.check().and(Err(doubt)))?;

@@ -2,24 +2,28 @@
 
 use super::input::{Head, Row};
 use anyhow::{Result, bail};
+use wavefront_client::SignalInfo;
 
 /// Refuses titles that are a table themselves, whatever its separator and its columns.
 /// One row of figures may well be a title, if it tells the account and the period.
-pub fn check(heads: &[Head], is_title: impl Fn(u64) -> bool) -> Result<()> {
+pub fn check(heads: &[Head], signals: &[SignalInfo], is_title: impl Fn(u64) -> bool) -> Result<()> {
     for Head { rows, .. } in heads {
         let figures = Vec::from_iter(rows.iter().filter(|row| is_title(row.line) && has_figures(row)));
         if let Some([first, _]) = figures.windows(2).find(|pair| are_alike(pair[0], pair[1])) {
             return refuse(first.line);
         }
-        if let Some([_, row]) = rows.windows(2).find(|pair| is_title(pair[1].line) && is_table(&pair[0], &pair[1])) {
+        if let Some([_, row]) =
+            rows.windows(2).find(|pair| is_title(pair[1].line) && is_table(&pair[0], &pair[1], signals))
+        {
             return refuse(row.line);
         }
     }
     Ok(())
 }
 
-/// Whether they are names above one reading. That has one date or a time of day, where a title's period has two dates.
-fn is_table(names: &Row, row: &Row) -> bool {
+/// Whether they are names above one reading. That names a source, or has one date or a time of day, where a title's period has
+/// two dates.
+fn is_table(names: &Row, row: &Row, signals: &[SignalInfo]) -> bool {
     let is_name = |cell: &str| cell.starts_with(char::is_alphabetic);
     let is_dated = |cell: &&str| {
         let parts = cell.split([' ', 'T']).take(1).flat_map(|date| date.split(['-', '/', '.']));
@@ -28,8 +32,10 @@ fn is_table(names: &Row, row: &Row) -> bool {
             && matches!(lengths[..], [4, 1..=3, 1..=2] | [1..=2, 1..=3, 2 | 4])
     };
     let dates = Vec::from_iter(row.cells().filter(is_dated));
-    has_figures(row)
-        && (dates.len() == 1 || dates.iter().any(|date| date.contains(':')))
+    let is_source = |cell: &str| signals.iter().any(|signal| signal.merge.is_some() && signal.name == cell);
+    let has_time = has_figures(row) && (dates.len() == 1 || dates.iter().any(|date| date.contains(':')));
+    let has_source = || row.cells().any(is_number) && row.cells().any(|cell| !is_number(cell) && is_source(cell));
+    (has_time || has_source())
         && row.cells().enumerate().all(|(place, cell)| cell.is_empty() || is_name(names.cell(place)))
 }
 
