@@ -168,6 +168,27 @@ fn a_forbidden_batch_is_called_unsaved_only_if_it_was_sent_once() {
 }
 
 #[test]
+fn an_unfit_batch_is_called_unsaved_only_if_each_sending_was_turned_away() {
+    let gap = Answer::SequenceGap { expected: 1 };
+    for (earlier, expected) in [
+        (vec![], Outcome::Rejected("no".into())),
+        (vec![gap.clone(), Answer::Overloaded], Outcome::Rejected("no".into())),
+        (vec![Answer::Unavailable], Outcome::Abandoned("no".into())),
+        (vec![Answer::Lost, gap], Outcome::Abandoned("no".into())),
+    ] {
+        let (mut writer, mut routes) = (writer_with(1), Routes::new(2, 1));
+        for (second, answer) in (0..).zip(earlier.into_iter().chain([Answer::Unfit("no".into())])) {
+            let now = second * 1000 * MS;
+            let ticket = sent(&mut writer, now, &mut routes)[0];
+            for repeated in [answer.clone(), answer] {
+                writer.handle_answer(now, &mut routes, ticket, repeated);
+            }
+        }
+        assert_eq!(writer.poll_settled().unwrap().outcome, expected);
+    }
+}
+
+#[test]
 fn a_rejected_batch_stops_the_writer_but_not_the_batches_before_it() {
     let (mut writer, mut routes) = (writer_with(3), Routes::new(1, 1));
     let tickets = sent(&mut writer, 0, &mut routes);

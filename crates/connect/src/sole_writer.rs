@@ -70,7 +70,7 @@ impl<'a> SoleWriter<'a> {
     /// `seq`. If that comes too late, a resend tells whether it was this batch that took it.
     pub async fn settle(&mut self, batch: &Batch) -> Result<Result<(), Error>> {
         let mut outcome = self.write(batch.clone()).await;
-        if matches!(outcome, Err(Error::Rejected(_))) {
+        if matches!(outcome, Err(Error::Rejected(_) | Error::Stopped(_))) {
             if self.write(Batch::new()).await.is_ok() {
                 return Ok(outcome);
             }

@@ -48,8 +48,10 @@ pub enum Answer {
     Unavailable,
     /// The connection broke.
     Lost,
-    /// The batch can never be saved: it is invalid, or its `seq` was used for other updates.
+    /// The batch can never be saved, as when its `seq` was used for other updates.
     Rejected(String),
+    /// This node finds it invalid. Another sending may meet another graph or release, and be saved.
+    Unfit(String),
     /// The writer may not write these sources now. That says nothing of the batch's other sendings.
     Forbidden(String),
 }
@@ -61,7 +63,7 @@ pub enum Outcome {
     AlreadySaved,
     /// Refused for good. The writer stops, as its later batches cannot safely take other numbers.
     Rejected(String),
-    /// Given up because another batch was rejected or the token was denied, for this cause.
+    /// Given up for this cause: another batch was rejected, or this one was refused while a sending of it had no answer.
     Abandoned(String),
 }
 
@@ -76,7 +78,10 @@ pub struct Settled<B> {
 struct Slot<B> {
     batch: B,
     first_sent_at: Option<Micros>,
-    is_resent: bool,
+    /// How many of its sendings no node has turned away.
+    open_sendings: u32,
+    /// The latest round in which one was. An answer that comes twice must not count twice.
+    turned_away_in: Option<u32>,
     /// Of its latest attempt.
     round: u32,
     outcome: Option<Outcome>,
@@ -140,7 +145,14 @@ impl<B> WriterLogic<B> {
             return Err(batch);
         }
         let outcome = self.stopped.clone().map(Outcome::Abandoned);
-        self.slots.push_back(Slot { batch, first_sent_at: None, is_resent: false, round: 0, outcome });
+        self.slots.push_back(Slot {
+            batch,
+            first_sent_at: None,
+            open_sendings: 0,
+            turned_away_in: None,
+            round: 0,
+            outcome,
+        });
         Ok(self.next_seq() - 1)
     }
 
@@ -193,7 +205,7 @@ impl<B> WriterLogic<B> {
         let ticket = Ticket { node, seq: self.first_seq + self.sent as u64, round: self.round };
         let slot = &mut self.slots[self.sent];
         self.sent += 1;
-        (slot.is_resent, slot.round) = (slot.first_sent_at.is_some(), self.round);
+        (slot.open_sendings, slot.round) = (slot.open_sendings.saturating_add(1), self.round);
         slot.first_sent_at.get_or_insert(now);
         Some(Attempt { ticket, batch: &slot.batch })
     }
@@ -217,11 +229,17 @@ impl<B> WriterLogic<B> {
         else {
             return;
         };
+        let slot = &mut self.slots[place];
+        if matches!(answer, Answer::Overloaded | Answer::SequenceGap { .. }) && slot.turned_away_in < Some(ticket.round)
+        {
+            (slot.open_sendings, slot.turned_away_in) = (slot.open_sendings.saturating_sub(1), Some(ticket.round));
+        }
+        let is_in_doubt = slot.open_sendings > 1;
         match answer {
             Answer::Saved(receipt) => self.on_saved(now, routes, ticket.node, place, Outcome::Saved(receipt)),
             Answer::AlreadySaved => self.on_saved(now, routes, ticket.node, place, Outcome::AlreadySaved),
-            Answer::Forbidden(cause) if self.slots[place].is_resent => self.abandon(place, cause),
-            Answer::Rejected(cause) | Answer::Forbidden(cause) => self.stop(place, cause),
+            Answer::Unfit(cause) | Answer::Forbidden(cause) if is_in_doubt => self.abandon(place, cause),
+            Answer::Rejected(cause) | Answer::Unfit(cause) | Answer::Forbidden(cause) => self.stop(place, cause),
             _ if ticket.round != self.slots[place].round || place >= self.sent => {}
             Answer::SequenceGap { expected } if expected < self.first_seq && !self.has_saved => {
                 self.stop(0, format!("this writer's next seq is {expected}, not {}", self.first_seq));

@@ -117,8 +117,7 @@ pub fn interpret(answer: proto::Answer) -> Answer {
         // All from this batch on go again at once, now with aliases.
         RefusalCode::OtherGraph => Answer::SequenceGap { expected: answer.seq },
         RefusalCode::Forbidden => Answer::Forbidden(refusal.message),
-        RefusalCode::SequenceReused | RefusalCode::HistoryGone | RefusalCode::Invalid => {
-            Answer::Rejected(refusal.message)
-        }
+        RefusalCode::Invalid => Answer::Unfit(refusal.message),
+        RefusalCode::SequenceReused | RefusalCode::HistoryGone => Answer::Rejected(refusal.message),
     }
 }

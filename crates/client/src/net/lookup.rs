@@ -112,7 +112,7 @@ impl Client {
             let note = answer.as_ref().and_then(|it| Some(it.refusal.as_ref()?.note.clone())).unwrap_or_default();
             match answer.map(interpret) {
                 Some(Answer::SequenceGap { expected }) => Ok(Response::new(Ok((expected, note)))),
-                Some(Answer::Rejected(cause)) => Ok(Response::new(Err(Error::Invalid(cause)))),
+                Some(Answer::Rejected(cause) | Answer::Unfit(cause)) => Ok(Response::new(Err(Error::Invalid(cause)))),
                 _ => Err(Status::unavailable("the node cannot take writes now")),
             }
         };

@@ -51,7 +51,8 @@ impl Retries {
             Answer::SequenceGap { .. } => self.sequence_gap += 1,
             Answer::Unavailable => self.unavailable += 1,
             Answer::Lost => self.connections_lost += 1,
-            Answer::Saved(_) | Answer::AlreadySaved | Answer::Rejected(_) | Answer::Forbidden(_) => {}
+            Answer::Saved(_) | Answer::AlreadySaved | Answer::Rejected(_) | Answer::Unfit(_) | Answer::Forbidden(_) => {
+            }
         }
     }
 }

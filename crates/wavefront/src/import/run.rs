@@ -235,6 +235,11 @@ impl Pass<'_> {
                     packer = Packer::new(Packing { groups_max: groups / 2, ..packing }, saved_through)?;
                     next = packer.next().await?;
                 }
+                Some(Error::Stopped(cause)) => bail!(
+                    "{} may or may not be saved: {cause}\n\
+                     Mend the cause, and run the same command again. No row then counts twice.",
+                    lines.as_lines()
+                ),
                 Some(cause) => bail!(
                     "the cluster refused {}: {cause}\n\
                      Only earlier rows are imported. Mend the cause, and run the same command again.",
