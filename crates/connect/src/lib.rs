@@ -12,6 +12,7 @@ mod change;
 mod config;
 mod feed;
 mod folds;
+mod guesses;
 mod ingest;
 #[cfg(feature = "kafka")]
 mod kafka;
