@@ -147,7 +147,7 @@ impl<'a> ByKey<'a> {
     fn former_members(&self, evaluator: &Evaluator, mapping: SignalId, group: u64) -> BTreeSet<u64> {
         let mut members = BTreeSet::new();
         let Some(dated) = self.since_ms.get(&self.graph.per(mapping)) else { return members };
-        let initial = Some(self.graph.initial(mapping)).filter(|_| !self.graph.options(mapping).starts_empty);
+        let initial = self.initial(mapping);
         let known_ms = self.read_past(evaluator, mapping, None, |key, rows| {
             let Some(&since_ms) = dated.get(&key) else { return };
             let first = rows.first().is_none_or(|row| since_ms <= row.at_ms).then_some(initial);
@@ -158,14 +158,19 @@ impl<'a> ByKey<'a> {
         members
     }
 
+    /// What a mapping says of a key for which it has no reading.
+    fn initial(&self, mapping: SignalId) -> Option<&Value> {
+        Some(self.graph.initial(mapping)).filter(|_| !self.graph.options(mapping).starts_empty)
+    }
+
     pub fn is_in(&self, evaluator: &Evaluator, focus: Option<Focus>, key: u64) -> bool {
         match focus {
             None => true,
             Some(Focus::Key(own)) => key == own,
             Some(Focus::Group(mapping, group)) => {
                 let find = || self.former_members(evaluator, mapping, group);
-                names(self.before(mapping, key), group)
-                    || names(evaluator.key_value(mapping, key), group)
+                let mapped = [self.before(mapping, key), evaluator.key_value(mapping, key)];
+                mapped.into_iter().any(|it| names(it.or(self.initial(mapping)), group))
                     || self.former.borrow_mut().entry((mapping, group)).or_insert_with(find).contains(&key)
             }
         }

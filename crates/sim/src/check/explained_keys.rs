@@ -92,11 +92,13 @@ impl Run<'_> {
             Read::Key(own) => key == own,
             Read::Group(id, group) if self.has_moved_share(id, group, key) => true,
             Read::Group(id, group) => {
-                let mapping = self.oracle.graph().inputs(id)[0];
+                let graph = self.oracle.graph();
+                let mapping = graph.inputs(id)[0];
                 let dated = self.dated(mapping).filter(|&(other, _)| other == key);
                 let past = dated.filter_map(|(_, at_ms)| self.oracle.reading_at(mapping, key, at_ms)).map(Some);
+                let initial = Some(graph.initial(mapping)).filter(|_| !graph.options(mapping).starts_empty);
                 past.chain([self.before.values.get(&(mapping, key)), self.oracle.key_value(mapping, key)])
-                    .any(|mapped| target(mapped).unwrap_or(u64::MAX) == group)
+                    .any(|mapped| target(mapped.or(initial)).unwrap_or(u64::MAX) == group)
             }
         }
     }
