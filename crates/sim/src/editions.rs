@@ -69,7 +69,7 @@ impl Editions {
                             new.ids().all(|id| new.kind(id) != "invoice" || new.predecessor(id, old).is_some());
                         keeps_invoices
                             && !(has_dates && adds_a_forgetful_price(old, new))
-                            && edited.is_ok_and(|edited| !is_refused(old, &edited.graph, true))
+                            && edited.is_ok_and(|edited| !is_refused(old, &edited.graph, u64::MAX, true))
                     };
                     drawn.find(is_fair).expect("the draws never end")
                 }
@@ -98,8 +98,11 @@ impl Editions {
             let edit = old.edit_to(&draw(old, self.graphs.len(), false, editor, random));
             let (dated, undated) =
                 (old.edited_from(&edit, Some(unix_ms(0) - MISFIT_BACK_MS)).ok()?, old.edited_from(&edit, None).ok()?);
-            let is_for_date =
-                |is_used| is_refused(old, &dated.graph, is_used) && !is_refused(old, &undated.graph, is_used);
+            // What holds only from the edit's wave is past at the end of time, but not for a cluster.
+            let is_for_date = |is_used| {
+                is_refused(old, &dated.graph, unix_ms(0), is_used)
+                    && !is_refused(old, &undated.graph, u64::MAX, is_used)
+            };
             (is_for_date(false) && is_for_date(true))
                 .then(|| Apply::new(*base, &edit, &dated, dated.plan.drops_state.clone()))
         });
@@ -122,8 +125,8 @@ impl Editions {
 }
 
 /// Some dates are refused however much is kept, as for a signal that the edit replaces.
-fn is_refused(old: &Graph, edited: &Graph, has_updates: bool) -> bool {
-    edited.judge(old, u64::MAX, |_| Kept { has_updates, ..Kept::default() }).is_err()
+fn is_refused(old: &Graph, edited: &Graph, time_ms: u64, has_updates: bool) -> bool {
+    edited.judge(old, time_ms, |_| Kept { has_updates, ..Kept::default() }).is_err()
 }
 
 /// Whether the price of a bill that stays gains a source with a short memory, which would mostly leave that bill unknown.
