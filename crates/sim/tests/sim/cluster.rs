@@ -56,11 +56,16 @@ fn regressions() {
             Ok(report) => report.violations.first()?.to_string(),
             Err(error) => error.to_string(),
         };
-        // An open bug: with these faults piled up, an election and a move of runners take just over the limit.
-        let is_open = seed == 14_201_125 && failure.contains("timely: ");
-        (!is_open).then(|| format!("{}, seed {seed}: {failure}", path.display()))
+        Some(format!("{}, seed {seed}: {failure}", path.display()))
     }));
     assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn an_edit_that_must_be_refused_needs_more_than_its_own_wave() {
+    for seed in [530_000_991, 530_002_337] {
+        simulation().check(seed..seed + 1);
+    }
 }
 
 #[test]

@@ -105,6 +105,7 @@ impl Leader {
             let peer = peers.get_mut(member.id).expect("it was inserted just now");
             peer.health.round_trip_us = cx.bus.net.round_trip_us(member.id).or((member.id == cx.me).then_some(0));
             peer.symptoms = tally.symptoms.get(&member.id).copied().unwrap_or_default();
+            peer.is_straggler = !has_promised;
             let is_same_run = last_roster.member(member.id).is_some_and(|last| last.incarnation == member.incarnation);
             // One that has not promised is given a moment to answer, but nobody may count on it.
             let known = view.as_ref().filter(|_| is_same_run && has_promised);

@@ -35,6 +35,8 @@ pub struct Peer {
     /// How long its process had run at its latest report.
     pub uptime_us: Option<Micros>,
     pub health: Detector,
+    /// The election was won without it, and it has not reported since.
+    pub is_straggler: bool,
     /// When the latest heartbeat was sent that it has answered.
     pub echo_us: Micros,
     pub symptoms: Symptoms,
@@ -217,6 +219,7 @@ impl Peers {
             peer.echo_us = report.echo_us;
         }
         peer.health.on_answer(report.echo_us);
+        peer.is_straggler = false;
         let is_new = (is_restarted || !peer.is_up()) && peer.health.revive(cx.since(report.echo_us), cx.bus.net.slack);
         (peer.is_watching, peer.runners, peer.gap) = (report.is_watching, report.runners, report.gap);
         (peer.generation, peer.symptoms) = (report.generation, report.symptoms);

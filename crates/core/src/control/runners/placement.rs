@@ -317,6 +317,7 @@ impl Placement {
                 disk_bytes: disk_bytes(member.id),
                 room: self.occupancy.room(peers, &self.shapes, member.id),
                 is_leaving: member.draining,
+                is_in_doubt: is_suspect(member.id) || peers.get(member.id).is_some_and(|peer| peer.is_straggler),
             })
             .collect();
         let unwanted = up.iter().map(|member| (member.id, reluctance(member))).filter(|&(_, it)| Some(it) > borne);

@@ -291,19 +291,23 @@ impl Election {
 
     /// Gives the mandate so far, for [`Self::take_over`].
     pub fn on_promise(&mut self, voter: &mut Voter, from: NodeId, promise: Promise) -> Option<Mandate> {
-        Some(self.open_campaign(voter, promise.term)?.on_promise(voter.cx, voter.store, from, promise))
+        Some(self.open_campaign(voter, from, promise.term)?.on_promise(voter.cx, voter.store, from, promise))
     }
 
     pub fn on_fenced(&mut self, voter: &mut Voter, from: NodeId, term: Term, run: Incarnation) -> Option<Mandate> {
-        Some(self.open_campaign(voter, term)?.on_fenced(voter.cx, from, run))
+        Some(self.open_campaign(voter, from, term)?.on_fenced(voter.cx, from, run))
     }
 
     /// The bid that an answer for this term can still help.
-    fn open_campaign(&mut self, voter: &Voter, term: Term) -> Option<&mut Campaign> {
+    fn open_campaign(&mut self, voter: &mut Voter, from: NodeId, term: Term) -> Option<&mut Campaign> {
         // One that waited through a pause of this node would understate the time.
         let is_open = |it: &&mut Campaign| it.term() == Some(term) && voter.cx.mono_us() <= it.deadline_us;
         let campaign = self.state.campaign_mut().filter(is_open);
-        self.rounds.was_promised_late |= campaign.is_none();
+        if campaign.is_none() {
+            self.rounds.was_promised_late = true;
+            // The request may have waited out a partition. Else that node would stand by a bid that is over.
+            voter.cx.send(from, Message::Withdrawn(term));
+        }
         campaign.filter(|_| term == voter.store.promised())
     }
 

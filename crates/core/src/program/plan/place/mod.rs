@@ -85,6 +85,8 @@ pub struct Host<'a> {
     pub room: Option<Room>,
     /// Whether an operator waits for its cells to go.
     pub is_leaving: bool,
+    /// Whether it may be out of reach, as its answer is late or it has yet to give one.
+    pub is_in_doubt: bool,
 }
 
 /// One runner of a cell.

@@ -55,6 +55,7 @@ struct Slot {
     round_trip_us: u64,
     is_far: bool,
     draining: bool,
+    is_in_doubt: bool,
     /// The lane that this node should serve.
     lane: Option<usize>,
     /// As they will be once the moves under way are over.
@@ -327,6 +328,9 @@ impl<'a> Placer<'a> {
         let (lagging_zone, needs_near) = (self.lagging_zone(row.weight), !self.is_near_without(cell, lane));
         let traffic = self.shapes[cell].is_deduplicator.then(|| self.traffic_by_zone(cell));
         let free = (0..self.hosts.len()).filter(|&host| !self.hosts[host].draining && suits(host) && !row.uses(host));
+        let sure = row.assigned().filter(|&(other, runner)| other != lane && !self.hosts[runner.host].is_in_doubt);
+        // Outputs may wait for this runner.
+        let is_needed = sure.count() < self.needed(cell);
         free.min_by_key(|&host| {
             let slot = &self.hosts[host];
             // Together these weigh less than the cell, so they never leave a node idle beside one with two cells.
@@ -337,7 +341,7 @@ impl<'a> Placer<'a> {
             let load = slot.load + other_lane + extra_hop + other_zone + detour + self.distance_ns(cell, host);
             let traffic = traffic.as_ref().map(|zones| zones[slot.zone]);
             let crowding = (self.quotas.excess_with(&self.shapes[cell], host), self.would_crowd(cell, host));
-            (self.clashes(cell, lane, host), crowding, traffic, load, slot.round_trip_us)
+            (is_needed && slot.is_in_doubt, self.clashes(cell, lane, host), crowding, traffic, load, slot.round_trip_us)
         })
     }
 
@@ -485,6 +489,7 @@ fn slots(hosts: &[&Host], spares_leader: bool) -> (Vec<Slot>, usize) {
         round_trip_us: host.round_trip_us,
         is_far: host.round_trip_us > 3 * near_us / 2 + FAR_US,
         draining: !is_open(host),
+        is_in_doubt: host.is_in_doubt,
         lane: None,
         load: 0,
         reactors: 0,

@@ -286,3 +286,10 @@ fn a_large_clusters_leader_runs_no_large_cell_and_with_shards_none_at_all() {
     assert_eq!([(8, 20 << 20, 1), (40, 0, 0)].map(leads_and_runs), [true; 2]);
     assert_eq!([(40, 20 << 20, 0), (40, 0, 1)].map(leads_and_runs), [false; 2]);
 }
+
+#[test]
+fn no_cell_starts_only_on_nodes_that_may_be_out_of_reach() {
+    let hosts = Vec::from_iter((0..9).map(|id| Host { is_in_doubt: id >= 5, ..host(id, 3) }));
+    let placed = place(&independent([1000; 9]), &hosts, &[], 2, false);
+    assert!(placed.iter().all(|nodes| nodes.len() == 2 && nodes.iter().any(|node| node.0 < 5)), "{placed:?}");
+}
