@@ -6,7 +6,7 @@
 
 **Cause.** The fault ended with the wiring, but the state stayed. A `close` had booked the level's growth by wave time, and a total had taken none of it. The same held for the readers of such a total once it was removed.
 
-**Fix.** From version 5 on, the edit's wave records the times in which the level was wired. A `so_far` or `close` is an error for the periods that touch them, and right for the others. A total stays an error, and says to add it anew.
+**Fix.** From version 5 on, the edit's wave records the times in which the level was wired. A plain `so_far`, `close` or `invoice` is an error for the periods that touch them, and right for the others. A total stays an error, and says to add it anew.
 Refusing the edit was the other option, but it would have kept a `close` from its right later periods.
 
 **Cost.** Undoing a mistaken connection of a level no longer clears a total's error, once a dated reading has moved that level. What version 4 has mended stays wrong, since it left no record.

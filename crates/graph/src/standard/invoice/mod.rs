@@ -147,7 +147,8 @@ where
         let waiting_ms = self.long.last_end_ms(&terms.calendar);
         let (closed, due_ms) = book.close_one(terms, wave.clock_ms(), settle_after_ms, waiting_ms);
         wave.wake_at_clock(due_ms.min(self.long.wake_ms(wave.clock_ms())));
-        closed.unwrap_or_else(|| book.last(terms, waiting_ms))
+        let invoice = closed.unwrap_or_else(|| book.last(terms, waiting_ms))?;
+        facts.check_period(&(invoice.start_ms..invoice.end_ms)).map(|()| invoice)
     }
 
     fn check(params: &Self::Params, _: usize) -> Result<()> {

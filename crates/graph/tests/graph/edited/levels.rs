@@ -67,6 +67,16 @@ fn a_total_that_lacks_the_amounts_of_a_level_stays_an_error() {
 }
 
 #[test]
+fn an_invoice_states_no_period_of_a_removed_total_that_lacked_amounts() {
+    let params = json!({"zone": "UTC", "period": "day", "lines": [{"name": "use", "of": "relay", "price": 1}]});
+    let mut site = following("used");
+    site.put(&[reactor("invoice", "invoice", &["relay"], params)]).reading("meter", 100, NOW);
+    site.edit(json!({"reactors": [plain("relay", "sum", &["used"])], "remove": ["lacking"]}), None).write("meter", 1);
+    assert!(site.0.wave(NOW + DAY).error("invoice").contains("without dates"));
+    assert_eq!(site.reading("meter", 7, NOW + DAY).0.wave(NOW + 2 * DAY).get("invoice")["amount"], 7);
+}
+
+#[test]
 #[should_panic = "an open bug"]
 fn a_late_reading_for_the_time_of_a_former_level_is_an_error() {
     let mut site = following("used");
