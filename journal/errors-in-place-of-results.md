@@ -14,6 +14,10 @@ In each case, two histories leave the same state and have different right result
 | A division gets an amount for a time of a removed input | The numerator at each later bound, which decides the period that gets the unit of rounding |
 | A late price for a time of 0.3.0 or earlier | What [those releases did not record](../docs/backup.md#what-earlier-releases-did-not-record) |
 
+## What has been built since
+
+A keyed bill now [keeps a bounded number of the amounts before its first price](bugs/expired-amounts-missed-their-first-price.md). The rows on first prices hold only beyond that.
+
 ## What more state could mend
 
 | Case | Option | What stands in its way |

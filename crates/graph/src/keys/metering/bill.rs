@@ -2,6 +2,7 @@
 
 use super::costs::{Charging, Costs, Unpriced};
 use super::doubts::{DoubtSums, doubt_in, doubts_of};
+use super::early::{Early, EarlyAmounts};
 use super::grain::{Summing, common};
 use super::intake::{first_error, value_of};
 use super::mapping::Standing;
@@ -65,8 +66,21 @@ pub(crate) struct Accounts<N: Number> {
     awaited: DoubtSums,
     doubts: DoubtSums,
     unknown: BTreeMap<u64, Unknown<N>>,
-    #[serde(skip_serializing_if = "KeyMap::is_empty", deserialize_with = "crate::append::take_if_any")]
-    waiting: KeyMap<Waiting>,
+    #[serde(skip_serializing_if = "Outlasting::is_empty", deserialize_with = "crate::append::take_if_any")]
+    waiting: Outlasting,
+}
+
+/// What it keeps of amounts that may need a price after they have expired. The sums serve the keys that lack room.
+#[derive(Default, Serialize, Deserialize)]
+struct Outlasting {
+    sums: KeyMap<Waiting>,
+    early: EarlyAmounts,
+}
+
+impl Outlasting {
+    fn is_empty(&self) -> bool {
+        self.sums.is_empty() && self.early.is_empty()
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -86,10 +100,12 @@ struct UsualCosts<'a> {
 }
 
 impl UsualCosts<'_> {
-    /// By the former prices.
+    /// By the former prices. If the part `keeps_early` amounts, it leaves those alone.
     #[inline]
-    fn of(&mut self, run: Run) -> Option<&[(u64, i64)]> {
+    fn of(&mut self, run: Run, keeps_early: bool) -> Option<&[(u64, i64)]> {
         let plan = self.plans.of_key(self.wave, self.mapping.as_ref(), run.key, run.start_ms)?;
+        plan.column(self.wave, run, false)?;
+        (!(keeps_early && plan.borrows)).then_some(())?;
         let prices = plan.column(self.wave, run, false)?;
         self.summing.of(run, |steps| run.steps(steps.clone()).weighed(&prices[steps]))
     }
@@ -189,19 +205,23 @@ impl Setup {
     fn reprice<N: Number>(
         &self,
         sought: &Sought,
+        early: Option<&Early>,
         charging: &mut Charging<N>,
         amounts: &mut Amounts,
     ) -> (Lost, Option<Range<u64>>) {
         let (price, mut lost, mut awaited) = (charging.price, Lost::default(), None);
         for times in price.moved().iter().map(|it| common(it.clone(), sought.times.clone())).filter(|it| !it.is_empty())
         {
-            amounts.clear();
-            let gone = self.intake.puller.pull_inputs(
-                self.intake.id,
-                Version::Present,
-                &Sought { times: times.clone(), ..*sought },
-                amounts,
-            );
+            let pull_from = |from_ms: u64, amounts: &mut Amounts| {
+                amounts.clear();
+                let sought = Sought { times: from_ms.min(times.end)..times.end, ..*sought };
+                self.intake.puller.pull_inputs(self.intake.id, Version::Present, &sought, amounts)
+            };
+            let mut gone = pull_from(times.start, amounts);
+            if let Some(early) = early.filter(|it| gone != Lost::default() && times.start < it.until_ms) {
+                gone = pull_from(early.until_ms, amounts);
+                amounts.pieces.extend(early.pieces_in(&times));
+            }
             charging.charge_anew(amounts);
             if price.has_bars() {
                 charging.unpriced.holding.note_pull(times, &gone);
@@ -326,13 +346,17 @@ impl<N: Number> Operator for KeyedBill<N> {
         let (mapping, summing) = (plans.mapping().map(|it| it.standing(part)), grain.summing(part));
         let mut usual = UsualCosts { wave, plans, mapping, summing, sums: Vec::new() };
         let check_price = |key| first_error(setup.shown_price.map(|it| value_of(part, it, key)).as_deref().into_iter());
+        let retain_ms = || wave.graph().retain_ms(intake.id).unwrap_or(0);
+        let has_room =
+            accounts.waiting.early.make_room(|| wave.facts.arrival().clock_ms().saturating_sub(2 * retain_ms()));
         let mut rows = accounts.all.rows_mut();
         let mut charge = |run @ Run { key, .. }: Run| {
             let is_known =
                 !accounts.unknown.contains_key(&key) && !accounts.awaited.has(key) && !accounts.doubts.has(key);
             // A run whose price may have moved needs its key to be visited.
             (N::IS_EXACT && is_known && run.times().end <= self.moved_ms && check_price(key).is_ok()).then_some(())?;
-            let costs = usual.of(run)?;
+            accounts.waiting.early.of(key).is_none_or(|early| early.until_ms <= run.start_ms).then_some(())?;
+            let costs = usual.of(run, has_room)?;
             let account = rows.entry(key);
             account.reach(run.times(), &mut accounts.until_ms);
             account.charge::<N>(key, costs, grain, out.amounts);
@@ -352,17 +376,31 @@ impl<N: Number> Operator for KeyedBill<N> {
                 Sought { part, key, times: account.times.start.max(self.moved_ms)..account.times.end, bounds: None };
             let applies =
                 N::IS_EXACT && is_only_moved && !moved.times.is_empty() && remapped.binary_search(&key).is_err();
-            if let Some(costs) = applies.then(|| usual.anew(setup, &moved, &mut pulled)).flatten() {
+            let early = &mut accounts.waiting.early;
+            if let Some(costs) =
+                (applies && early.of(key).is_none()).then(|| usual.anew(setup, &moved, &mut pulled)).flatten()
+            {
                 account.charge::<N>(key, costs, grain, told);
             } else {
                 grain.with_bounds(wave, key, |bounds| {
                     let mut charging = costs.charging(&wave, key, Teller::<N>::new(key, bounds, told));
                     charging.charge(news.amounts, Version::Former);
                     let is_remapped = || !account.times.is_empty() && remapped.binary_search(&key).is_ok();
-                    let mut expired = None;
+                    let (sought, mut expired) =
+                        (Sought { part, key, times: account.times.clone(), bounds: None }, None);
+                    let has_first = || !news.amounts.is_empty() && news.amounts.times().start <= sought.times.start;
+                    if wave.graph().rule_set() < RuleSet::Five || news.lost != Lost::default() {
+                        early.remove(key);
+                    } else if early.of(key).is_some() {
+                        early.add(key, news.amounts);
+                    } else if has_room && !sought.times.is_empty() && (has_first() || is_remapped()) {
+                        early.begin(intake, &sought, charging.price);
+                    }
                     if account.times.end > self.moved_ms || is_remapped() {
-                        let sought = Sought { part, key, times: account.times.clone(), bounds: None };
-                        let (lost, awaited) = setup.reprice(&sought, &mut charging, &mut pulled);
+                        // A reader that takes each amount may hold an expired one for final.
+                        let own = early.of(key).filter(|it| bounds.is_some() || it.has_waited(charging.price));
+                        let (lost, awaited) = setup.reprice(&sought, own, &mut charging, &mut pulled);
+                        early.trim(key, sought.times.start, charging.price);
                         join(&mut news.lost, lost);
                         expired = awaited;
                     }
@@ -370,8 +408,14 @@ impl<N: Number> Operator for KeyedBill<N> {
                         accounts.unknown.entry(key).or_default().settle_held(&mut charging);
                     }
                     let kept = |times| kept_waiting(intake, costs, &Sought { part, key, times, bounds: None });
-                    let lost =
-                        follow_waiting(&mut accounts.waiting, &accounts.awaited, expired, bounds, &mut charging, kept);
+                    let lost = follow_waiting(
+                        &mut accounts.waiting.sums,
+                        &accounts.awaited,
+                        expired,
+                        bounds,
+                        &mut charging,
+                        kept,
+                    );
                     widen(&mut news.lost.dated, lost, &ALWAYS);
                     let Unpriced { awaited, priceless, .. } = std::mem::take(&mut charging.unpriced);
                     if !priceless.is_empty() || news.lost != Lost::default() || accounts.unknown.contains_key(&key) {

@@ -1,12 +1,13 @@
 //! The kinds that add up, price and divide amounts, by key.
 //!
-//! No kind keeps an amount. A wave's amounts are first booked as the wave before would have booked them. Where a price,
+//! No kind keeps an amount that has its price. A wave's amounts are first booked as the wave before would have booked them. Where a price,
 //! a mapping or a wiring has changed, the key's amounts are then [pulled](Puller) from the facts, and moved.
 
 mod bill;
 mod close;
 mod costs;
 mod doubts;
+mod early;
 mod grain;
 mod intake;
 mod invoice;

@@ -3,9 +3,9 @@
 use super::Mapping;
 use super::costs::subtract;
 use super::mapping::Standing;
-use crate::SignalId;
 use crate::keys::{KeyedWave, Run, Shape};
 use crate::metering::prices::{IRREGULAR, Price, Schedule, Version};
+use crate::{RuleSet, SignalId};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -27,11 +27,13 @@ pub(super) struct Plan {
     asked: Option<(u64, u64, usize, Shape, bool)>,
     column: Vec<i64>,
     is_regular: bool,
+    /// Whether that run's start takes a later price.
+    pub borrows: bool,
 }
 
 impl Plan {
     fn new(schedule: Arc<Schedule>) -> Self {
-        Self { schedule, wave: 0, moved: None, asked: None, column: Vec::new(), is_regular: false }
+        Self { schedule, wave: 0, moved: None, asked: None, column: Vec::new(), is_regular: false, borrows: false }
     }
 
     /// The times for which the open wave may have changed it.
@@ -53,6 +55,7 @@ impl Plan {
                 subtract(&mut self.column, &former);
             }
             (self.asked, self.is_regular) = (asked, !self.column.contains(&IRREGULAR));
+            self.borrows = wave.graph().rule_set() >= RuleSet::Five && price.borrows_until_ms(run.start_ms).is_some();
         }
         self.is_regular.then_some(&self.column)
     }

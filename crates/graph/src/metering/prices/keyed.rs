@@ -169,6 +169,16 @@ impl<'a> Price<'a> {
         })
     }
 
+    /// If an amount of this time takes a later price, or waits for one: until when all do. No user's kind runs for that.
+    pub fn borrows_until_ms(mut self, time_ms: u64) -> Option<u64> {
+        (!self.facts.graph().runs_own_price(self.facts.reactor())).then_some(())?;
+        self.way.is_literal = true;
+        let quote = |stamp| self.quote(When::at(stamp), Version::Present);
+        let all = std::iter::successors(Some(quote(Stamp::start_of(time_ms))), |it| it.next.map(quote));
+        let last = all.take_while(|it| it.is_error() && !it.value.as_ref().is_some_and(is_unmapped)).last()?;
+        Some(last.next.map_or(u64::MAX, |next| next.time_ms + u64::from(next.wave > 0)))
+    }
+
     /// Of a keyed price that only its values in the waves tell, or of a place that a lookup does not have.
     pub(super) fn shown_for_key(&self, basis: &Basis, stamp: Stamp, is_before: bool) -> Quote {
         let Some(id) = basis.recorded else {

@@ -68,7 +68,6 @@ fn a_sum_that_waits_for_a_price_is_parted_by_a_late_mapping() {
 }
 
 #[test]
-#[should_panic = "it is unknown"]
 fn a_first_price_is_corrected_after_its_amounts_have_expired() {
     let mut rig = waiting(&[]);
     assert_eq!(priced_after_expiry(&mut rig, 3), 315);

@@ -280,7 +280,6 @@ fn version_4_begins_a_bill_of_floats_at_0() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn expired_amounts_take_a_first_price_of_floats() {
     let price = json!({"name": "price", "type": "float", "starts_empty": true});
     let mut rig = meters(&[price, each("bill", "bill", &["price", "used"])]);

@@ -4,6 +4,7 @@ mod bills;
 mod drawn_edits;
 mod each_key;
 mod edited;
+mod first_prices;
 mod frame;
 mod groups;
 mod jumps;

@@ -1,0 +1,87 @@
+//! Amounts take a first price that comes, moves or changes after they have expired.
+
+use super::replaced::{DAY, HOUR, THEN};
+use super::rig::{KeyedRig, per};
+use crate::rig::reactor;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value as Json, json};
+use wavefront_graph::{Graph, Kinds};
+
+const BILLS: [&str; 3] = ["by_spot", "by_rate", "by_plan"];
+
+fn rig(retain_days: u32, price_type: &str) -> KeyedRig {
+    let price = |name| json!({"name": name, "type": price_type, "starts_empty": true});
+    let keyed = |name: &str, kind, inputs: &[&str]| per("meter", reactor(name, kind, inputs, Json::Null));
+    let spec = json!({
+        "keys": {"meter": {"expected": 10, "retain_days": retain_days}},
+        "sources": [price("spot"), per("meter", price("rate")), {"name": "use", "per": "meter"},
+            {"name": "plan", "per": "meter", "initial": 0}],
+        "reactors": [keyed("planned", "lookup", &["plan", "spot"]), keyed("by_spot", "bill", &["spot", "use"]),
+            keyed("by_rate", "bill", &["rate", "use"]), keyed("by_plan", "bill", &["planned", "use"]),
+            keyed("all", "sum", &BILLS),
+            per("meter", reactor("year", "so_far", &["all"], json!({"zone": "UTC", "period": "year"})))],
+    });
+    KeyedRig::of(Graph::new(&serde_json::from_value(spec).unwrap(), &Kinds::standard()).unwrap()).uncut()
+}
+
+#[test]
+fn bills_equal_those_of_a_twin_that_keeps_all_readings() {
+    for seed in 0..12 {
+        let random = &mut rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(seed);
+        let (is_float, first_day) = (seed % 2 == 0, random.random_range(2..12));
+        let mut rigs = [5, 400].map(|days| rig(days, if is_float { "float" } else { "int" }));
+        for day in 0..14 {
+            let mut write = |name, key, value: Json, at_ms| {
+                rigs.iter_mut().for_each(|rig| _ = rig.write(name, key, value.clone(), at_ms))
+            };
+            let now_ms = THEN + (day + 4) * DAY;
+            for (name, key) in [("spot", 0), ("rate", 0), ("rate", 1)].into_iter().filter(|_| day >= first_day) {
+                let price = random.random_range(1..50);
+                let price = if is_float { json!(f64::from(price) / 7.0) } else { json!(price) };
+                write(name, key, price, Some(now_ms - random.random_range(0..3) * DAY));
+            }
+            let at_ms = random.random_bool(0.8).then(|| now_ms - random.random_range(0..4) * DAY);
+            write("use", 0, random.random_range(1..99).into(), at_ms);
+            // This key's readings may begin after the price has come, and still lie before it.
+            let ints = [(); 4].map(|()| random.random_range(1..99));
+            for rig in &mut rigs {
+                (day >= 3).then(|| rig.series("use", 1, now_ms - 4 * DAY, HOUR, &ints));
+                rig.wave(now_ms);
+            }
+            rigs[0].restart_with(&Kinds::standard());
+            for name in BILLS.into_iter().chain(["year"]) {
+                assert_eq!(rigs[0].json(name), rigs[1].json(name), "{name} on day {day} of seed {seed}");
+            }
+        }
+    }
+}
+
+/// More amounts than a part keeps expire before these prices come.
+fn crowded_bill(prices: &[i64]) -> Json {
+    let (mut rig, later_ms) = (rig(5, "int"), THEN + 20 * DAY);
+    rig.series("use", 0, THEN, 10_000, &[1; 8640]).wave(THEN + DAY);
+    rig.write("use", 0, 1, Some(later_ms)).wave(later_ms);
+    prices.iter().for_each(|&price| _ = rig.write("spot", 0, price, Some(later_ms)).wave(later_ms));
+    rig.json("by_spot")["0"].take()
+}
+
+#[test]
+fn any_number_of_expired_ints_take_their_first_price() {
+    assert_eq!(crowded_bill(&[3]), 3 * 8641);
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn the_first_price_of_any_number_of_expired_amounts_can_be_corrected() {
+    assert_eq!(crowded_bill(&[3, 4]), 4 * 8641, "an open bug");
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn no_price_is_let_in_for_amounts_that_fast_clocks_have_expired() {
+    let (mut rig, ahead_ms) = (rig(5, "int"), THEN + 20 * DAY);
+    rig.write("spot", 0, 3, Some(THEN)).series("use", 0, THEN, HOUR, &[1, 1]).wave(THEN + DAY);
+    rig.write("use", 0, 1, Some(ahead_ms)).wave(ahead_ms);
+    let mended = wavefront_graph::WaveTime::from(ahead_ms).then(ahead_ms + 1, THEN + 2 * DAY);
+    assert!(rig.write("spot", 0, 4, Some(THEN)).wave(mended).json("by_spot")["0"].is_number(), "an open bug");
+}
