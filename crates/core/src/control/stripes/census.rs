@@ -144,8 +144,9 @@ pub fn is_leaver(member: &Member, next: Option<&[NodeId]>) -> bool {
     member.has_joined() && !is_next(member, next)
 }
 
+/// An empty listing needs it too, since it leaves out the files that have rotted.
 pub fn lacks_verdict(listing: &Listing, verdict: &Verdict) -> bool {
-    listing.swept != verdict.wave && !listing.present.is_empty()
+    listing.swept != verdict.wave
 }
 
 impl Row {

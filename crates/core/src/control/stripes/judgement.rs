@@ -66,8 +66,9 @@ impl Judgement {
         let sizes = [0, 1, 2].map(|side| roll.count(|row| is_on(side, row)));
         let holders = [0, 1, 2].map(|side| held.tally(|row| is_on(side, row)));
         let change = roll.change();
-        let is_excused = |row: &Row| row.presence == Presence::Gone && change.excuses(row.sides[0], row.is_given_up);
-        let excused = roll.count(|row| row.is_next && is_excused(row));
+        let is_excused = |row: &Row| row.is_next && row.is_unable && change.excuses(row.sides[0], row.is_given_up);
+        // A failing disk may still hold some, and must not count twice for those.
+        let (unable, unable_holders) = (roll.count(is_excused), held.tally(is_excused));
         let proven = held.tally(|row| row.is_next && (row.is_audited || !change.needs_audit()));
         // A reboot moves nothing, so for the pace of repair a node that is about to be heard counts as a holder.
         let is_awaited = |row: &Row| row.listing.is_none() && row.presence != Presence::Gone;
@@ -79,7 +80,7 @@ impl Judgement {
         let (mut judgement, mut uncovered, mut due) =
             (Self { is_handed_over: true, ..Self::default() }, vec![], vec![]);
         for (at, &coding) in needed.iter().enumerate() {
-            let k = usize::from(coding.k);
+            let (k, excused) = (usize::from(coding.k), unable - unable_holders[at]);
             let is_covered = is_covered([0, 1].map(|side| (sizes[side], holders[side][at])), k);
             judgement.is_handed_over &= is_handed_over(sizes[2], proven[at], excused, k);
             let is_handed_over = is_handed_over(sizes[2], holders[2][at], excused, k);
@@ -154,15 +155,24 @@ mod tests {
     }
 
     /// Each letter is a member: a holder, one that has yet to read, one that is silent or given up, a joiner, and one that
-    /// is drained or evicted.
+    /// is drained or evicted. A failing disk has its fragment, and a broken one and a newcomer have none.
     fn hands_over(members: &str, k: u16) -> bool {
         let member = |(id, letter)| {
             let (holder, is_given_up) = (row(id, Some([coding(0, k).name].into_iter().collect())), letter != 's');
             match letter {
                 'h' | 'u' => Row { is_audited: letter == 'h', ..holder },
                 'j' => Row { sides: [false; 2], ..holder },
+                'n' => Row { sides: [false; 2], ..row(id, Some(StripeSet::default())) },
+                'f' => Row { presence: Presence::Failing, is_unable: true, ..holder },
+                'b' => Row { presence: Presence::Failing, is_unable: true, ..row(id, Some(StripeSet::default())) },
                 'd' => Row { is_next: false, is_draining: true, ..holder },
-                _ => Row { presence: Presence::Gone, is_given_up, is_next: letter != 'e', ..row(id, None) },
+                _ => Row {
+                    presence: Presence::Gone,
+                    is_given_up,
+                    is_unable: true,
+                    is_next: letter != 'e',
+                    ..row(id, None)
+                },
             }
         };
         Judgement::new(&[coding(0, k)], &Roll(members.chars().enumerate().map(member).collect())).is_handed_over
@@ -175,6 +185,12 @@ mod tests {
             [true, false, false, false, false]
         );
         assert_eq!(["hhhge", "hhhse", "uuussj"].map(|it| hands_over(it, 3)), [true, false, true]);
+    }
+
+    #[test]
+    fn only_a_join_does_without_a_disk_that_keeps_failing() {
+        assert_eq!(["hhhsbj", "hhhsfn"].map(|it| hands_over(it, 3)), [true, false]);
+        assert_eq!(["hhbd", "hhbe"].map(|it| hands_over(it, 2)), [false, false]);
     }
 
     proptest! {
