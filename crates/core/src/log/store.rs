@@ -272,7 +272,9 @@ impl Store {
         let Stored { promised, checkpoint, damaged, segment, expired_through, floor, .. } = self.state;
         let identity = self.state.identity.clone().filter(|_| self.offset == 0 || self.synced.roster != roster);
         let summary = if self.offset == 0 { self.state.summary(cx.bus.version()) } else { Bytes::new() };
-        self.owes_summary &= self.offset > 0;
+        if self.offset == 0 {
+            (self.owes_summary, self.budget.noted) = (false, self.state.shortage);
+        }
         let record = Record {
             promised,
             checkpoint,

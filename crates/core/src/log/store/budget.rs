@@ -11,6 +11,7 @@ use crate::protocol::message::DiskReport;
 use crate::protocol::view::{DiskGrant, Marks};
 use crate::types::timeout::{BEHIND, REVIEW_US};
 use crate::types::{Micros, Term, Wave};
+use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
 /// History goes a segment at a time, so a small disk needs small ones.
@@ -21,11 +22,23 @@ const PINNED_PART: u64 = 4;
 const ELECTIONS_PART: u64 = 8;
 /// A drain or an election writes the state again, so `history_disk_bytes` leaves out this many shares of it.
 const STATE_SHARES: u64 = 3;
+/// History is about to go once less than this part of the budget is free. A disk that gains as much has grown.
+const MARGIN_PART: u64 = 8;
 const ROOM_BITS: u32 = 6;
 const SEGMENT_BYTES_MIN: u64 = 4 << 10;
 /// The size of a wave on disk is a mean over about this many, and is guessed until the first is written.
 const RECENT_WAVES: u64 = 64;
 const WAVE_BYTES_GUESSED: u64 = 2 << 10;
+
+/// What a node has no room for. It is stored, in a summary, so that the next run can tell deletions from rot.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Shortage {
+    dropped_through: Wave,
+    /// These go next, unless a named sink is owed them. A full disk must delete before it can write that it has.
+    due_through: Wave,
+    /// What history could take at most.
+    capacity: u64,
+}
 
 #[derive(Default)]
 pub(super) struct Budget {
@@ -59,6 +72,8 @@ pub(super) struct Budget {
     dropped: (Wave, u64),
     /// The last that was deleted for `history_disk_bytes`.
     exceeded_through: Wave,
+    /// That of the last summary.
+    pub noted: Option<Shortage>,
     has_warned: bool,
     /// The fragments that last had no room, until some have.
     refused_bytes: u64,
@@ -82,6 +97,28 @@ impl Budget {
     fn disk_limit(&self) -> u64 {
         let kept_free = |room: u64| self.refused_bytes.max(self.headroom.min(room / 4));
         self.room.map_or(u64::MAX, |room| DiskReport::budget_of(room).saturating_sub(kept_free(room)))
+    }
+
+    fn capacity(&self, cx: &Context) -> u64 {
+        self.room.unwrap_or(u64::MAX).min(cx.settings.history_disk_bytes.unwrap_or(u64::MAX))
+    }
+
+    /// Whether the run that noted this shortage was to delete a segment with this last wave.
+    pub fn explains(&self, cx: &Context, shortage: Shortage, last_wave: Wave) -> bool {
+        last_wave <= shortage.due_through.min(self.fresh_grant(cx).unowed_through).max(shortage.dropped_through)
+    }
+
+    /// Goes on without the waves up to this one, if the shortage lasts. Returns whether it does.
+    pub fn resume(&mut self, cx: &Context, Shortage { capacity, .. }: Shortage, last_wave: Wave) -> bool {
+        let lasts = self.capacity(cx).saturating_sub(capacity) <= capacity / MARGIN_PART;
+        if lasts {
+            self.dropped = self.dropped.max((last_wave, self.disk_limit().min(self.set_limit(cx))));
+        }
+        lasts
+    }
+
+    fn set_limit(&self, cx: &Context) -> u64 {
+        cx.settings.history_disk_bytes.unwrap_or(u64::MAX).saturating_add(self.state_bytes)
     }
 
     /// A node that is out of touch acts on none, since a sink may have made its first commit meanwhile.
@@ -181,7 +218,7 @@ impl Store {
         self.budget.state_bytes = pinned - self.state.index.bytes_after(self.checkpoint());
         self.budget.wants_renewal = self.budget.room.is_some_and(|room| pinned > room / PINNED_PART);
         let (usual, limit) = (self.budget.limit(cx), self.budget.disk_limit());
-        let set_limit = cx.settings.history_disk_bytes.unwrap_or(u64::MAX).saturating_add(self.budget.state_bytes);
+        let set_limit = self.budget.set_limit(cx);
         // With much more room than it had, the node takes its share back.
         if self.has_room(cx) && limit.min(set_limit) / 2 > self.budget.dropped.1 {
             self.budget.dropped = (0, 0);
@@ -197,15 +234,17 @@ impl Store {
         let is_planted = crate::types::planted!(cx, OwedHistoryDeleted);
         let unowed = if is_planted { Wave::MAX } else { self.budget.fresh_grant(cx).unowed_through };
         let own_limit = limit.min(set_limit.saturating_add(passing));
-        while self.state.index.bytes() > own_limit && self.drop_segment(cx, unowed, limit.min(set_limit)).is_some() {}
+        while self.state.index.bytes() > own_limit && self.shed_segment(cx, unowed, limit.min(set_limit)).is_some() {}
         // Here alone a named sink's history goes, on the operator's word.
         let shares = self.budget.fresh_grant(cx).state_bytes.map_or(u64::MAX, |bytes| bytes * STATE_SHARES);
         let beside = shares.saturating_sub(self.budget.state_bytes).saturating_add(passing);
         while self.state.index.bytes() > set_limit.saturating_add(beside)
-            && let Some(last_wave) = self.drop_segment(cx, Wave::MAX, set_limit)
+            && let Some(last_wave) = self.shed_segment(cx, Wave::MAX, set_limit)
         {
             self.budget.exceeded_through = self.budget.exceeded_through.max(last_wave);
         }
+        let due_through = self.state.index.excess_through(own_limit - own_limit / MARGIN_PART);
+        self.state.shortage = (due_through.max(self.budget.dropped.0) > kept).then(|| self.shortage(cx, due_through));
         let lacks_room = self.budget.dropped.0 > kept || self.budget.awaits_sinks;
         if lacks_room && !std::mem::replace(&mut self.budget.has_warned, true) {
             let limit = limit.min(set_limit);
@@ -220,6 +259,18 @@ impl Store {
         self.budget.crowded_through = index.excess_through(usual / 4 * 3 + passing);
         (self.budget.tight_through, self.budget.full_through) =
             (excess_through(full.saturating_sub(self.budget.grant.state_bytes.unwrap_or(0))), excess_through(full));
+    }
+
+    fn shortage(&self, cx: &Context, due_through: Wave) -> Shortage {
+        Shortage { dropped_through: self.budget.dropped.0, due_through, capacity: self.budget.capacity(cx) }
+    }
+
+    /// Deletes a segment that the cluster still offers. If the last summary did not foresee that, the next comes at once.
+    fn shed_segment(&mut self, cx: &mut Context, through: Wave, room: u64) -> Option<Wave> {
+        let last_wave = self.drop_segment(cx, through, room)?;
+        self.state.shortage = Some(self.shortage(cx, self.state.shortage.map_or(0, |it| it.due_through)));
+        self.owes_summary |= !self.budget.noted.is_some_and(|it| self.budget.explains(cx, it, last_wave));
+        Some(last_wave)
     }
 
     /// Drops the queued fragments if they would take the disk's last room. That is kept for elections, for the record
@@ -251,7 +302,7 @@ impl Store {
         let fits = |kept: u64| kept + bytes <= DiskReport::usable_of(room);
         while !fits(self.state.index.bytes())
             && fits(self.state.index.bytes_after(self.synced.floor))
-            && self.drop_segment(cx, unowed, self.budget.disk_limit()).is_some()
+            && self.shed_segment(cx, unowed, self.budget.disk_limit()).is_some()
         {}
         self.has_room_for(bytes)
     }

@@ -3,6 +3,7 @@
 //! A node first reads what its start has skipped, as fast as it can. Then it goes round all segments slowly, for as
 //! long as it runs. A segment goes first if a read of it has met trouble. An audit has it read all as fast as at a start.
 
+use super::budget::Shortage;
 use super::{Store, Stored};
 use crate::context::job::{JobId, Task};
 use crate::context::{Context, DiskFault, DiskOp, DiskRange, DiskRead, Output};
@@ -27,6 +28,8 @@ pub struct Scrub {
     unaudited: BTreeSet<u64>,
     /// The start found less of these than their summaries say. They may have been deleted.
     pub(super) vanished: BTreeMap<u64, Seal>,
+    /// Those that earlier runs noted, each by the newest segment at that time.
+    pub(super) shortages: BTreeMap<u64, Shortage>,
     /// Each with when it was last tried.
     suspects: BTreeMap<u64, Micros>,
     /// Since when the device has failed each scrub of these.
@@ -164,9 +167,10 @@ impl Store {
         if marks.saved > 0 && (marks.history >= self.state.expired_through || cx.since(cx.started_us) > LASTING_US) {
             for (id, seal) in std::mem::take(&mut self.state.scrub.vanished) {
                 if seal.last_wave > marks.kept {
-                    self.state.give_up(cx, id, seal, "is gone, or its end is");
+                    self.on_vanished(cx, id, seal);
                 }
             }
+            self.state.scrub.shortages.clear();
         }
         let Stored { scrub, blob_index, .. } = &mut self.state;
         if !matches!(scrub.step, Step::Idle) || cx.mono_us() < scrub.due_us {
@@ -180,6 +184,17 @@ impl Store {
                 (cx.token(), |&segment| DiskRange { segment, offset: 0, len: scrub.seals[&segment].end });
             cx.output(Output::Disk(DiskOp::Read { token, ranges: ids.iter().map(whole).collect() }));
             scrub.step = Step::Reading(token, ids.iter().map(|id| scrub.seals[id]).collect());
+        }
+    }
+
+    /// What an earlier run deleted for lack of room stays with the others, unless the disk has grown.
+    fn on_vanished(&mut self, cx: &mut Context, id: u64, seal: Seal) {
+        let mut later = self.state.scrub.shortages.range(id..).rev().map(|(_, &it)| it);
+        let shortage = later.find(|&it| self.budget.explains(cx, it, seal.last_wave));
+        match shortage.filter(|_| self.state.index.segment(id).is_none()) {
+            Some(shortage) if self.budget.resume(cx, shortage, seal.last_wave) => {}
+            Some(_) => self.state.give_up(id, seal),
+            None => self.state.on_rotted(cx, id, seal, "is gone, or its end is"),
         }
     }
 
@@ -275,12 +290,16 @@ impl Stored {
         self.scrub.skipped.remove(&id);
         self.scrub.unaudited.remove(&id);
         if let Some(&seal) = self.scrub.seals.get(&id).filter(|_| self.scrub.damaged.insert(id)) {
-            self.give_up(cx, id, seal, how);
+            self.on_rotted(cx, id, seal, how);
         }
     }
 
-    fn give_up(&mut self, cx: &mut Context, id: u64, seal: Seal, how: &str) {
+    fn on_rotted(&mut self, cx: &mut Context, id: u64, seal: Seal, how: &str) {
         cx.warn("history_rotted", format!("segment {id} {how}"));
+        self.give_up(id, seal);
+    }
+
+    fn give_up(&mut self, id: u64, seal: Seal) {
         // A blob is repaired with the block that names it. That may just have overtaken it, or come at any time
         // until a later checkpoint.
         let past = self.scrub.past(id, seal.last_wave);

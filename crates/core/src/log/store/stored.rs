@@ -1,5 +1,6 @@
 //! What is on a node's disk, as far as it is kept in memory. It is rebuilt from the segments at each start.
 
+use super::budget::Shortage;
 use super::scrub::Scrub;
 use crate::context::DiskRange;
 use crate::log::anchor::Anchors;
@@ -44,6 +45,8 @@ pub struct Stored {
     pub(super) scrub: Scrub,
     /// The segments that were deleted ahead of their waves, since a refill or a sweep had replaced them. Each with its last wave.
     pub(super) replaced: BTreeMap<u64, Wave>,
+    /// For the next summary.
+    pub(super) shortage: Option<Shortage>,
     /// The roster in the folder, if the anchors show it to be outgrown.
     pub(super) acquaintances: Option<Arc<Roster>>,
 }

@@ -4,6 +4,7 @@
 //! start reads those records, and in full only the segments that an election may need. The rest are then scrubbed.
 
 use super::Stored;
+use super::budget::Shortage;
 use crate::context::DiskRange;
 use crate::log::anchor::Seal;
 use crate::log::index::{Segment, Tombstone};
@@ -48,10 +49,12 @@ impl Stored {
         for &file @ (id, _) in files {
             let Some((first, secret)) = first_record(file, &mut read)? else { continue };
             if let Ok((mut summary, rest)) = postcard::take_from_bytes::<Summary>(&first.summary) {
-                // Format 2 has none of these, and the cuts and tombstones came with format 5.
+                // Format 2 has none of these, and all but the first came with format 5.
                 let (replaced, rest) = postcard::take_from_bytes::<BTreeMap<u64, Wave>>(rest).unwrap_or_default();
                 let (cuts, rest) = postcard::take_from_bytes::<Vec<Cut>>(rest).unwrap_or_default();
-                for (segment, tombstone) in postcard::from_bytes::<Vec<(u64, Tombstone)>>(rest).unwrap_or_default() {
+                let (tombstones, rest) = postcard::take_from_bytes::<Vec<(u64, Tombstone)>>(rest).unwrap_or_default();
+                self.scrub.shortages.extend(postcard::from_bytes::<Shortage>(rest).map(|it| (summary.id, it)));
+                for (segment, tombstone) in tombstones {
                     if files.binary_search_by_key(&segment, |&(id, _)| id).is_ok() {
                         self.index.add_tombstone(segment, tombstone);
                     }
@@ -102,8 +105,8 @@ impl Stored {
         Ok(())
     }
 
-    /// Of the newest segment with a record, for the first record of the next. The replaced segments, the cuts and the
-    /// tombstones follow it.
+    /// Of the newest segment with a record, for the first record of the next. The replaced segments, the cuts, the
+    /// tombstones and any shortage follow it.
     pub(super) fn summary(&self, version: Version) -> Bytes {
         let summary = |id| {
             let (blocks, blobs) = (self.index.segment(id)?.clone(), self.blob_index.segment(id));
@@ -113,8 +116,12 @@ impl Stored {
         let cuts = Vec::from_iter(summary.blocks.cuts().map(|cut| *cut));
         let bytes = crate::types::encode(&(summary, &self.replaced));
         let tombstones = self.index.lasting_tombstones();
-        let has_more = !tombstones.is_empty() || cuts.iter().any(|&cut| cut != Cut::default());
-        let tells_more = version >= Version::FIVE && has_more;
-        if tells_more { crate::types::encode_onto(&(cuts, tombstones), bytes) } else { bytes }.into()
+        let has_more =
+            self.shortage.is_some() || !tombstones.is_empty() || cuts.iter().any(|&cut| cut != Cut::default());
+        if version < Version::FIVE || !has_more {
+            return bytes.into();
+        }
+        let bytes = crate::types::encode_onto(&(cuts, tombstones), bytes);
+        self.shortage.iter().fold(bytes, |bytes, it| crate::types::encode_onto(it, bytes)).into()
     }
 }

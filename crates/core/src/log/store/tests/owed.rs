@@ -112,6 +112,39 @@ fn a_node_that_starts_on_a_full_disk_keeps_its_promise_and_deletes_only_what_a_l
     }
 }
 
+/// It has deleted its oldest waves for lack of room. Gives the last of those too.
+fn machine_that_has_shed() -> (Machine, Wave) {
+    let mut machine = Machine { grant: Some(unowed_through(Wave::MAX)), ..Machine::with_history() };
+    machine.room = Some(machine.bytes() / 5 * 6);
+    let (mut cx, mut store) = machine.start(2);
+    cx.bus.set_version(Version::FIVE);
+    for wave in 5001.. {
+        machine.write(&mut cx, &mut store, wave);
+        machine.pass(&mut cx, &mut store, 1);
+        if store.budget.dropped_through() > 500 {
+            break;
+        }
+    }
+    (machine, store.budget.dropped_through())
+}
+
+#[test]
+fn a_restart_tells_its_own_deletions_from_a_loss() {
+    let (machine, dropped) = machine_that_has_shed();
+    let restart = |mut machine: Machine| {
+        let (mut cx, mut store) = machine.start(3);
+        store.trim(&mut cx, Marks::default());
+        machine.serve(&mut cx, &mut store);
+        machine.pass(&mut cx, &mut store, SECOND);
+        store.gap(0).is_some_and(|(_, last)| last >= dropped)
+    };
+    let mut harmed = machine.clone();
+    harmed.segments.remove(machine.segments.keys().nth(machine.segments.len() / 2).unwrap());
+    let owing = Machine { grant: Some(unowed_through(0)), ..machine.clone() };
+    let grown = Machine { room: machine.room.map(|room| room / 2 * 3), ..machine.clone() };
+    assert_eq!([machine, harmed, owing, grown].map(restart), [false, true, true, true]);
+}
+
 #[test]
 fn a_first_commit_ends_all_earlier_grants_in_whatever_order_they_come() {
     let sent = |sent_us| (Term::default(), sent_us);
