@@ -28,5 +28,6 @@ Both loads ran again in the same way once admission went by work, and jobs read 
 | One bill's series of 30 days: p99, ms | 16, 10 and 19 | 41, 41 and 44 |
 
 So the storm's p99 is now about 0.4 ms higher. Which fix costs that was not measured.
+A bulk load of history took 586, 643 and 567 ns a reading on 0.4.0, and 597, 671 and 584 ns on `deecd9f0`: 2 to 4% more.
 
 Users' prices and series under writes were not measured. Each file in [`bugs`](bugs) has the other costs of its fix.
