@@ -314,7 +314,8 @@ impl Primary {
                 let offer = Offer { shard, blob_ref, stamp, incarnation: cx.incarnation, reaches: take(reaches) };
                 cx.tell_leader(cluster_state, FollowerMessage::Offer(offer));
                 *is_offered = true;
-                self.links.on_passed(cx, *load_bytes, cx.since(deposit.made_us));
+                let was_alone = *load_bytes <= deposit.blob_ref.len * copies(cluster_state, k);
+                self.links.on_passed(cx, *load_bytes, was_alone, cx.since(deposit.made_us));
             }
         }
         let is_final =

@@ -22,24 +22,38 @@ fn fitting(load_bytes: usize, took_us: Micros, time_us: Micros) -> usize {
 }
 
 /// How much a node may have on its links. It starts small, since one burst can fill slow links for seconds.
-#[derive(Default)]
 pub struct Links {
     bytes: usize,
+    /// What a burst may take after a light load, which says nothing of the links.
+    burst_bytes: usize,
     baseline: Baseline,
 }
 
+impl Default for Links {
+    fn default() -> Self {
+        Self { bytes: 0, burst_bytes: Self::BURST_BYTES_MAX, baseline: Baseline::default() }
+    }
+}
+
 impl Links {
-    const BYTES_MIN: usize = 512 << 10;
-    const QUEUE: Timeout = Timeout::round_trip(300_000);
+    const BYTES_MIN: usize = 64 << 10;
+    const BURST_BYTES_MAX: usize = 512 << 10;
+    /// Well under the time after which a blob is sent again. A write waits in it several times.
+    const QUEUE: Timeout = Timeout::round_trip(100_000);
 
     pub fn bytes_max(&self) -> usize {
-        self.bytes.max(Self::BYTES_MIN)
+        self.bytes.max(self.burst_bytes)
     }
 
-    /// Something got through in that time. With it, `load_bytes` had been under way.
-    pub fn on_passed(&mut self, cx: &Context, load_bytes: usize, took_us: Micros) {
-        let least_us = self.baseline.after(took_us, self.bytes.max(load_bytes / 2) <= Self::BYTES_MIN);
+    /// Something got through in that time. With it, `load_bytes` had been under way, all its own if it `was_alone`.
+    pub fn on_passed(&mut self, cx: &Context, load_bytes: usize, was_alone: bool, took_us: Micros) {
+        let is_least_load = load_bytes <= Self::BYTES_MIN
+            || (self.bytes_max() == Self::BYTES_MIN && (was_alone || load_bytes / 2 <= Self::BYTES_MIN));
+        let least_us = self.baseline.after(took_us, is_least_load);
         self.bytes = fitting(load_bytes, took_us, least_us + cx.allow(Self::QUEUE));
+        if 2 * load_bytes >= self.burst_bytes || self.bytes > self.burst_bytes {
+            self.burst_bytes = self.bytes.clamp(Self::BYTES_MIN, Self::BURST_BYTES_MAX);
+        }
     }
 }
 
@@ -68,7 +82,7 @@ impl Scale {
     }
 
     pub fn of_keys(key_ns: u64, round_trip_us: Micros) -> Self {
-        let keys = ((Links::QUEUE.base_us + round_trip_us) * 1000 / key_ns).max(1) as usize;
+        let keys = ((Pipeline::QUEUE.base_us + round_trip_us) * 1000 / key_ns).max(1) as usize;
         let (least, at_first) = (keys.div_ceil(64), BySize::from_array([keys; 2]));
         Self { least, at_first, trickle: keys / 8, distance_us: Some(2 * round_trip_us) }
     }
@@ -96,6 +110,7 @@ pub struct Pipeline {
 
 impl Pipeline {
     const GROWTH_MAX: usize = 4;
+    const QUEUE: Timeout = Timeout::round_trip(300_000);
 
     pub fn limit(&self, cx: &Context, scale: Scale, size: Size) -> usize {
         let is_recent = |at_us| !cx.is_past(at_us, PROMISE);
@@ -111,7 +126,7 @@ impl Pipeline {
     pub fn on_passed(&mut self, cx: &Context, scale: Scale, Passage { took_us, load, batches, worked_us }: Passage) {
         self.baseline.0 = self.baseline.0.or(scale.distance_us);
         let is_least_load = load <= scale.least || (batches == 1 && scale.distance_us.is_some());
-        let aim_us = self.baseline.after(took_us, is_least_load) + cx.allow(Links::QUEUE);
+        let aim_us = self.baseline.after(took_us, is_least_load) + cx.allow(Self::QUEUE);
         let (limit, fitting) = (self.limit(cx, scale, Size::Large), fitting(load, worked_us, aim_us));
         if took_us > aim_us {
             (self.learnt, self.used_us, self.late_us) = (fitting, cx.mono_us(), Some(cx.mono_us()));
@@ -171,6 +186,7 @@ impl Valve {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::types::timeout::RETRY;
 
     /// The bytes that a sender has under way after 100 round trips on a way of 1 MB/s, if it has 8 MB to send.
     fn settled(distance_us: Micros, mut limit_after: impl FnMut(&Context, usize, Micros) -> usize) -> usize {
@@ -187,11 +203,22 @@ mod tests {
         for distance_us in [1_000, 400_000, 3_000_000] {
             let mut links = Links::default();
             let bytes = settled(distance_us, |cx, load_bytes, took_us| {
-                links.on_passed(cx, load_bytes, took_us);
+                links.on_passed(cx, load_bytes, true, took_us);
                 links.bytes_max()
             }) as Micros;
-            assert!((distance_us..distance_us + 900_000).contains(&bytes), "{distance_us}: {bytes}");
+            assert!((distance_us..distance_us + RETRY.base_us).contains(&bytes), "{distance_us}: {bytes}");
         }
+    }
+
+    #[test]
+    fn links_open_again_for_large_batches_once_disks_have_become_slow() {
+        let (cx, mut links, batch_bytes) = (&Context::for_tests(), Links::default(), 300 << 10);
+        links.on_passed(cx, batch_bytes, true, 2_000);
+        for _ in 0..30 {
+            let batches = 1 + links.bytes_max() / batch_bytes;
+            links.on_passed(cx, batches * batch_bytes, batches == 1, 500_000);
+        }
+        assert!(links.bytes_max() > 10 * batch_bytes);
     }
 
     #[test]
