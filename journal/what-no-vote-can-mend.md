@@ -1,6 +1,6 @@
 # What no vote can mend
 
-Two bugs are open for reactors that are not deterministic.
+Two bugs were left for reactors that are not deterministic. The first has since been [fixed](recorded-outputs.md).
 
 ## A seen value changes after both its voters are lost
 `record/released_value_changes_after_voters_are_lost`: a sink gets -5, all nodes restart, and all three new copies agree on 5.

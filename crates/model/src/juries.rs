@@ -7,9 +7,12 @@ use std::collections::BTreeSet;
 
 use clap::{Parser, ValueEnum};
 use stateright::{Model, Property};
-use wavefront_core::rules::{AGREEING, is_unseen, keeps_jurors, keeps_other_jurors, releases_needed, voters};
+use wavefront_core::rules::{
+    AGREEING, is_unseen, keeps_jurors, keeps_other_jurors, lost_jurors, releases_needed, voters,
+};
 
 pub const CONSTANCY: &str = "a released value changes only after faults have taken two runners that voted for it";
+pub const RECORD: &str = "once the saved log has a value, no consumer has another";
 pub const UNSEEN: &str = "a wave that the leader takes for unseen has reached no consumer";
 pub const PROOF: &str = "a wave is shown to be unseen once all its runners but one have given up";
 
@@ -34,6 +37,9 @@ pub struct Juries {
     /// Whether consumers are those of cluster version 4, which take the first release
     #[arg(long)]
     version_4: bool,
+    /// Whether the log gets the value, as that of a user's kind from cluster version 5 on
+    #[arg(long)]
+    recorded: bool,
     /// A rule to drop
     #[arg(long)]
     without: Option<Rule>,
@@ -66,6 +72,10 @@ pub enum Rule {
     SecondRelease,
     /// A runner that gave up loses its seniority only to one that has released the wave
     ReleasedFirst,
+    /// A runner under a later jury releases only the value that the log has
+    Precedent,
+    /// Consumers forget a value that the log lacks when its second juror is lost
+    Retrial,
 }
 
 /// A node, and how often it has restarted.
@@ -80,6 +90,11 @@ struct Entry {
     since: usize,
     /// It drops such a one, and its leader still leads.
     retired: Option<Process>,
+    /// The value that the log has by now.
+    value: Option<bool>,
+    /// How often consumers have been told to forget the wave, and how many jurors were lost since.
+    course: usize,
+    lost: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -152,6 +167,12 @@ pub enum Step {
         node: u8,
         on: [Ballot; 2],
     },
+    Record(bool),
+    /// On the word of the log alone.
+    Repeat {
+        node: u8,
+        value: bool,
+    },
     GiveUp {
         node: u8,
     },
@@ -172,6 +193,12 @@ impl State {
 
     fn values(&self, process: Process) -> impl Iterator<Item = bool> {
         self.ballots.iter().filter(move |ballot| ballot.process == process).map(|ballot| ballot.value)
+    }
+
+    fn release(&mut self, node: u8, value: bool) {
+        self.nodes[usize::from(node)].has_released = true;
+        self.released.insert(value);
+        self.releases = AGREEING.min(self.releases + 1);
     }
 
     fn is_after_wave(&self, entry: usize) -> bool {
@@ -214,7 +241,7 @@ impl Juries {
         for (own, other) in [(first, second), (second, first)] {
             let has_released = state.living(other).is_some_and(|node| node.has_released);
             if state.living(own).is_some_and(|node| node.has_given_up)
-                && (has_released || !self.keeps(Rule::ReleasedFirst))
+                && (has_released || state.latest().value.is_some() || !self.keeps(Rule::ReleasedFirst))
             {
                 // If it had agreed, whatever made it give up has taken a voter.
                 if has_released && state.values(own).eq(state.values(other)) {
@@ -240,12 +267,20 @@ impl Juries {
         jury.processes.iter().take(seats).any(is_sender) && (ballot.number <= jury.number || !self.keeps(Rule::Numbers))
     }
 
+    fn precedent(&self, state: &State, jury: &Entry) -> Option<bool> {
+        jury.value.filter(|_| state.is_after_wave(jury.since) && self.keeps(Rule::Precedent))
+    }
+
     fn enrol(&self, state: &mut State, processes: Vec<Process>, retired: Option<Process>) {
         let (latest, place) = (state.latest(), state.log.len());
         let number = if keeps_jurors(&latest.processes, &processes) { latest.number } else { place };
         let keeps_voters = keeps_other_jurors(&latest.processes, &processes, |&it| Some(it) == retired);
         let since = if keeps_voters { latest.since } else { place };
-        state.log.push(Entry { processes, number, since, retired });
+        let has_voted = |it: &&Process| self.recorded && state.closed.is_some() && Some(**it) != retired;
+        let lost = latest.lost + lost_jurors(&latest.processes, &processes).filter(has_voted).count();
+        let is_retried = lost >= AGREEING && latest.value.is_none() && self.keeps(Rule::Retrial);
+        let (course, lost) = if is_retried { (latest.course + 1, 0) } else { (latest.course, lost) };
+        state.log.push(Entry { processes, number, since, retired, value: latest.value, course, lost });
         state.changes += 1;
     }
 
@@ -280,6 +315,9 @@ impl Model for Juries {
             number: 0,
             since: 0,
             retired: None,
+            value: None,
+            course: 0,
+            lost: 0,
         }];
         vec![State {
             nodes,
@@ -311,9 +349,18 @@ impl Model for Juries {
             }
         }
         let juries = &state.log[..=if self.keeps(Rule::SavedJuries) { state.saved } else { last }];
+        // What is released in an earlier course reaches no client.
+        let course = state.log[state.saved].course;
+        let juries = Vec::from_iter(juries.iter().filter(|jury| jury.course == course));
+        if self.recorded && state.latest().value.is_none() && state.latest().course == course {
+            steps.extend(state.released.iter().copied().map(Step::Record));
+        }
         let pairs = state.ballots.iter().flat_map(|&one| state.ballots.iter().map(move |&other| [one, other]));
         let pairs = pairs.filter(|[one, other]| one.process.0 < other.process.0 && one.value == other.value);
-        let decides = |pair: &[Ballot; 2]| juries.iter().any(|jury| pair.iter().all(|it| self.counts(state, jury, it)));
+        let decides = |pair: &[Ballot; 2]| {
+            let mut open = juries.iter().filter(|jury| self.precedent(state, jury).is_none());
+            open.any(|jury| pair.iter().all(|it| self.counts(state, jury, it)))
+        };
         let deciding = Vec::from_iter(pairs.filter(decides));
         for (node, own) in (0..).zip(&state.nodes) {
             let process = state.process(node);
@@ -338,6 +385,8 @@ impl Model for Juries {
             steps.extend([false, true].into_iter().filter(is_open).map(|value| Step::Vote { node, value }));
             if !own.has_released {
                 steps.extend(deciding.iter().filter(|on| has_voted(on[0].value)).map(|&on| Step::Release { node, on }));
+                let logged = juries.iter().find_map(|jury| self.precedent(state, jury));
+                steps.extend(logged.filter(|&it| has_voted(it)).map(|value| Step::Repeat { node, value }));
                 steps.extend(self.give_up.then_some(Step::GiveUp { node }));
             }
         }
@@ -373,6 +422,10 @@ impl Model for Juries {
                 let [old, new] = [0, 1].map(|step| &before.log[before.saved + step].processes);
                 state.dropped.extend(old.iter().filter(|it| !new.contains(it)));
                 state.saved += 1;
+                if state.log[state.saved].course > before.log[before.saved].course {
+                    (state.released, state.releases) = Default::default();
+                    state.nodes.iter_mut().for_each(|node| node.has_released = false);
+                }
             }
             Step::Elect => {
                 state.log.pop();
@@ -384,10 +437,10 @@ impl Model for Juries {
                 let number = state.nodes[usize::from(node)].fed?;
                 state.ballots.insert(Ballot { process: state.process(node), value, number });
             }
-            Step::Release { node, on } => {
-                state.nodes[usize::from(node)].has_released = true;
-                state.released.insert(on[0].value);
-                state.releases = AGREEING.min(state.releases + 1);
+            Step::Release { node, on } => state.release(node, on[0].value),
+            Step::Repeat { node, value } => state.release(node, value),
+            Step::Record(value) => {
+                state.log.push(Entry { value: Some(value), retired: None, ..before.latest().clone() })
             }
             Step::GiveUp { node } => state.nodes[usize::from(node)].has_given_up = true,
         }
@@ -400,6 +453,9 @@ impl Model for Juries {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(CONSTANCY, Self::is_constant),
+            Property::always(RECORD, |_, state: &State| {
+                state.log[state.saved].value.is_none_or(|value| !state.released.contains(&!value))
+            }),
             Property::always(UNSEEN, |model: &Self, state: &State| {
                 state.releases < releases_needed(true, model.is_version_five()) || !model.looks_unseen(state)
             }),
@@ -413,6 +469,9 @@ impl Model for Juries {
                 state.dropped.difference(&state.lost).any(|&it| state.values(it).next().is_some())
             }),
             Property::sometimes("a value is lost with both who agreed", |_, state: &State| state.released.len() > 1),
+            Property::sometimes("a second jury's value is logged", |_, state: &State| {
+                state.latest().course > 0 && state.latest().value == Some(true)
+            }),
             Property::sometimes("a wave is shown to be unseen", Self::looks_unseen),
         ]
     }

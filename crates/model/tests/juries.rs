@@ -2,7 +2,7 @@
 
 use clap::Parser;
 use wavefront_model::check;
-use wavefront_model::juries::{CONSTANCY, Juries, PROOF, UNSEEN};
+use wavefront_model::juries::{CONSTANCY, Juries, PROOF, RECORD, UNSEEN};
 
 /// All claims hold within these bounds, and `claim` breaks without each of the rules.
 fn rests_on(claim: &str, command: &str, rules: &[&str], situation: &str) {
@@ -28,6 +28,23 @@ fn a_quarantine_reaches_back_to_no_released_wave() {
 #[test]
 fn one_runner_that_is_silent_has_no_wave_withheld() {
     rests_on(PROOF, "juries --changes 1 --give-up", &["second-release"], "a wave is shown to be unseen");
+}
+
+#[test]
+fn a_juror_that_gave_up_keeps_its_seat_until_another_has_released_the_wave() {
+    rests_on(CONSTANCY, "juries --runners 4 --changes 1 --give-up", &["released-first"], "a juror is outvoted");
+}
+
+const IS_RETRIED: &str = "a second jury's value is logged";
+
+#[test]
+fn a_logged_value_outlasts_all_who_agreed_on_it() {
+    rests_on(
+        RECORD,
+        "juries --recorded --runners 2 --nodes 2 --changes 4 --losses 2",
+        &["retrial", "precedent"],
+        IS_RETRIED,
+    );
 }
 
 #[test]

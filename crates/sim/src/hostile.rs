@@ -168,14 +168,15 @@ impl Reactor for Errs {
     type Params = Erring;
 
     fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave<Erring>) -> Result<i64> {
-        let (&Erring { at, node, late_ms }, time_ms) = (wave.params(), wave.time_ms());
+        let (&Erring { at, node, late_ms, within_ms }, time_ms) = (wave.params(), wave.time_ms());
         if time_ms < unix_ms(from_seconds(at)) {
             wave.wake_at(unix_ms(from_seconds(at)));
             return input.value();
         }
         let errs = |job: &Setting| {
             job.runs_at_ms.is_some_and(|now_ms| {
-                node == Some(job.node) || late_ms.is_some_and(|ms| now_ms > time_ms.saturating_add(ms))
+                let is_past = |ms| now_ms > time_ms.saturating_add(ms);
+                node == Some(job.node) || late_ms.is_some_and(is_past) || !within_ms.is_none_or(is_past)
             })
         };
         let is_astray = self.is_astray.get_or_insert_with(|| JOB.with_borrow(|job| job.as_ref().is_some_and(errs)));

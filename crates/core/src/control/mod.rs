@@ -142,6 +142,8 @@ impl Leader {
                 self.peers.get_mut(from).into_iter().for_each(|peer| peer.memory_use = Some(memory_use))
             }
             FollowerMessage::Departed(departure) => self.seeding.on_departure(&self.program, departure),
+            FollowerMessage::Released(course, news) => self.on_released(cx, from, course, &news),
+            FollowerMessage::WantFingerprints(cell) => self.send_fingerprints(cx, from, cell),
             FollowerMessage::WantProgram => _ = self.announced.lacking_program.insert(from),
             FollowerMessage::WantSeed(cell, process) => {
                 if self.seeding.on_want_seed(cx, overview!(self), from, cell, process) {

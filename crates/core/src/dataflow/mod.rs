@@ -3,6 +3,7 @@
 
 pub mod cell;
 mod checkpoint_writer;
+mod clerk;
 mod costs;
 pub mod deduplicator;
 pub mod extracts;
@@ -30,12 +31,13 @@ use crate::program::cell_state::Sizes;
 use crate::program::plan::CellId;
 use crate::program::{Program, generation};
 use crate::protocol::blob::{Kept, Key};
+use crate::protocol::fingerprints::{Fingerprints, recorded_cells};
 use crate::protocol::message::{Departure, FollowerMessage, Message, RunnerReport, Seed, WriteOrder};
 use crate::protocol::quarantine::Quarantine;
 use crate::protocol::scan::{Place, ScanReply, ScanRequest};
 use crate::protocol::state::Entry;
 use crate::protocol::state::{Found, hash_of};
-use crate::protocol::stream::{Flow, Producer, Pull, Stream};
+use crate::protocol::stream::{Course, Flow, Producer, Pull, Stream};
 use crate::protocol::stripe::Digest;
 use crate::protocol::view::ClusterState;
 use crate::store::packing::Packed;
@@ -76,6 +78,8 @@ pub struct Cells {
     pub warming: paging::Warming,
     /// A cell is in memory twice while it is restored, so large ones then take turns.
     pub is_memory_tight: bool,
+    /// The checkpoint at the last two looks, and the time of the later.
+    checkpoints: ([Wave; 2], Micros),
 }
 
 /// Freeing a large cell takes tens of milliseconds, for which the node must not fall silent.
@@ -122,7 +126,7 @@ impl Cells {
         }
         let rewinds = new.view.quarantines.iter().filter(|quarantine| quarantine.rewinds());
         for quarantine in rewinds.skip(old.map_or(0, |old| old.view.course().rewinds as usize)) {
-            self.rewind(new, quarantine);
+            self.rewind(cx, new, quarantine);
         }
         let may_hang = new.program.own_cells.iter().filter(|_| !is_new_program && cx.bus.version() >= Version::FIVE);
         let had = |&cell: &CellId| old.is_some_and(|old| old.view.assignments[cell as usize].contains(&cx.me));
@@ -161,16 +165,24 @@ impl Cells {
         }
     }
 
-    fn rewind(&mut self, cluster_state: &ClusterState, quarantine: &Quarantine) {
-        for cell in quarantine.rewound(&cluster_state.program) {
-            self.runners.retain(|&other, runner| other != cell || runner.taken < quarantine.from);
+    fn rewind(&mut self, cx: &mut Context, cluster_state: &ClusterState, quarantine: &Quarantine) {
+        let view = &cluster_state.view;
+        for &(cell, from) in quarantine.reruns() {
+            // What a runner has released with lost jurors stands only if it now decides alone.
+            let senior = view.juries.get(&cell).and_then(|jury| *jury.seats.first()?);
+            if view.is_paired || senior != Some((cx.me, cx.incarnation)) {
+                self.runners.extract_if(cell..=cell, |_, it| it.outlet.last() >= from).for_each(|it| discard(cx, it));
+            }
+        }
+        for (cell, from) in quarantine.rewound(&cluster_state.program) {
+            self.runners.extract_if(cell..=cell, |_, it| it.taken >= from).for_each(|it| discard(cx, it));
             let votes = self.votes.entry((cluster_state.view.epoch, cell));
-            votes.and_modify(|votes| votes.retain(|&wave, _| wave < quarantine.from));
+            votes.and_modify(|votes| votes.retain(|&wave, _| wave < from));
             // Those waves never left the cell.
             if let Some(computed) =
                 self.computed.get_mut(&(cluster_state.view.epoch, cell)).filter(|_| !quarantine.is_withheld())
             {
-                *computed = (quarantine.from - 1).min(*computed);
+                *computed = (from - 1).min(*computed);
             }
         }
     }
@@ -269,6 +281,12 @@ impl Cells {
                 self.runners.values_mut().for_each(|runner| runner.orders.forget(asker));
                 self.extracts.forget(cx, asker);
             }
+        }
+    }
+
+    pub fn on_logged(&mut self, course: Course, saved: Wave, logged: Fingerprints) {
+        if let Some(clerk) = self.runners.get_mut(&logged.cell).and_then(|runner| runner.twins.clerk.as_mut()) {
+            clerk.on_logged(course, saved, logged);
         }
     }
 
@@ -414,12 +432,13 @@ impl Cells {
             self.warming.tick(cx, saved, self.runners.values().any(|runner| runner.pages.has_any));
         }
         let mut dropped = vec![];
+        let shown = self.shown_checkpoint(cx, cluster_state);
         let history_bytes = cx.settings.history_memory_bytes / self.runners.len().max(1);
         for (&cell, runner) in &mut self.runners {
             let reason = runner.reason_to_restart(cx, cluster_state);
             match reason {
                 Some(reason) => cx.debug(reason, format!("cell {cell} at wave {}", runner.taken)),
-                None => runner.tick(cx, cluster_state, history_bytes),
+                None => runner.tick(cx, cluster_state, (shown, history_bytes)),
             }
             dropped.extend(reason.and(Some(cell)));
             // One that gave up stays until the seed comes, since a verdict may need its word.
@@ -432,6 +451,15 @@ impl Cells {
             dropped.iter().filter_map(|cell| self.runners.remove(cell)).for_each(|runner| discard(cx, runner));
         }
         unseeded.into_iter().for_each(|cell| self.ask_for_seed(cx, cluster_state, cell));
+    }
+
+    /// A checkpoint may be saved as soon as its wave's fingerprints are, and sinks then need time to ask for that wave.
+    fn shown_checkpoint(&mut self, cx: &Context, ClusterState { program, marks, .. }: &ClusterState) -> Wave {
+        let ([earlier, later], looked_us) = self.checkpoints;
+        if cx.is_past(looked_us, OVERDUE) {
+            self.checkpoints = ([later, marks.checkpoint], cx.mono_us());
+        }
+        if recorded_cells(program).is_empty() { marks.checkpoint } else { earlier.min(marks.checkpoint) }
     }
 
     pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) {

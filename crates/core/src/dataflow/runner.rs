@@ -311,8 +311,8 @@ impl CellRunner {
     }
 
     fn release(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
-        while self.stuck().is_none_or(|stuck| stuck.failure != Failure::Disagreed)
-            && let Some(released) = self.twins.release(cx)
+        while self.stuck().is_none_or(|stuck| !stuck.differs())
+            && let Some(released) = self.twins.release(cx, cluster_state)
         {
             let wave = self.outlet.last() + 1;
             match released {
@@ -324,7 +324,11 @@ impl CellRunner {
                         None => {}
                     }
                 }
-                Err(reactor) => {
+                Err(None) => {
+                    cx.warn("outputs_changed", format!("cell {} no longer computes wave {wave} as it did", self.id));
+                    self.give_up(cx, SignalId(0), wave, Failure::Deviated);
+                }
+                Err(Some(reactor)) => {
                     cx.warn(
                         "twins_disagree",
                         format!("{} in wave {wave}", cluster_state.program.graph().name(reactor)),
@@ -348,7 +352,8 @@ impl CellRunner {
     }
 
     fn give_up(&mut self, cx: &Context, reactor: SignalId, wave: Wave, failure: Failure) {
-        let has_timed_out = failure != Failure::Disagreed && self.busy_us(cx) / 1000 >= cx.settings.reactor_timeout_ms;
+        let has_timed_out =
+            matches!(failure, Failure::Unfinished { .. }) && self.busy_us(cx) / 1000 >= cx.settings.reactor_timeout_ms;
         self.stop(cx, Some(Stuck { reactor, wave, failure, is_first: self.computed_before < wave, has_timed_out }));
     }
 
@@ -401,12 +406,13 @@ impl CellRunner {
                 Some("runner_left_behind")
             }
             _ if self.base < cluster_state.view.resync => Some("runner_resynced"),
-            _ => (self.inlets.iter().any(Inlet::is_gone) || self.twins.is_left_behind(&cluster_state.view))
+            _ => (self.inlets.iter().any(Inlet::is_gone) || self.twins.is_left_behind(cluster_state))
                 .then_some("runner_left_behind"),
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, cluster_state: &ClusterState, history_bytes: usize) {
+    /// It keeps all frames after the wave `shown`.
+    pub fn tick(&mut self, cx: &mut Context, cluster_state: &ClusterState, (shown, history_bytes): (Wave, usize)) {
         self.checkpoint_writer.send(cx, cluster_state, false);
         self.orders.tick(cx);
         // A survey goes by the last sealed state, and would drop the newer pages from the disk.
@@ -428,12 +434,12 @@ impl CellRunner {
             let is_owed = is_deduplicator(inlet) && inlet.received().map(|wave| wave + 1) < usual;
             inlet.tick(cx, is_owed);
         }
-        self.twins.tick(cx);
+        self.twins.tick(cx, cluster_state);
         // A twin that is a little behind the checkpoint can still compare its outputs.
         for (outlet, kept_ms) in
             [(&mut self.outlet, cx.settings.history_s * 1000), (&mut self.twins.outlet, BEHIND.base_us / 1000)]
         {
-            outlet.trim(cluster_state.marks.checkpoint, history_bytes, self.time.time_ms.saturating_sub(kept_ms));
+            outlet.trim(shown, history_bytes, self.time.time_ms.saturating_sub(kept_ms));
         }
     }
 
@@ -461,7 +467,7 @@ impl CellRunner {
         }
         self.fetch(cx);
         self.saves.flush(cx, cluster_state.program.graph());
-        self.twins.flush(cx);
+        self.twins.flush(cx, cluster_state);
         // The leader takes a pull for a sign that a runner has started again.
         if self.stuck().is_none() {
             Inlet::flush_all(cx, &mut self.inlets);

@@ -2,8 +2,9 @@
 //!
 //! Each runner sends the others a *ballot* for each wave: its outputs, and the number of the jury that it knows. It
 //! releases a wave once two jurors' ballots equal its own. So readers may take any copy, and one that is slow or dead
-//! holds up nothing.
+//! holds up nothing. On a wave whose outputs the log has already, that alone decides.
 
+use super::clerk::{Clerk, Precedent};
 use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
 use super::record::Record;
@@ -11,10 +12,11 @@ use super::saves::Save;
 use crate::context::Context;
 use crate::program::codec;
 use crate::program::plan::CellId;
+use crate::protocol::fingerprints::{fingerprint, recorded_cells};
 use crate::protocol::jury::{Juror, Jury};
 use crate::protocol::message::Stuck;
 use crate::protocol::stream::{Consumer, Flow, Producer, Pull, Stream};
-use crate::protocol::view::{ClusterState, View};
+use crate::protocol::view::ClusterState;
 use crate::types::rules::{AGREEING, Incarnation};
 use crate::types::timeout::LAG;
 use crate::types::{Micros, NodeId, Wave, encode, planted};
@@ -44,6 +46,8 @@ pub struct Twins {
     /// This runner's ballots, and those of each other juror.
     pub outlet: Outlet,
     inlets: BTreeMap<Juror, Inlet>,
+    /// Only a recorded cell has one.
+    pub clerk: Option<Clerk>,
 }
 
 /// What came of one wave.
@@ -56,6 +60,7 @@ struct Held {
     computed: Computed,
     /// In the form in which they are compared.
     outputs: Bytes,
+    hash: u64,
     ballot: Bytes,
 }
 
@@ -89,6 +94,7 @@ impl Twins {
             doubt: None,
             outlet: Outlet::new(base, false),
             inlets: BTreeMap::new(),
+            clerk: recorded_cells(program).binary_search(&cell).is_ok().then(|| Clerk::new(view.course(), cell, base)),
         }
     }
 
@@ -103,15 +109,16 @@ impl Twins {
     pub fn follow(&mut self, cx: &Context, cluster_state: &ClusterState) {
         let (view, course) = (&cluster_state.view, cluster_state.view.course());
         self.outlet.retain_pullers(|node, stream| stream.course == course && view.is_up(node));
+        self.clerk.iter_mut().for_each(|clerk| clerk.follow(course));
         let jury = view.juries.get(&self.cell);
         self.jury_number = self.jury_number.max(jury.map_or(0, |jury| jury.number));
         let jury = jury.filter(|_| self.is_compared && !planted!(cx, TwinNotAwaited));
         self.is_paired = jury.is_some() && view.is_paired;
         self.jury = match view.is_paired {
             true => jury.cloned(),
-            false => {
-                jury.filter(|_| cx.settings.runners > 1).and_then(|it| it.beside_lone_runner((cx.me, cx.incarnation)))
-            }
+            false => jury
+                .filter(|_| cx.settings.runners > 1 || self.clerk.is_some())
+                .and_then(|it| it.beside_lone_runner((cx.me, cx.incarnation))),
         };
         let others = Vec::from_iter(self.jury.iter().flat_map(Jury::jurors).filter(|&(node, _)| node != cx.me));
         self.inlets.retain(|juror, inlet| inlet.stream.course == course && others.contains(juror));
@@ -151,16 +158,33 @@ impl Twins {
             let ends = [ballot.len() as u32].into();
             self.outlet.push(Record { time: record.time, checkpoint: false, bytes: ballot.clone(), ends });
         }
-        self.held.push_back(Held { computed, outputs, ballot });
+        self.held.push_back(Held { computed, hash: fingerprint(&outputs), outputs, ballot });
     }
 
-    /// The next wave, once it may leave. An error names the first reactor that had another value in another copy.
-    pub fn release(&mut self, cx: &Context) -> Option<Result<Computed, SignalId>> {
+    /// The next wave, once it may leave. An error names the first reactor that had another value in another copy,
+    /// or none if only the log has other outputs.
+    pub fn release(
+        &mut self,
+        cx: &Context,
+        cluster_state: &ClusterState,
+    ) -> Option<Result<Computed, Option<SignalId>>> {
+        let hash = self.held.front()?.hash;
+        let is_as_logged = match self.clerk.as_ref().map_or(Precedent::None, |it| it.precedent(cluster_state)) {
+            Precedent::None => None,
+            Precedent::Binding(logged) => Some(logged == hash),
+            Precedent::Awaited | Precedent::Forgotten => return None,
+        };
         if self.is_compared
+            && is_as_logged != Some(true)
             && let Err(reactor) = self.count(cx)?
         {
-            return Some(Err(reactor));
+            return Some(Err(Some(reactor)));
         }
+        self.doubt = None;
+        if is_as_logged == Some(false) {
+            return Some(Err(None));
+        }
+        self.clerk.iter_mut().for_each(|clerk| clerk.on_released(hash));
         let Held { computed, .. } = self.held.pop_front()?;
         self.released += 1;
         self.drop_late_ballots();
@@ -202,14 +226,16 @@ impl Twins {
     }
 
     /// Whether too few jurors still have their ballots on the next wave, or a leader with other settings has come.
-    pub fn is_left_behind(&self, view: &View) -> bool {
+    pub fn is_left_behind(&self, cluster_state: &ClusterState) -> bool {
         let is_gone = |juror: &Juror| self.inlets.get(juror).is_some_and(|it| gone_after(it) == Some(self.released));
         let voters = || self.jury.iter().flat_map(|jury| jury.voters(self.released + 1));
         (voters().any(|juror| is_gone(&juror)) && voters().filter(|juror| !is_gone(juror)).count() < AGREEING)
-            || self.is_compared != view.juries.contains_key(&self.cell)
+            || self.is_compared != cluster_state.view.juries.contains_key(&self.cell)
+            || self.clerk.as_ref().is_some_and(|it| it.precedent(cluster_state) == Precedent::Forgotten)
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    pub fn tick(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
+        self.clerk.iter_mut().for_each(|clerk| clerk.tick(cx, cluster_state));
         for (&juror, inlet) in &mut self.inlets {
             if gone_after(inlet).is_some_and(|wave| wave < self.released) {
                 *inlet = ballots_of(juror, inlet.stream, self.released);
@@ -218,7 +244,8 @@ impl Twins {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context) {
+    pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
+        self.clerk.iter_mut().for_each(|clerk| clerk.flush(cx, cluster_state));
         self.outlet.flush(cx);
         self.inlets.values_mut().for_each(|inlet| Inlet::flush_all(cx, std::slice::from_mut(inlet)));
     }

@@ -8,6 +8,7 @@ use crate::context::bus::Route;
 use crate::context::job::Task;
 use crate::health::{MemoryUse, Symptoms};
 use crate::program::{PackedProgram, Program};
+use crate::protocol::fingerprints::Recorded;
 use crate::protocol::message::{FollowerMessage, Heartbeat, IDLE_WAVE_US, Message, Report, RunnerReport};
 use crate::protocol::view::{ClusterState, Marks, View};
 use crate::types::timeout::{ACK_DELAY_US, ANSWER, OVERDUE, PROMISE};
@@ -31,6 +32,7 @@ pub struct Follower {
     /// When the program may be asked for again, and how often it has been.
     program_asked: (Micros, u32),
     pub marks: Marks,
+    recorded: Option<Recorded>,
     /// When the saved wave last rose.
     pub saved_us: Micros,
     /// The newest wave that all cells have released, how old it was when this node heard of it, and when that was.
@@ -119,6 +121,14 @@ impl Follower {
         self.report_us.get_or_insert(cx.mono_us() + ACK_DELAY_US);
     }
 
+    pub fn on_recorded(&mut self, news: Recorded) {
+        let rank = |it: &Recorded| (it.course.term, it.saved, it.course.generation);
+        if self.recorded.as_ref().is_none_or(|known| rank(known) < rank(&news)) {
+            self.recorded = Some(news);
+            self.cluster_state.iter_mut().for_each(|it| it.recorded.clone_from(&self.recorded));
+        }
+    }
+
     pub fn on_view(&mut self, view: Arc<View>) {
         if self.view.as_ref().is_none_or(|own| (own.term, own.version) < (view.term, view.version)) {
             self.view = Some(view);
@@ -193,7 +203,7 @@ impl Follower {
             self.program_asked = (cx.mono_us() + (OVERDUE.base_us << requests.min(3)), requests + 1);
             self.tell_leader(cx, FollowerMessage::WantProgram);
         }
-        Some(ClusterState { view: view.clone(), program: program?, marks: self.marks })
+        Some(ClusterState { view: view.clone(), program: program?, marks: self.marks, recorded: self.recorded.clone() })
     }
 
     pub fn on_synced(&mut self, cx: &Context, attempts: impl IntoIterator<Item = (Term, u64)>) {

@@ -318,6 +318,8 @@ impl Node {
                 self.follower.on_view(view);
                 self.adopt_cluster_state();
             }
+            LeaderMessage::Recorded(recorded) => self.follower.on_recorded(recorded),
+            LeaderMessage::Fingerprints(course, saved, logged) => self.cells.on_logged(course, saved, logged),
             LeaderMessage::Program(packed) => self.follower.on_program(cx, packed),
             LeaderMessage::NextProgram(packed, origins) => {
                 self.cells.succession.on_offer(cx, packed.epoch, origins);

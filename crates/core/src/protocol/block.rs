@@ -2,6 +2,7 @@
 
 use super::blob::BlobRef;
 use super::bookmark::Bookmark;
+use super::fingerprints::Fingerprints;
 use super::quarantine::Quarantine;
 use super::sharding::Shard;
 use crate::program::plan::CellId;
@@ -87,6 +88,8 @@ pub enum LogCommand {
     Forsake(std::collections::BTreeSet<crate::types::NodeId>),
     /// In each block whose time is ahead of clocks that may yet be mended. From version 5 on.
     SetBack(crate::log::time::SetBack),
+    /// From version 5 on.
+    Outputs(Fingerprints),
 }
 
 /// A named sink, as one reader follows it.

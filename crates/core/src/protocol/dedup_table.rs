@@ -199,7 +199,7 @@ impl DedupTable {
             LogCommand::Expire(_) | LogCommand::Forsake(_) | LogCommand::SetBack(_) => {}
             LogCommand::DropSink { sink } => _ = (self.sinks.remove(sink), self.quiet_sinks.remove(sink)),
             LogCommand::Quarantine(quarantine) => self.quarantines.push(quarantine.clone()),
-            LogCommand::Enrol(_) => {}
+            LogCommand::Enrol(_) | LogCommand::Outputs(_) => {}
         }
     }
 
@@ -215,12 +215,14 @@ impl DedupTable {
 
     /// A quarantine that rewinds changes waves that may be saved already, so it waits until it is saved itself.
     pub fn quarantines_in_force(&self, saved: Wave) -> &[Quarantine] {
-        &self.quarantines[..self.quarantines.len() - usize::from(self.pending_rewind(saved).is_some())]
+        let unsaved = self.quarantines.iter().enumerate().rev().take_while(|(_, it)| it.logged > saved);
+        let pending = unsaved.filter(|(_, it)| it.rewinds()).last();
+        &self.quarantines[..pending.map_or(self.quarantines.len(), |(place, _)| place)]
     }
 
-    /// No further quarantine is logged until this one is saved.
+    /// The first of those. No further reactor is quarantined until it is saved.
     pub fn pending_rewind(&self, saved: Wave) -> Option<&Quarantine> {
-        self.quarantines.last().filter(|quarantine| quarantine.rewinds() && quarantine.logged > saved)
+        self.quarantines.get(self.quarantines_in_force(saved).len())
     }
 
     /// A quarantine is part of a reactor's state, and goes where that goes.

@@ -7,6 +7,7 @@ use super::block::{NamedReader, Quiet};
 use super::bookmark::{Bookmark, Bracket};
 use super::carry::StoredCell;
 use super::erasure;
+use super::fingerprints::{Fingerprints, Recorded};
 use super::fragment::Fragment;
 use super::holdings::Holdings;
 use super::scan::{ScanId, ScanReply, ScanRequest};
@@ -175,6 +176,10 @@ pub enum LeaderMessage {
     Cut(Box<CutOrder>),
     /// The epoch of the program that is still to come, if one is. Since version 5.
     StillOffered(Option<u64>),
+    /// It goes with each heartbeat and view. Since version 5.
+    Recorded(Recorded),
+    /// All that the log has of a cell, with the wave that is saved. Since version 5.
+    Fingerprints(Course, Wave, Fingerprints),
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -218,6 +223,10 @@ pub enum FollowerMessage {
     MemoryUse(MemoryUse),
     /// Since version 5.
     Departed(Departure),
+    /// Since version 5.
+    Released(Course, Fingerprints),
+    /// Since version 5.
+    WantFingerprints(CellId),
 }
 
 /// A process has lost a cell in the view of this version, and had run no wave of it after `computed`.
@@ -629,6 +638,10 @@ impl Stuck {
         self.failure == Failure::Disagreed && self.has_timed_out
     }
 
+    pub fn differs(&self) -> bool {
+        !matches!(self.failure, Failure::Unfinished { .. })
+    }
+
     pub fn is_worth_retrying(&self) -> bool {
         matches!(self.failure, Failure::Unfinished { was_patient: false, .. })
     }
@@ -645,6 +658,8 @@ pub enum Failure {
     Unfinished { cause: String, was_patient: bool, key: Option<u64> },
     /// The jury gave it another value, or none that two agree on.
     Disagreed,
+    /// Its outputs are not those that the log has, and no ballot tells in which reactor.
+    Deviated,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

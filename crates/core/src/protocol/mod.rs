@@ -14,6 +14,7 @@ mod delivery;
 pub mod erasure;
 pub mod feeds;
 pub mod findings;
+pub mod fingerprints;
 pub mod fragment;
 mod frame;
 pub mod holdings;

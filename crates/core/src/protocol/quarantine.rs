@@ -1,10 +1,11 @@
-//! The leader's word that a reactor, or some keys of one, run no more.
+//! The leader's word that a reactor, or some keys of one, run no more, or that some cells run waves again.
 
+use super::fingerprints::{closure, recorded_cells};
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::types::Wave;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use wavefront_graph::{BarMark, Engine, Graph, PriceBar, SignalId};
 
@@ -28,8 +29,30 @@ pub struct Blow {
 
 impl Quarantine {
     pub fn new(reactor: String, from: Wave, logged: Wave, cause: String, is_withheld: bool) -> Self {
-        let marks = Marks { is_lifted: false, is_withheld, extent: Extent::Whole, bars: vec![], stood_through: 0 };
-        Self { reactor, from, logged, cause, marks }
+        Self { reactor, from, logged, cause, marks: Marks { is_withheld, ..StoredMarks::None.into() } }
+    }
+
+    /// One that stops no reactor, and only has waves run again.
+    pub fn of_nobody(from: Wave, logged: Wave, cause: String, is_withheld: bool) -> Self {
+        let mut quarantine = Self::new(String::new(), from, logged, cause, is_withheld);
+        quarantine.lift();
+        quarantine
+    }
+
+    pub fn blames_a_reactor(&self) -> bool {
+        !self.reactor.is_empty()
+    }
+
+    /// Only from version 5 on.
+    #[must_use]
+    pub fn rerunning(mut self, cells: Vec<(CellId, Wave)>) -> Self {
+        self.marks.reruns = cells;
+        self
+    }
+
+    /// The recorded cells in which any reactor may now have other outputs, each with the first such wave.
+    pub fn reruns(&self) -> &[(CellId, Wave)] {
+        &self.marks.reruns
     }
 
     #[must_use]
@@ -93,7 +116,10 @@ impl Quarantine {
     /// Whether it changes none of these plain signals and parts. The program is that of its own waves.
     pub fn spares(&self, program: &Program, ids: &[SignalId]) -> bool {
         let struck = self.struck(program);
-        !struck.is_empty() && ids.iter().all(|id| struck.binary_search(id).is_err())
+        let (graph, rerun) = (program.graph(), downstream_of(program, self.reruns().iter().map(|&(cell, _)| cell)));
+        let is_rerun = |id| rerun.contains(&program.cell_of(id)) && graph.runs_own_code(graph.visible(id));
+        !(struck.is_empty() && rerun.is_empty())
+            && ids.iter().all(|id| struck.binary_search(id).is_err() && (rerun.is_empty() || !is_rerun(*id)))
     }
 
     /// A change of the graph has since removed or replaced the reactor.
@@ -173,13 +199,22 @@ impl Quarantine {
         BTreeSet::from_iter(struck).into_iter().collect()
     }
 
-    /// The cells that may have run waves that would differ with it.
-    pub fn rewound(&self, program: &Program) -> BTreeSet<CellId> {
+    /// The cells that may have run waves that would differ with it, each with the first of those.
+    pub fn rewound(&self, program: &Program) -> BTreeMap<CellId, Wave> {
         let struck = self.struck(program);
-        match self.is_withheld() {
+        // Cells do not wait for fingerprints, so they may have taken a wave that no client has seen.
+        let cells = match self.is_withheld() || !recorded_cells(program).is_empty() {
             true => with_downstream(program, &struck),
             false => struck.into_iter().map(|id| program.cell_of(id)).collect(),
+        };
+        let mut rewound = BTreeMap::from_iter(cells.into_iter().map(|cell| (cell, self.from)));
+        for &(rerun, from) in self.reruns() {
+            // A cell that has only lost jurors may keep what it has computed.
+            for cell in downstream_of(program, [rerun]).into_iter().filter(|&it| it != rerun || self.is_withheld()) {
+                rewound.entry(cell).and_modify(|first| *first = from.min(*first)).or_insert(from);
+            }
         }
+        rewound
     }
 
     /// Whether the reactor is an error by it, in the graph that is in force.
@@ -199,13 +234,11 @@ fn has_price(graph: &Graph, bar: &PriceBar) -> bool {
 
 /// The cells of these plain reactors or parts, and all that wait for those.
 fn with_downstream(program: &Program, ids: &[SignalId]) -> BTreeSet<CellId> {
-    let (mut cells, mut unvisited) = (BTreeSet::new(), Vec::from_iter(ids.iter().map(|&id| program.cell_of(id))));
-    while let Some(cell) = unvisited.pop() {
-        if cells.insert(cell) {
-            unvisited.extend(&program.cells[cell as usize].downstream);
-        }
-    }
-    cells
+    downstream_of(program, ids.iter().map(|&id| program.cell_of(id)))
+}
+
+fn downstream_of(program: &Program, cells: impl IntoIterator<Item = CellId>) -> BTreeSet<CellId> {
+    closure(cells, |cell| program.cells.get(cell as usize).map_or(&[], |part| &part.downstream))
 }
 
 /// Whether the cell runs nothing of the reactor that has this id or part.
@@ -277,6 +310,7 @@ struct Marks {
     bars: Vec<(PriceBar, Wave)>,
     /// With bars: the last wave before the latest edit that found it standing.
     stood_through: Wave,
+    reruns: Vec<(CellId, Wave)>,
 }
 
 /// Format 1 has a bool here, and the next two have flags.
@@ -287,13 +321,15 @@ enum StoredMarks {
     Withheld,
     Both,
     Keyed(bool, bool, Extent),
-    Barring(bool, bool, Extent, Vec<(PriceBar, Wave)>, Wave),
+    Barring(bool, bool, Extent, Vec<(PriceBar, Wave)>, Wave, Vec<(CellId, Wave)>),
 }
 
 impl From<Marks> for StoredMarks {
-    fn from(Marks { is_lifted, is_withheld, extent, bars, stood_through }: Marks) -> Self {
+    fn from(Marks { is_lifted, is_withheld, extent, bars, stood_through, reruns }: Marks) -> Self {
         match (is_lifted, is_withheld) {
-            _ if !bars.is_empty() => Self::Barring(is_lifted, is_withheld, extent, bars, stood_through),
+            _ if bars.len() + reruns.len() > 0 => {
+                Self::Barring(is_lifted, is_withheld, extent, bars, stood_through, reruns)
+            }
             _ if extent != Extent::Whole => Self::Keyed(is_lifted, is_withheld, extent),
             (false, false) => Self::None,
             (true, false) => Self::Lifted,
@@ -311,11 +347,11 @@ impl From<StoredMarks> for Marks {
             StoredMarks::Withheld => (false, true, Extent::Whole),
             StoredMarks::Both => (true, true, Extent::Whole),
             StoredMarks::Keyed(is_lifted, is_withheld, extent) => (is_lifted, is_withheld, extent),
-            StoredMarks::Barring(is_lifted, is_withheld, extent, bars, stood_through) => {
-                return Self { is_lifted, is_withheld, extent, bars, stood_through };
+            StoredMarks::Barring(is_lifted, is_withheld, extent, bars, stood_through, reruns) => {
+                return Self { is_lifted, is_withheld, extent, bars, stood_through, reruns };
             }
         };
-        Self { is_lifted, is_withheld, extent, bars: vec![], stood_through: 0 }
+        Self { is_lifted, is_withheld, extent, bars: vec![], stood_through: 0, reruns: vec![] }
     }
 }
 

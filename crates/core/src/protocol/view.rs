@@ -2,6 +2,7 @@
 
 use super::blob::Key;
 use super::block::TermLineage;
+use super::fingerprints::{Recorded, recorded_cells};
 use super::jury::Jury;
 use super::quarantine::{Quarantine, rewinds};
 use super::sharding::{Shard, Stamp};
@@ -154,6 +155,7 @@ pub struct ClusterState {
     pub view: Arc<View>,
     pub program: Arc<Program>,
     pub marks: Marks,
+    pub recorded: Option<Recorded>,
 }
 
 impl ClusterState {
@@ -170,6 +172,23 @@ impl ClusterState {
     pub fn needs_second(&self, producer: Producer) -> bool {
         let is_compared = matches!(producer, Producer::Cell(cell) if self.view.juries.contains_key(&cell));
         releases_needed(is_compared && self.view.is_paired, Version::of(self.program.graph()) >= Version::FIVE) > 1
+    }
+
+    /// The last wave of the cell whose fingerprint is saved, if that is known for this course.
+    pub fn recorded(&self, cell: CellId) -> Option<Wave> {
+        self.recorded_in_all(&[cell])
+    }
+
+    fn recorded_in_all(&self, cells: &[CellId]) -> Option<Wave> {
+        let Recorded { saved, lags, .. } = self.recorded.as_ref().filter(|it| it.course == self.view.course())?;
+        let lag = |cell| lags.get(recorded_cells(&self.program).binary_search(cell).ok()?);
+        cells.iter().map(|cell| saved.checked_sub(*lag(cell)?)).min()?
+    }
+
+    /// The last wave that a client may get, if it rests on these recorded cells.
+    pub fn shown(&self, recorded: &[CellId]) -> Wave {
+        let last = if recorded.is_empty() { Wave::MAX } else { self.recorded_in_all(recorded).unwrap_or(0) };
+        last.min(self.marks.saved)
     }
 
     pub fn stamp(&self, roster: &Roster) -> Stamp {

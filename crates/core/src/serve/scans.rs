@@ -6,6 +6,7 @@ use crate::history::withheld;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::findings::{Cost, Finding, Scanned};
+use crate::protocol::fingerprints::recorded_upstream;
 use crate::protocol::message::{Answer, Message, Question};
 use crate::protocol::scan::{Order, Place, ScanId, ScanPage, ScanReply, ScanRequest, Sought};
 use crate::protocol::stream::{Course, Producer};
@@ -39,6 +40,8 @@ struct Scan {
     /// All runners must take the same wave: those of several cells, and twins of which one may take over later pages.
     is_exact: bool,
     sources: Vec<Source>,
+    /// The cells whose fingerprints it waits for.
+    recorded: Vec<CellId>,
 }
 
 struct Source {
@@ -134,6 +137,7 @@ impl Scans {
         around.ask(id.token, Question::Fresh { sink: None });
         let scan = Scan {
             id,
+            recorded: recorded_upstream(&program, cells.iter().map(|&(cell, _)| cell)),
             program,
             request: Some(request),
             answered_us: now_us,
@@ -267,7 +271,7 @@ impl Scan {
                 self.start_anew(cx, wave.max(cluster_state.view.since + 1).max(withheld::end(cluster_state)));
             }
             self.is_settled =
-                self.sources.iter().all(Source::has_begun) && self.wave <= Some(cluster_state.marks.saved);
+                self.sources.iter().all(Source::has_begun) && self.wave <= Some(cluster_state.shown(&self.recorded));
         }
         if self.is_settled {
             self.answer(cx)?;

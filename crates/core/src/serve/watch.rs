@@ -6,6 +6,7 @@ use crate::dataflow::inlet::Inlet;
 use crate::history::withheld::{self, Withheld};
 use crate::program::plan::CellId;
 use crate::protocol::feeds::{End, FeedId, FeedReply, HANDFUL_BYTES, Wish, weight_bytes};
+use crate::protocol::fingerprints::recorded_upstream;
 use crate::protocol::message::{Message, Question};
 use crate::protocol::stream::{Consumer, Course, Flow, Producer, Slice, Stream};
 use crate::protocol::view::ClusterState;
@@ -26,6 +27,8 @@ pub struct Watch {
     cells: ByCell,
     /// One for each of those.
     inlets: Vec<Inlet>,
+    /// The cells whose fingerprints it waits for.
+    recorded: Vec<CellId>,
     /// A read ends with its snapshot.
     is_read: bool,
     /// The last wave that the hub has. `None` before the snapshot.
@@ -58,6 +61,7 @@ impl Watch {
         let mut watch = Self {
             token,
             id,
+            recorded: recorded_upstream(&selection.program, cells.iter().map(|&(cell, _)| cell)),
             selection,
             cells,
             inlets: vec![],
@@ -154,7 +158,16 @@ impl Watch {
     /// `all_inlets` counts those of the node's other watches too.
     pub fn flush(&mut self, around: &mut Surroundings, all_inlets: usize) -> Step {
         let cluster_state = around.cluster_state;
-        let saved = if planted!(around.cx, UnsavedWaveEmitted) { Wave::MAX } else { cluster_state.marks.saved };
+        let saved = match self.until {
+            _ if planted!(around.cx, UnsavedWaveEmitted) => Wave::MAX,
+            None => cluster_state.shown(&self.recorded),
+            // The next program's first checkpoint stands for the fingerprints of this one's last waves.
+            Some(until) if !self.recorded.is_empty() && cluster_state.marks.saved <= until => {
+                self.moved_us = around.cx.mono_us();
+                0
+            }
+            Some(_) => cluster_state.marks.saved,
+        };
         self.inlets.iter_mut().for_each(|inlet| inlet.on_checkpoint(cluster_state.marks.checkpoint));
         while self.at_hub_bytes < WINDOW_BYTES
             && let Some((wave, slices)) = self.next_wave(cluster_state, saved)

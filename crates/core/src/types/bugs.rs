@@ -63,6 +63,8 @@ pub enum Bug {
     EarlierRunsHold,
     /// Nodes delete fragments by the catalog of a checkpoint that is not saved yet.
     UnsavedCatalogSweeps,
+    /// Consumers keep what lost jurors have released, though the log lacks it.
+    NoRetrial,
 }
 
 #[cfg(feature = "planted-bugs")]

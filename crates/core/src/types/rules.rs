@@ -169,6 +169,14 @@ pub fn keeps_other_jurors<T: PartialEq>(old: &[T], new: &[T], has_retired: impl 
     old.iter().take(JURORS).filter(|it| !has_retired(it)).all(|it| seats.next() == Some(it))
 }
 
+/// The jurors that have left, or have lost their seniority.
+pub fn lost_jurors<'a, T: PartialEq>(old: &'a [T], new: &'a [T]) -> impl Iterator<Item = &'a T> {
+    let is_lost = move |&(rank, juror): &(usize, &T)| {
+        new.iter().position(|it| it == juror).is_none_or(|now| new[..now].iter().any(|it| !old[..rank].contains(it)))
+    };
+    old.iter().enumerate().take(JURORS).filter(is_lost).map(|(_, juror)| juror)
+}
+
 /// How many runners must have released a wave before a consumer takes it. With two, one that is lost cannot alone have
 /// shown it to a client.
 pub fn releases_needed(is_paired: bool, is_version_five: bool) -> usize {

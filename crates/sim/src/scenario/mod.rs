@@ -81,6 +81,9 @@ pub struct Erring {
     pub node: Option<usize>,
     /// So do those that run the wave of that second this much later.
     pub late_ms: Option<u64>,
+    /// And those that run it sooner than this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub within_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -37,15 +37,13 @@ fn so_it_is_with_ingest_shards() {
     assert!(!ends_its_audit_early(2), "a known issue");
 }
 
-/// A slow replay and a hang look alike until the time is up. A wait of over eleven time-outs fails with another message.
 #[test]
-#[should_panic(expected = "a known issue")]
 fn no_sink_is_late_behind_a_reactor_that_is_given_longer() {
     let scenario = "seconds = 8
         graph.hanging_at = [3]
         clients.sinks = 8
         fault = [{ at = 3.5, do = 'kill', nodes = 'all', for = 0.1 }]";
-    assert!(!sweep(scenario, 4).reached.contains_key("sink_late_behind_a_hang"), "a known issue");
+    assert!(!sweep(scenario, 4).reached.contains_key("sink_late_behind_a_hang"));
 }
 
 #[test]

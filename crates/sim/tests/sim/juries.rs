@@ -40,7 +40,7 @@ fn nor_does_it_while_its_cell_moves() {
 
 #[test]
 fn nor_beside_a_pause_or_the_loss_of_one_that_agreed() {
-    for name in ["one-errs-beside-a-pause", "one-errs-and-one-that-agreed-dies"] {
+    for name in ["one-errs-beside-a-pause", "one-errs-after-a-pause", "one-errs-and-one-that-agreed-dies"] {
         let reached = simulation(name).check(0..6).reached;
         assert!(reached["quarantined"].seeds == 6 && !reached.contains_key("waves_withheld"), "{name}");
     }
@@ -61,6 +61,19 @@ fn a_newcomer_overrules_no_value_that_was_released() {
 }
 
 #[test]
+fn a_value_that_was_seen_does_not_change_when_all_who_agreed_on_it_are_lost() {
+    let reached = simulation("all-err-after-a-restart").check(0..6).reached;
+    assert_eq!([reached["outputs_changed"].seeds, reached["waves_withheld"].seeds], [6, 6]);
+}
+
+#[test]
+fn a_hang_beside_two_lost_runners_costs_no_wave_and_no_longer_try() {
+    let reached = simulation("hang-beside-two-deaths").check(0..3).reached;
+    assert_eq!(reached["quarantined"].seeds, 3);
+    assert!(!reached.contains_key("waves_withheld") && !reached.contains_key("runner_given_longer"));
+}
+
+#[test]
 fn juries_outlast_moves_edits_and_checkpoints() {
     let reached = simulation("juries-change").check(0..3).reached;
     assert!(reached["graph_changed"].times >= 9 && reached.contains_key("twins_disagree"), "{reached:?}");
@@ -69,5 +82,6 @@ fn juries_outlast_moves_edits_and_checkpoints() {
 #[test]
 fn a_runner_that_has_left_a_hang_still_bears_witness() {
     let reached = simulation("hang-beside-two-pauses").check(0..3).reached;
-    assert!(reached.contains_key("runner_given_longer") && !reached.contains_key("waves_withheld"));
+    assert_eq!(reached["quarantined"].seeds, 3);
+    assert!(!reached.contains_key("runner_given_longer") && !reached.contains_key("waves_withheld"));
 }

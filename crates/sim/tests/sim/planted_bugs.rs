@@ -34,8 +34,10 @@ fn betrays(bug: Bug, violation: &Violation) -> bool {
 
 #[test]
 fn each_is_found_within_a_thousand_seeds() {
-    let is_drawn =
-        |bug: &Bug| !OF_STRIPES.contains(bug) && ![Bug::OwedHistoryDeleted, Bug::NewcomerVotesOnThePast].contains(bug);
+    let is_drawn = |bug: &Bug| {
+        !OF_STRIPES.contains(bug)
+            && ![Bug::OwedHistoryDeleted, Bug::NewcomerVotesOnThePast, Bug::NoRetrial].contains(bug)
+    };
     find(Bug::ALL.iter().copied().filter(is_drawn), 0..SEEDS, None);
 }
 
@@ -49,6 +51,11 @@ fn so_is_the_deletion_of_owed_history_on_a_disk_that_fills() {
 #[test]
 fn so_is_a_second_pair_that_agrees() {
     find([Bug::NewcomerVotesOnThePast], 0..200, Some(scenario("juries/newcomer-sides-with-the-outvoted.toml")));
+}
+
+#[test]
+fn so_is_a_value_that_outlives_its_jury() {
+    find([Bug::NoRetrial], 0..20, Some(scenario("juries/all-that-agreed-are-cut-off.toml")));
 }
 
 fn scenario(name: &str) -> Scenario {

@@ -209,6 +209,7 @@ impl Leader {
     ) {
         let (heartbeat, view) = (Heartbeat { is_to_all, ..self.next_heartbeat(cx) }, self.announced.view.as_ref());
         let (up, down): (Vec<_>, _) = nodes.partition(|&node| view.is_some_and(|view| view.is_up(node)));
+        self.tell_what_is_recorded(cx, &up);
         for (nodes, down_in) in [(up, None), (down, view.map(|view| view.version))] {
             if !nodes.is_empty() {
                 let heartbeat = LeaderMessage::Heartbeat(Heartbeat { down_in, ..heartbeat });

@@ -122,7 +122,7 @@ impl Leader {
         );
         let view = self.announced.view.insert(Arc::new(view)).clone();
         if needs_tree {
-            let first = ClusterState { view, program: self.program.clone(), marks: Default::default() };
+            let first = ClusterState { view, program: self.program.clone(), marks: Default::default(), recorded: None };
             cx.bus.groups = first.groups(roster);
             self.grow_tree(cx);
             self.publish_roster(cx);
@@ -155,6 +155,9 @@ impl Leader {
                 }
             }
             cx.bus.multicast(nodes.iter().copied(), &Message::FromLeader(self.term, message));
+        }
+        if view {
+            self.tell_what_is_recorded(cx, nodes);
         }
     }
 

@@ -16,7 +16,6 @@ use crate::control::checkpoints::pack::Pack;
 use crate::control::disks::space::Allowance;
 use crate::control::runners::placement::Placement;
 use crate::control::runners::quarantine::Inspector;
-use crate::control::runners::seeding::Seeding;
 use crate::control::sequencing::writers_turn::WritersTurn;
 use crate::dataflow::outlet::Outlet;
 use crate::program::change::Bridge;
@@ -525,7 +524,7 @@ impl Leader {
         let placement = Placement::new(cx, &program, shards, assignments, take(&mut self.placement.keepers));
         self.placement = placement.weighed_like(&self.placement, &bridge);
         self.inspector = Inspector::new(&program, &[]);
-        self.seeding.is_lone = std::mem::replace(&mut self.seeding, Seeding::new(cx, &program, &[])).is_lone;
+        self.seeding = self.seeding.for_change(cx, &program, self.sequencer.last);
         self.pace.restart(cells + shards, self.sequencer.last);
         self.turns.restart(cx);
         self.peers.excuse_hold(cx, self.changes.since_us);

@@ -23,6 +23,14 @@ impl Leader {
         saving: Saving,
     ) {
         let (from, cell) = runner;
+        // A runner that starts from the checkpoint before must be held to the outputs that have led to this state.
+        if matches!(saving, Saving::State { .. })
+            && self.checkpoints.collection(wave).is_some()
+            && self.seeding.register.settle(cell, wave).is_some_and(|last| last < wave)
+        {
+            self.seeding.early_states.insert(cell, (from, wave, base, saving));
+            return;
+        }
         let of_root = |root: Bytes| (xxh3_128(&root), Some(root));
         let evidence = match &saving {
             Saving::Held { hash, .. } => Some((*hash, None)),

@@ -5,6 +5,7 @@ use crate::program::plan::CellId;
 use crate::protocol::message::Failure;
 use crate::protocol::quarantine::{Extent, Quarantine};
 use crate::types::Wave;
+use std::collections::BTreeSet;
 use wavefront_graph::{BarMark, BarredKeys, PriceBar, RuleSet, SignalId};
 
 /// Each key that hangs holds up its cell for a time-out. Past this many of one reactor, all keys of that cell stop.
@@ -83,6 +84,19 @@ impl<'a> Scene<'a> {
         }
     }
 
+    /// For a wave that no copy computes as the log has it. Only a cell with one reactor that runs a user's code tells
+    /// which that is. The others go on with what their copies agree on now.
+    pub fn deviation(self, wave: Wave, logged: Wave) -> Quarantine {
+        let graph = self.program.graph();
+        let owned = self.program.cells[self.cell as usize].contents.read().owned.to_vec();
+        let suspects =
+            BTreeSet::from_iter(owned.into_iter().map(|id| graph.visible(id)).filter(|&it| graph.runs_own_code(it)));
+        match suspects.first().filter(|_| suspects.len() == 1) {
+            Some(&reactor) => Self { reactor, ..self }.blame(&Failure::Disagreed, wave).dated(wave, logged, true),
+            None => Quarantine::of_nobody(wave, logged, String::new(), true),
+        }
+    }
+
     /// For a wave that two other copies have agreed on. Without a user's code, that takes the fault of a machine.
     pub fn outvoted(self, wave: Wave) -> Option<Blame> {
         let graph = self.program.graph();
@@ -158,7 +172,6 @@ mod tests {
     use crate::types::encode;
     use serde::{Deserialize, Serialize};
     use serde_json::{Value as Json, json};
-    use std::collections::BTreeSet;
     use std::sync::Arc;
     use wavefront_graph::{Graph, Kinds, Level, Reactor, Result, Settlement, View};
 

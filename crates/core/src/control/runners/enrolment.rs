@@ -8,7 +8,7 @@ use crate::protocol::block::{Block, LogCommand, Runners};
 use crate::protocol::jury::{Juror, Jury};
 use crate::types::Wave;
 use crate::types::roster::Incarnation;
-use crate::types::rules::{JURORS, keeps_jurors, keeps_other_jurors};
+use crate::types::rules::{AGREEING, JURORS, keeps_jurors, keeps_other_jurors, lost_jurors};
 
 pub struct Enrolment {
     /// For each cell, since the checkpoint.
@@ -114,6 +114,18 @@ impl Enrolment {
         processes.sort_unstable();
         processes.dedup_by_key(|(process, _)| *process);
         Some(Candidates { processes, are_paired: entries.iter().all(|entry| entry.runners.are_paired) })
+    }
+
+    /// Whether all who may have agreed on this wave can have been lost by the entries after the block `after`.
+    pub fn may_be_overturned(&self, cell: CellId, wave: Wave, after: Wave) -> bool {
+        let mut lost = 0;
+        for [old, new] in self.cells[cell as usize].array_windows().filter(|[_, new]| new.from > wave.max(after)) {
+            let Runners { processes, are_paired, .. } = &old.runners;
+            let has_voted = |juror: &&Incarnation| !new.retired.iter().any(|(own, last)| own == *juror && *last < wave);
+            let weight = |juror| if !are_paired && Some(juror) == processes.first() { AGREEING } else { 1 };
+            lost += lost_jurors(processes, &new.runners.processes).filter(has_voted).map(weight).sum::<usize>();
+        }
+        lost >= AGREEING
     }
 
     pub fn forget_before(&mut self, wave: Wave) {

@@ -8,5 +8,7 @@ pub mod memory;
 mod moving;
 pub mod placement;
 pub mod quarantine;
+mod recording;
+mod register;
 mod retirement;
 pub mod seeding;

@@ -14,6 +14,7 @@ use crate::program::change::Bridge;
 use crate::program::plan::{self, Assignment, CellId, CellShape, Host};
 use crate::protocol::block::LogCommand;
 use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::message::RunnerReport;
 use crate::types::roster::{Member, Role, Roster, Standing};
 use crate::types::rules::AGREEING;
 use crate::types::timeout::{BEHIND, LAG, REVIEW_US};
@@ -96,6 +97,13 @@ fn newest(up: &[&Member], peers: &Peers, since_checkpoint_us: Micros) -> BTreeSe
         new.retain(|&id| uptime_us(id).is_some_and(|us| Some(2 * us) < median_us));
     }
     new
+}
+
+/// The waves that only log the fingerprints of users' kinds thin out a runner's mean, and make it erratic.
+fn wave_us(runner: &RunnerReport) -> Micros {
+    const THINNING_MAX: Micros = 16;
+    let fed_us = runner.fed_us.min(THINNING_MAX * runner.work_us.saturating_sub(runner.empty_us));
+    if runner.is_standard { runner.work_us } else { runner.work_us.max(fed_us) }
 }
 
 fn need_to_move(
@@ -371,12 +379,7 @@ impl Placement {
     /// Otherwise a move would cost more than it gains.
     fn measure(&mut self, peers: &Peers, pace: &Pace) {
         let measured = |(cell, assignments): (u32, &Vec<NodeId>)| {
-            assignments
-                .iter()
-                .filter_map(|&node| peers.runner(node, cell))
-                .map(|runner| runner.work_us)
-                .filter(|&us| us > 0)
-                .min()
+            assignments.iter().filter_map(|&node| peers.runner(node, cell)).map(wave_us).filter(|&us| us > 0).min()
         };
         let measured_us: Vec<Option<Micros>> = (0..).zip(&self.assignments).map(measured).collect();
         let is_busy = peers

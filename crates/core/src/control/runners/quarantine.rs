@@ -1,7 +1,7 @@
 //! Finds reactors that must be taken out of service: those that never finish a wave, and those whose twins disagree.
 //!
 //! Such a reactor becomes an error from the wave that its runners cannot release. That changes nothing that a client has
-//! seen only if too few runners have ever released the wave. Where this cannot be shown, they try again for longer. If
+//! seen only if the log has no fingerprint of the wave or, in a cell without those, too few runners have released it. Where this cannot be shown, they try again for longer. If
 //! they still fail, the waves up to the present are withheld from all who depend on the reactor.
 //!
 //! A runner that fails alone stops nothing while two jurors go on. If they outvote it on a user's reactor, that one is an
@@ -22,7 +22,7 @@ use crate::protocol::message::{Failure, Report, RunnerReport, Stuck};
 use crate::protocol::quarantine::{Quarantine, is_quarantined};
 use crate::types::rules::{self, AGREEING};
 use crate::types::timeout::LAG;
-use crate::types::{Micros, NodeId, Version, Wave};
+use crate::types::{Micros, NodeId, Version, Wave, planted};
 use bytes::Bytes;
 use wavefront_graph::{PriceBar, SignalId};
 
@@ -52,10 +52,10 @@ pub fn last_disagreement(quarantines: &[Quarantine]) -> Wave {
     quarantines.iter().filter(|quarantine| !quarantine.rewinds()).map(|quarantine| quarantine.from).max().unwrap_or(0)
 }
 
-/// For the state after `wave` of a runner that started from `base`. A withheld wave is run without its quarantine, and with it.
+/// For the state after `wave` of a runner that started from `base`. A wave may be run without its quarantine, and with it.
 pub fn must_states_agree(quarantines: &[Quarantine], base: Wave, wave: Wave) -> bool {
-    let withholds = |it: &Quarantine| it.is_withheld() && (it.from..it.logged).contains(&wave);
-    base >= last_disagreement(quarantines) && !quarantines.iter().any(withholds)
+    let rewinds = |it: &Quarantine| (it.from..it.logged).contains(&wave);
+    base >= last_disagreement(quarantines) && !quarantines.iter().any(rewinds)
 }
 
 impl Inspector {
@@ -126,6 +126,39 @@ fn is_outvoted(overview: &Overview, seeding: &Seeding, cell: CellId, stuck: &Stu
             || released_by_others(overview, seeding, cell) >= Some(stuck.wave))
 }
 
+/// Whether the log decides on the wave on which the runner differs, and two others may yet bear it out.
+fn is_overruled(overview: &Overview, seeding: &Seeding, cell: CellId, stuck: &Stuck) -> bool {
+    let others =
+        overview.assignments[cell as usize].iter().filter(|&&it| seeding.overruled(overview, it, cell).is_none());
+    stuck.differs() && Some(stuck.wave) <= seeding.register.last_logged(cell) && others.count() >= AGREEING
+}
+
+/// For a wave that the cell cannot release, in the block of the wave `logged`.
+fn sentence(
+    overview: &Overview,
+    seeding: &Seeding,
+    cell: CellId,
+    stuck: &Stuck,
+    logged: Wave,
+    is_withheld: bool,
+) -> Quarantine {
+    let quarantine = match stuck.failure {
+        Failure::Deviated => scene(overview, stuck.reactor, cell).deviation(stuck.wave, logged),
+        _ => scene(overview, stuck.reactor, cell).blame(&stuck.failure, stuck.wave).dated(
+            stuck.wave,
+            logged,
+            is_withheld,
+        ),
+    };
+    // Without a copy that has all logged outputs, nothing tells which other reactors no longer give theirs.
+    let runners = overview.assignments[cell as usize].iter().filter_map(|&node| overview.peers.runner(node, cell));
+    let is_lost = runners.map(|it| it.released).max() < seeding.register.last_logged(cell);
+    quarantine.rerunning(Vec::from_iter(
+        (stuck.failure == Failure::Deviated || (is_withheld && stuck.differs() && is_lost))
+            .then_some((cell, stuck.wave)),
+    ))
+}
+
 /// The last wave that two jurors have released, if they can go on without the runners that have given up.
 fn released_by_others(overview: &Overview, seeding: &Seeding, cell: CellId) -> Option<Wave> {
     let jury = seeding.jury(overview, cell)?;
@@ -166,14 +199,11 @@ impl Inspector {
                     nodes.into_iter().for_each(|node| seeding.give_longer(cx, overview, node, cell))
                 }
                 Ruling::Quarantine { stuck, is_withheld } => {
-                    self.voids_states = is_withheld
-                        || stuck.failure == Failure::Disagreed
-                        || self.states[cell as usize].wave >= stuck.wave;
+                    self.voids_states = is_withheld || stuck.differs() || self.states[cell as usize].wave >= stuck.wave;
                     if is_withheld {
                         cx.warn("waves_withheld", format!("{} to {wave}", stuck.wave));
                     }
-                    let blame = scene(overview, stuck.reactor, cell).blame(&stuck.failure, stuck.wave);
-                    return Some(blame.dated(stuck.wave, wave, is_withheld));
+                    return Some(sentence(overview, seeding, cell, &stuck, wave, is_withheld));
                 }
             }
         }
@@ -217,7 +247,8 @@ impl Inspector {
             return Ruling::Wait;
         }
         // One that is outvoted gets no further, and must not hide what befalls the others later.
-        let goes_on = |&node: &NodeId| failure(node).is_none_or(|stuck| !is_outvoted(overview, seeding, cell, stuck));
+        let is_out = |it| is_outvoted(overview, seeding, cell, it) || is_overruled(overview, seeding, cell, it);
+        let goes_on = |&node: &NodeId| !failure(node).is_some_and(is_out);
         let assignments = Vec::from_iter(overview.assignments[cell as usize].iter().copied().filter(goes_on));
         let failures = assignments.iter().filter_map(|&node| failure(node));
         let Some(stuck) = failures.min_by_key(|stuck| (stuck.wave, stuck.is_worth_retrying())) else {
@@ -234,6 +265,7 @@ impl Inspector {
             _ if wave <= overview.checkpoints.collected().max(self.inherited_checkpoint) => {
                 return retry(Stuck::may_retry);
             }
+            (_, Failure::Deviated) => return Ruling::Quarantine { stuck: stuck.clone(), is_withheld: true },
             (Some(true), Failure::Unfinished { .. }) => return retry(Stuck::may_retry),
             (Some(_), Failure::Disagreed) => return Ruling::Wait,
             (None, Failure::Disagreed) if self.is_vote_open(overview, seeding, cell, wave) => return Ruling::Wait,
@@ -243,15 +275,29 @@ impl Inspector {
             |node: &NodeId| reported(*node).is_none() && seeding.may_run(overview, *node, cell, wave);
         let has_passed = |runner: &RunnerReport| match stuck.failure {
             Failure::Unfinished { .. } => runner.wave >= wave,
-            Failure::Disagreed => runner.released >= wave,
+            Failure::Disagreed | Failure::Deviated => runner.released >= wave,
         };
         let is_on_its_way =
             |node: &NodeId| has_not_reported(node) && !overview.peers.runner(*node, cell).is_some_and(has_passed);
-        let is_unseen = self.is_unseen(cx, overview, seeding, cell, stuck, |_| false);
+        let is_unshown = seeding.register.shown(cell).map(|it| it < wave || planted!(cx, EarlierRunnersForgotten));
+        let is_unseen_with = |granted: &dyn Fn(&NodeId) -> bool| {
+            let failed = assignments.iter().filter(|&node| reported(*node).is_some() || granted(node)).count();
+            match is_unshown {
+                Some(false) => false,
+                Some(true) if stuck.differs() || failed >= AGREEING.min(assignments.len()) => true,
+                _ => self.is_unseen(cx, overview, seeding, cell, stuck, granted),
+            }
+        };
+        let is_unseen = is_unseen_with(&|_| false);
+        let is_starting =
+            |&node: &NodeId| overview.peers.runner(node, cell).is_none_or(|it| it.wave < wave && it.stuck.is_none());
+        if !is_unseen && seeding.needs_second_hang(overview, cell, wave) && assignments.iter().any(is_starting) {
+            return Ruling::Wait;
+        }
         // A twin that ails is waited for only if the proof needs its word.
         let is_awaited =
             |node: &NodeId| is_on_its_way(node) && !(is_unseen && overview.peers.verdict(*node) != Verdict::Up);
-        if assignments.iter().any(is_awaited) && self.is_unseen(cx, overview, seeding, cell, stuck, is_on_its_way) {
+        if assignments.iter().any(is_awaited) && is_unseen_with(&is_on_its_way) {
             return Ruling::Wait;
         }
         // A twin that got past a time-out shows that the fault may be the other's machine.
@@ -263,7 +309,10 @@ impl Inspector {
                 let all = overview.assignments[cell as usize].iter().filter_map(|&node| failure(node));
                 let first = all.filter(|it| it.wave < wave && it.failure == stuck.failure).min_by_key(|it| it.wave);
                 let reactor = first.unwrap_or(stuck).reactor;
-                Ruling::Quarantine { stuck: Stuck { reactor, ..stuck.clone() }, is_withheld: !is_unseen }
+                Ruling::Quarantine {
+                    stuck: Stuck { reactor, ..stuck.clone() },
+                    is_withheld: !is_unshown.unwrap_or(is_unseen),
+                }
             }
         }
     }
@@ -334,6 +383,6 @@ impl Inspector {
         let is_paired = candidates.are_paired
             && assignments.iter().any(|&node| overview.peers.runner(node, cell).is_some_and(|it| it.is_paired));
         let is_five = Version::of(overview.program.graph()) >= Version::FIVE;
-        rules::is_unseen(unknown, seconders, is_paired, is_five) || crate::types::planted!(cx, EarlierRunnersForgotten)
+        rules::is_unseen(unknown, seconders, is_paired, is_five) || planted!(cx, EarlierRunnersForgotten)
     }
 }

@@ -2,6 +2,7 @@
 
 use super::enrolment::{Candidates, Enrolment};
 use super::placement::{Overrun, compared_cells};
+use super::register::Register;
 use crate::context::Context;
 use crate::control::members::peers::Peers;
 use crate::control::overview::Overview;
@@ -9,8 +10,9 @@ use crate::health::Verdict;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::block::{Block, LogCommand, Runners};
+use crate::protocol::fingerprints::Fingerprints;
 use crate::protocol::jury::Jury;
-use crate::protocol::message::{Departure, Failure, LeaderMessage, Message, RunnerReport, Seed, Stuck};
+use crate::protocol::message::{Departure, Failure, LeaderMessage, Message, RunnerReport, Saving, Seed, Stuck};
 use crate::protocol::quarantine::Quarantine;
 use crate::types::roster::Incarnation;
 use crate::types::rules::{AGREEING, keeps_jurors, releases_needed};
@@ -29,6 +31,13 @@ pub struct Seeding {
     /// `None` for a program of standard kinds, which always finish and never disagree.
     enrolment: Option<Enrolment>,
     compared: Vec<CellId>,
+    pub register: Register,
+    /// States that have come before their fingerprints: each with its runner, its wave and the runner's first checkpoint.
+    pub early_states: BTreeMap<CellId, (NodeId, Wave, Wave, Saving)>,
+    /// The cells whose runners the block in hand changes.
+    reseated: Vec<CellId>,
+    /// The latest checkpoint that is saved.
+    checkpoint: Wave,
     /// Whether the cluster has had room for only one runner, and some cell's second has yet to catch up.
     pub is_lone: bool,
     /// The last wave of earlier leaders.
@@ -61,7 +70,17 @@ fn is_settled(overview: &Overview, cell: CellId, jury: &Jury) -> bool {
 }
 
 impl Seeding {
+    /// `blocks` are all after the checkpoint.
     pub fn new(cx: &Context, program: &Program, blocks: &[Block]) -> Self {
+        Self::after(cx, program, blocks.first().map_or(0, |first| first.wave - 1), blocks)
+    }
+
+    /// For the next program, which begins after this wave.
+    pub fn for_change(&self, cx: &Context, program: &Program, wave: Wave) -> Self {
+        Self { is_lone: self.is_lone, ..Self::after(cx, program, wave, &[]) }
+    }
+
+    fn after(cx: &Context, program: &Program, checkpoint: Wave, blocks: &[Block]) -> Self {
         let costly_ns = cx.settings.reactor_timeout_ms.saturating_mul(1_000_000) / COSTLY_PART;
         let may_be_stopped = cx.settings.compare_standard_kinds
             || !program.own_cells.is_empty()
@@ -70,6 +89,10 @@ impl Seeding {
         let compared = compared_cells(cx, program);
         let is_lone = |it: &Enrolment| compared.iter().filter_map(|&cell| it.latest(cell)).any(|it| !it.are_paired);
         Self {
+            register: Register::new(program, checkpoint, blocks),
+            early_states: BTreeMap::new(),
+            reseated: vec![],
+            checkpoint,
             is_lone: enrolment.as_ref().is_some_and(is_lone),
             enrolment,
             compared,
@@ -89,7 +112,7 @@ impl Seeding {
     }
 
     pub fn wants_wave(&self) -> bool {
-        self.is_stale && !self.wanted.is_empty()
+        (self.is_stale && !self.wanted.is_empty()) || self.register.wants_wave
     }
 
     /// The nodes that a cell was moved off since the last checkpoint, unless they have started again.
@@ -101,6 +124,8 @@ impl Seeding {
 
     pub fn forget_before(&mut self, checkpoint: Wave) {
         self.relieved.clear();
+        // A runner may still be on its way from the checkpoint before.
+        self.register.forget_through(std::mem::replace(&mut self.checkpoint, checkpoint));
         if let Some(enrolment) = &mut self.enrolment {
             enrolment.forget_before(checkpoint);
             self.served.retain(|&(cell, process), _| enrolment.names(cell, process));
@@ -183,16 +208,24 @@ impl Seeding {
             let is_enough = |wave: &Wave| runners().filter(|it| it.released >= *wave).count() >= needed;
             runners().map(|it| it.released).filter(is_enough).max().unwrap_or(0)
         };
-        let released = self.compared.iter().map(by_enough).fold(released, Wave::min);
+        let released = self
+            .compared
+            .iter()
+            .map(by_enough)
+            .chain(self.register.saved(overview.replicator.saved))
+            .fold(released, Wave::min);
         released.clamp(overview.checkpoints.saved().min(overview.replicator.saved), overview.replicator.saved)
     }
 
     /// The entries for the block of this wave. The block after a checkpoint has all, as a new leader reads no earlier one.
     pub fn enrol(&mut self, cx: &Context, overview: &Overview, wave: Wave) -> Vec<LogCommand> {
         let compared = self.compared.iter().filter(|_| self.is_stale);
-        let outvoted =
-            BTreeMap::from_iter(compared.filter_map(|&cell| Some((cell, self.outvoted_senior(overview, cell)?))));
-        let (wants_pairs, Seeding { enrolment, enrolled, is_stale, retired, .. }) =
+        let outvoted = BTreeMap::from_iter(compared.filter_map(|&cell| {
+            let outvoted =
+                self.overruled_senior(overview, cell).or_else(|| Some((self.outvoted_senior(overview, cell)?, false)));
+            Some((cell, outvoted?))
+        }));
+        let (wants_pairs, Seeding { enrolment, enrolled, is_stale, retired, reseated, .. }) =
             (self.wants_pairs(cx, overview), &mut *self);
         let is_first = *enrolled <= overview.checkpoints.started();
         let Some(enrolment) = enrolment.as_mut().filter(|_| std::mem::take(is_stale) || is_first) else {
@@ -206,7 +239,9 @@ impl Seeding {
             let seniors = latest.map_or(&[][..], |latest| &latest.processes);
             processes.sort_by_key(|process| seniors.iter().position(|it| it == process).unwrap_or(usize::MAX));
             // Only two vote on the waves before a juror left, and this one would keep them from ever agreeing.
-            if let Some(outvoted) = outvoted.get(&cell).filter(|_| !keeps_jurors(seniors, &processes)) {
+            if let Some((outvoted, is_in_the_way)) = outvoted.get(&cell)
+                && (*is_in_the_way || !keeps_jurors(seniors, &processes))
+            {
                 processes.sort_by_key(|process| process == outvoted);
             }
             // A runner that was alone goes on so until it has the view.
@@ -220,9 +255,45 @@ impl Seeding {
                     |process| retired.get(&(cell, process)).copied().filter(|_| cx.bus.version() >= Version::FIVE);
                 enrolment.push(wave, runners.clone(), last_of);
                 log_commands.push(LogCommand::Enrol(runners));
+                reseated.push(cell);
             }
         }
         log_commands
+    }
+
+    /// Follows [`Self::enrol`]. New jurors may overturn what lost ones have released and the log lacks, so whoever has
+    /// taken that must forget it.
+    pub fn retrial(&mut self, cx: &Context, wave: Wave) -> Option<Quarantine> {
+        let Self { enrolment, register, reseated, .. } = self;
+        let rerun = |cell| {
+            let (enrolment, after) = (enrolment.as_ref()?, register.rerun_in(cell));
+            let open = |last: Wave| enrolment.may_be_overturned(cell, last + 1, after).then_some((cell, last + 1));
+            open(register.last_logged(cell)?)?;
+            open(register.settle(cell, Wave::MAX)?)
+        };
+        let reruns = Vec::from_iter(reseated.drain(..).filter_map(rerun));
+        let from = reruns.iter().map(|&(_, from)| from).min().filter(|_| !crate::types::planted!(cx, NoRetrial))?;
+        Some(Quarantine::of_nobody(from, wave, String::new(), false).rerunning(reruns))
+    }
+
+    pub fn on_released(&mut self, from: NodeId, news: &Fingerprints) {
+        let enrolment = self.enrolment.as_ref().filter(|_| self.compared.binary_search(&news.cell).is_ok());
+        let are_paired = enrolment.and_then(|it| it.latest(news.cell)).is_some_and(|it| it.are_paired);
+        self.register.on_released(from, news, releases_needed(are_paired, true));
+    }
+
+    /// The wave on which the runner has given up because its outputs are not those of the log.
+    pub fn overruled(&self, overview: &Overview, node: NodeId, cell: CellId) -> Option<Wave> {
+        let stuck = overview.peers.runner(node, cell)?.stuck.as_ref().filter(|it| it.differs() && !it.is_doubt())?;
+        let is_logged = stuck.wave <= self.register.last_logged(cell)?;
+        (is_logged && self.is_report_current(overview, node, cell, stuck.wave)).then_some(stuck.wave)
+    }
+
+    /// Such a runner among the two most senior jurors, and whether it holds up waves on which only those vote.
+    fn overruled_senior(&self, overview: &Overview, cell: CellId) -> Option<(Incarnation, bool)> {
+        let jury = self.jury_in(overview, cell, Wave::MAX)?;
+        let overruled = |(node, process)| Some((process, self.overruled(overview, node, cell)? < jury.since));
+        jury.jurors().take(AGREEING).find_map(overruled)
     }
 
     /// One of the two most senior jurors that are left, if the other has released every wave that it can have voted on.
@@ -285,14 +356,14 @@ impl Seeding {
 
     /// The quarantine is saved, and has waves run again.
     pub fn on_rewind(&mut self, overview: &Overview, quarantine: &Quarantine) {
-        for cell in quarantine.rewound(overview.program) {
+        for (cell, first) in quarantine.rewound(overview.program) {
             // No client has seen the later waves either, so another hang in them needs no second try.
             if let Some(through) = self.patient.get_mut(&cell).filter(|_| !quarantine.is_withheld()) {
-                *through = (quarantine.from - 1).min(*through);
+                *through = (first - 1).min(*through);
             }
             for &node in &overview.assignments[cell as usize] {
-                let from = self.rewound.entry((cell, node)).or_insert(quarantine.from);
-                *from = quarantine.from.min(*from);
+                let from = self.rewound.entry((cell, node)).or_insert(first);
+                *from = first.min(*from);
             }
         }
     }
@@ -386,11 +457,24 @@ impl Seeding {
             let has_hung = runner.stuck.as_ref().is_some_and(Stuck::is_worth_retrying);
             runner.is_paired && (has_hung || suspicious_us.contains(&runner.busy_us))
         };
-        let mut twins =
+        let twins =
             overview.assignments[cell as usize].iter().filter(|&&node| overview.peers.verdict(node) == Verdict::Up);
-        twins.any(|&node| {
-            overview.peers.runner(node, cell).is_some_and(|it| is_suspicious(it) && !self.has_longer(overview, it))
-        })
+        let runners = Vec::from_iter(twins.filter_map(|&node| overview.peers.runner(node, cell)));
+        !matches!(runners[..], [only] if self.needs_second_hang(overview, cell, only.wave + 1))
+            && runners.iter().any(|it| is_suspicious(it) && !self.has_longer(overview, it))
+    }
+
+    /// Whether only the log shows the wave to be unseen. One runner's time-out may then be the fault of its machine.
+    pub fn needs_second_hang(&self, overview: &Overview, cell: CellId, wave: Wave) -> bool {
+        self.register.shown(cell).is_some_and(|shown| shown < wave) && self.are_witnesses_gone(overview, cell, wave)
+    }
+
+    /// Whether enough processes are gone to have released the wave.
+    fn are_witnesses_gone(&self, overview: &Overview, cell: CellId, wave: Wave) -> bool {
+        let assigned = overview.assignments[cell as usize].iter().filter_map(|&node| overview.peers.get(node));
+        let is_gone = |(process, _): &&(Incarnation, _)| assigned.clone().all(|peer| peer.incarnation != *process);
+        let is_beyond_proof = |it: Candidates| it.processes.iter().filter(is_gone).count() > usize::from(it.are_paired);
+        self.candidates(overview, cell, wave).is_some_and(is_beyond_proof)
     }
 
     /// Has a runner that ran out of time start again, with more of it.
@@ -429,13 +513,10 @@ impl Seeding {
 
     /// Where enough processes are gone to have released the inherited waves, a time-out could only end in another try.
     fn patient_through(&self, overview: &Overview, cell: CellId) -> Wave {
-        let Seeding { inherited, patient, .. } = self;
-        let assigned = overview.assignments[cell as usize].iter().filter_map(|&node| overview.peers.get(node));
-        let is_gone = |(process, _): &&(Incarnation, _)| assigned.clone().all(|peer| peer.incarnation != *process);
-        let is_beyond_proof = |it: Candidates| it.processes.iter().filter(is_gone).count() > usize::from(it.are_paired);
-        let at_first =
-            if self.candidates(overview, cell, *inherited).is_some_and(is_beyond_proof) { *inherited } else { 0 };
-        patient.get(&cell).copied().unwrap_or(at_first)
+        let lacks_proof =
+            self.register.shown(cell).is_none() && self.are_witnesses_gone(overview, cell, self.inherited);
+        let at_first = if lacks_proof { self.inherited } else { 0 };
+        self.patient.get(&cell).copied().unwrap_or(at_first)
     }
 
     fn seed(&self, overview: &Overview, cell: CellId) -> Option<Seed> {

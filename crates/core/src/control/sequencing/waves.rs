@@ -18,6 +18,7 @@ use crate::program::regions::Regions;
 use crate::protocol::block::{Blobs, Block, LogCommand};
 use crate::protocol::dedup_table::Verdict;
 use crate::protocol::message::{Answer, IDLE_WAVE_US, Question};
+use crate::protocol::quarantine::Quarantine;
 use crate::types::timeout::BURST_US;
 use crate::types::{Micros, Moment, Receipt, Refusal, Wave};
 use bytes::Bytes;
@@ -141,18 +142,23 @@ impl Leader {
         let mut draft = Draft { receipt, batches: vec![], bytes: 0, log_commands, has_room: true };
         let hurried = if self.has_newest_rules() { self.take_writes(cx, &mut draft) } else { Regions::NONE };
         self.timeline.iter_mut().for_each(|it| it.on_closed(cx, receipt.wave, self.turns.has_leftovers));
+        let mut has_questions = false;
         while let Some((from, ticket, question)) = self.questions.pop() {
+            has_questions |= matches!(question, Question::Fresh { .. });
             let answers = self.answer(cx, &mut draft, question);
             self.questions.answer_after(receipt.wave, from, ticket, answers);
         }
+        self.seeding.is_stale |= self.inspector.has_news;
         let verdict = self.inspector.verdict(cx, overview!(self), &mut self.seeding, receipt.wave);
         self.mark_overrunning(cx);
         if let Some(verdict) = verdict {
             if self.inspector.voids_states && self.checkpoints.is_collecting() {
                 self.checkpoints.abandon();
             }
-            cx.warn("quarantined", format!("{}: {}", verdict.reactor, verdict.cause));
-            self.decree(&mut draft, LogCommand::Quarantine(verdict));
+            if verdict.blames_a_reactor() {
+                cx.warn("quarantined", format!("{}: {}", verdict.reactor, verdict.cause));
+            }
+            self.quarantine(&mut draft, verdict);
         }
         for quiet in take(&mut self.retention.quiet).into_values() {
             self.decree(&mut draft, LogCommand::QuietSink(quiet));
@@ -160,8 +166,14 @@ impl Leader {
         draft.log_commands.extend(self.clock.set_back(cx).map(LogCommand::SetBack));
         draft.log_commands.extend(self.checkpoints.decide_expiry(cx, receipt.wave));
         draft.log_commands.extend(self.seeding.enrol(cx, overview!(self), receipt.wave));
+        if let Some(retrial) = self.seeding.retrial(cx, receipt.wave) {
+            cx.debug("waves_retried", format!("from wave {}", retrial.from));
+            self.quarantine(&mut draft, retrial);
+        }
+        draft.log_commands.extend(self.seeding.register.log(receipt.wave));
         let offered = self.offers.take(cx, (receipt.wave, self.stamp()), &mut self.pace.backlogs);
         let bytes = draft.bytes + offered.iter().map(|(_, blob_ref)| blob_ref.len).sum::<usize>();
+        self.seeding.register.on_closed(receipt.wave, bytes > 0, has_questions);
         if bytes > 0 {
             self.heartbeats.on_write(cx);
         }
@@ -359,6 +371,18 @@ impl Leader {
         self.dedup_table.recall(entry, refusal)
     }
 
+    fn quarantine(&mut self, draft: &mut Draft, quarantine: Quarantine) {
+        let register = &mut self.seeding.register;
+        register.on_quarantine(&self.program, &quarantine);
+        let voids = |(cell, from)| register.shown(cell).is_some() && from <= self.checkpoints.started();
+        if self.checkpoints.is_collecting()
+            && quarantine.rewound(&self.program).into_iter().chain(quarantine.reruns().iter().copied()).any(voids)
+        {
+            self.checkpoints.abandon();
+        }
+        self.decree(draft, LogCommand::Quarantine(quarantine));
+    }
+
     fn decree(&mut self, draft: &mut Draft, log_command: LogCommand) {
         self.dedup_table.enact(&log_command);
         if let LogCommand::CommitSink { sink, .. } = &log_command {
@@ -371,6 +395,7 @@ impl Leader {
     pub(in crate::control) fn on_saved(&mut self, cx: &mut Context, before: Wave) {
         let saved = self.replicator.saved;
         self.questions.release(cx, self.term, saved);
+        self.seeding.register.on_saved(saved);
         let has_new_checkpoint = self.checkpoints.on_saved(cx, saved);
         self.stripes.on_saved(saved, has_new_checkpoint.then_some(&self.checkpoints.latest));
         if has_new_checkpoint {
@@ -381,8 +406,9 @@ impl Leader {
             self.review_membership(cx);
             self.sequencer.tail.forget_through(checkpoint);
         }
-        if let Some(quarantine) = self.dedup_table.pending_rewind(before).filter(|it| it.logged <= saved) {
-            self.seeding.on_rewind(overview!(self), quarantine);
+        if self.dedup_table.pending_rewind(before).is_some_and(|it| it.logged <= saved) {
+            let news = self.dedup_table.quarantines_in_force(saved).iter().filter(|it| it.logged > before);
+            news.filter(|it| it.rewinds()).for_each(|it| self.seeding.on_rewind(overview!(self), it));
             self.sequencer.shares = Outlet::new(self.checkpoints.latest.wave, true);
             self.sequencer.shares.set_last_waves(self.placement.retirements.last_waves().clone());
             self.publish(cx);
