@@ -9,7 +9,10 @@ use super::circuit::{Circuit, Owned};
 use super::facts::Facts;
 use crate::author::reactor::WITHOUT_DATES;
 use crate::{Error, Feed, Graph, RuleSet, SignalId, Sort, Value};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -148,10 +151,14 @@ impl Circuit {
     fn note_spoiled(&self, place: usize, Faults { levels, former, .. }: &mut Faults) {
         let (Owned { id, slot, .. }, graph, time) = (&self.reactors[place], &self.held.graph, self.held.time);
         let edited_ms = time.time_ms.max(time.clock_ms()).max(graph.edited_from_ms().unwrap_or(0)) + 1;
-        let times_of = |name: String| {
-            let wires = graph.dated_before().wires(*id).into_iter().filter(|wire| graph.name(wire.input) == name);
-            wires.filter(|it| it.from_ms < it.until_ms).map(|it| it.from_ms).min().unwrap_or(0)..edited_ms
-        };
+        let wired_ms = LazyCell::new(|| {
+            let mut wires = graph.dated_before().wires(*id);
+            wires.retain(|it| it.from_ms < it.until_ms);
+            // The earliest of each input is put in last.
+            wires.sort_by_key(|it| Reverse(it.from_ms));
+            FxHashMap::from_iter(wires.iter().map(|it| (graph.name(it.input), it.from_ms)))
+        });
+        let times_of = |name: String| wired_ms.get(name.as_str()).copied().unwrap_or(0)..edited_ms;
         let left = levels.extract_if(.., |name| !reads_level(graph, *id, name)).map(times_of);
         let keeps_amounts = matches!(graph.setup(*id).kind.traits.sort, Sort::Adding | Sort::Following);
         let lacks = keeps_amounts && lacks_a_level(&self.board.signals[*slot as usize].value);
