@@ -61,3 +61,13 @@ Models that had written none of it judged by reading.
 | A bill that was once circular may keep its error | Slightly loose, since a forgotten time counts as that too. It excuses no number. |
 | A late reading under a barred price | The old tests were right, and the error is a regression. It stays, since it ended wrong bills, and has a test that is expected to fail. |
 | The oracle's rule for seed 5143, and the juries' model | As strict as the promises. |
+
+## A third reading
+The engine has since been fixed for the latch, the succeeding bill, the barred price and seed 14201125, and those excuses are gone. A model that had written none of it read the checks that changed with that.
+
+| Check | Verdict |
+|---|---|
+| A late reading for a total that 0.4.0 replaced is set aside | Weaker than the test that it replaces, which wanted the value or an error |
+| `a_runner_that_has_left_a_hang_still_bears_witness` | Stricter, but fingerprints now decide it, so it may no longer test the witness |
+| A node's own `must_states_agree` | Looser: it skips each rewound wave, and not only withheld ones |
+| Unused keyed registers, unfit edits, unmapped keys, `blame.rs` and `d4700fc1` | Sound. Nothing asserts that `dated_change_refused` is still reached |

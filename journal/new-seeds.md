@@ -52,5 +52,16 @@ The [known issues](../docs/known-issues.md) list them.
 | 71000273, 71000363, 1084 | Tiny caches of pages or tiny blobs, while disks rot or nodes come and go | open, not traced |
 | 72000204, 72001154, 972001981 | Not traced | they now pass, perhaps by timing, with lags of 1.1 to 1.97 s |
 
-## Not tried
-The simulator still draws no `invoice`, `latch` or exchange of a meter.
+## 20,000 seeds for 0.5.0
+Seeds 530000000 to 530020000 ran on `deecd9f0`. **28 missed a limit on time, and 29 failed otherwise.** They have not all run again since the fixes. The table leaves out the first digits, 5300.
+
+| seeds | failure | now |
+|---|---|---|
+| 01454, 02015, 04887, 08639, 10363, 10700, 12510, 15295, 19419 | An edit is not in force. In those that were read, it was refused after fast clocks | see the known issues and `bugs` |
+| 00991, 02337, 07869, 09426, 09711, 10473 | A wave has a graph that the check does not know. The simulator had judged an unfit edit by the wrong time | the check is mended |
+| 01227, 04710, 04727, 11309, 15832 | A keyed bill is unknown, after a first price or fast clocks | the same |
+| 07788, 07830, 10654, 17461 | A node does not become whole | fixed |
+| 00512 | A group's explanation lacks a key without a mapping | fixed |
+| 01275 | A latch differs. The oracle misses an acknowledgement that is withdrawn in its own wave | open |
+| 09962 | A `stale_keys` lacks a meter | see `bugs` |
+| 13168, 13585 | An invoice has an overflow | open, not traced |

@@ -4,7 +4,7 @@ use crate::keys::metering::KeyedBill;
 use crate::keys::{Operators, Site};
 use crate::metering::piece::Piece;
 use crate::metering::prices::{Account, Price, Pricing};
-use crate::past::standard::bill::{Legacy, audit};
+use crate::past::standard::bill::Legacy;
 use crate::traits::{OfCombined, Sort, Traits};
 use crate::{ExactSum, Number, Reactor, Result, Tally, Timeline, View, Wave};
 use serde::de::DeserializeOwned;
@@ -133,12 +133,10 @@ impl<N: Number, P: Fallback<N>> Bill<N, P> {
             false => account.take_together(meters.pieces(), pricing),
         }
         Piece::of_sum::<N>(&Piece::undated(arrival, 0), undated, |piece| account.take(&piece, pricing));
-        let pull = |times, each: &mut dyn FnMut(Piece)| match old_amounts {
-            Some(old) => old.complete(facts.graph(), &pull, times, each),
-            None => pull(times, each),
-        };
-        audit(account, price, &pull);
-        account.settle(&pull, pricing);
+        match old_amounts {
+            Some(old) => account.settle(&|times, each| old.complete(facts.graph(), &pull, times, each), pricing),
+            None => account.settle(&pull, pricing),
+        }
         self.legacy.take_if(|legacy| legacy.is_spent());
     }
 }

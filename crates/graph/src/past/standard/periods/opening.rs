@@ -7,7 +7,6 @@ use super::{Growth, SoFar};
 use crate::engine::Facts;
 use crate::metering::periods::{Booked, Calendar, Periods, RecentPeriods, book};
 use crate::metering::piece::{Phase, Piece};
-use crate::past::standard::bill::unspread;
 use crate::{ExactSum, Number, Result, RuleSet, SetAside, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -87,22 +86,18 @@ impl<N: Number> Opening<N> {
             // Rule set four took the undated amounts that nobody had kept for balances.
             self.balances.clear();
         }
-        let (graph, mut dropped) = (facts.graph(), Vec::new());
-        let traced_ms = graph.untraced_meters_ms().unwrap_or(0);
-        // Rule set four trusts a mending edit to say that no meter is missing.
-        let trusted_ms = if graph.rule_set() >= RuleSet::Five { traced_ms } else { 0 };
+        let mut dropped = Vec::new();
         if facts.arrival().wave == upgrade.wave {
-            self.learn(pieces, self.first_ms, traced_ms - trusted_ms, periods, calendar)?;
-            self.keep_surplus(pieces, trusted_ms, facts, periods, calendar)?;
-        } else if let Some(from_ms) = graph.mends_from_ms().filter(|_| facts.is_edit_wave()) {
-            let told_ms = graph.described_from_ms(facts.reactor()).unwrap_or(from_ms.max(trusted_ms));
-            self.learn(pieces, self.first_ms.max(told_ms), 0, periods, calendar)?;
+            let traced_ms = upgrade.edited_ms.max(facts.graph().unrecorded_until_ms());
+            self.learn(pieces, self.first_ms, traced_ms.unwrap_or(0), periods, calendar)?;
+        } else if let Some(from_ms) = facts.graph().mends_from_ms().filter(|_| facts.is_edit_wave()) {
+            self.learn(pieces, self.first_ms.max(from_ms), 0, periods, calendar)?;
             dropped.extend(self.balances.extract_if(.., |_, it| it.start_ms >= from_ms).map(|(_, balance)| balance));
         }
         if !self.balances.is_empty() {
             let changed = by_period(pieces.iter(), periods, calendar)?
                 .into_iter()
-                .filter(|(_, it)| it.amount != N::Sum::default() && it.start_ms >= trusted_ms);
+                .filter(|(_, it)| it.amount != N::Sum::default());
             dropped.extend(changed.filter_map(|(end_ms, _)| self.balances.remove(&end_ms)));
         }
         dropped.iter().try_for_each(|balance| add(periods, calendar, balance.start_ms, &balance.amount, true))
@@ -118,7 +113,7 @@ impl<N: Number> Opening<N> {
         periods: &impl Periods<N>,
         calendar: &Calendar,
     ) -> Result<()> {
-        let whole_ms = whole_from(pieces, from_ms);
+        let whole_ms = pieces.iter().filter(|it| it.is_unknown()).map(|it| it.to_ms).fold(from_ms, u64::max);
         let restated = pieces.iter().filter(|piece| piece.phase == Phase::Restated && piece.to_ms > whole_ms);
         let (mut right, mut balances) = (by_period(restated, periods, calendar)?, periods.amounts());
         balances.retain(|end_ms, old| {
@@ -133,39 +128,6 @@ impl<N: Number> Opening<N> {
             .extend(balances.into_iter().filter(|(_, it)| it.start_ms >= whole_ms && it.amount != N::Sum::default()));
         Ok(())
     }
-
-    /// Before `traced_ms`, a balance may have amounts of which no fact is left. So only that part of it is to be dropped
-    /// which comes of booking rises at their ends. A bill of rises has no such part, and tells itself where it has more.
-    fn keep_surplus(
-        &mut self,
-        pieces: &[Piece],
-        traced_ms: u64,
-        facts: Facts,
-        periods: &impl Periods<N>,
-        calendar: &Calendar,
-    ) -> Result<()> {
-        let (graph, id, untraced) = (facts.graph(), facts.reactor(), whole_from(pieces, self.first_ms)..traced_ms);
-        let rises = || pieces.iter().filter(|it| it.phase == Phase::Restated && it.is_rise);
-        let is_billed = || graph.has_on_the_way(id, |it| graph.read_over_time(it).next().is_some());
-        if untraced.is_empty() || (rises().next().is_some() && is_billed()) {
-            return Ok(());
-        }
-        self.balances.retain(|_, balance| balance.start_ms >= traced_ms);
-        // A quotient's pieces are no whole rises.
-        if !graph.has_on_the_way(id, |it| graph.divides(it)) {
-            let mut moved = Vec::from_iter(rises().map(|it| it.clone().undone()));
-            rises().for_each(|rise| unspread::<N>(rise.clone(), |piece| moved.push(piece)));
-            let moved = by_period(moved.iter(), periods, calendar)?.into_iter();
-            self.balances
-                .extend(moved.filter(|(_, it)| untraced.contains(&it.start_ms) && it.amount != N::Sum::default()));
-        }
-        Ok(())
-    }
-}
-
-/// From when all amounts have been restated.
-fn whole_from(pieces: &[Piece], from_ms: u64) -> u64 {
-    pieces.iter().filter(|it| it.is_unknown()).map(|it| it.to_ms).fold(from_ms, u64::max)
 }
 
 fn by_period<'a, N: Number>(
