@@ -12,6 +12,4 @@ Sums of floats would need less room, but their product is not the sum of the rou
 **Cost.** Up to 8,192 amounts, about 1 MB, for each part of such a bill. Keys beyond that are as before. While a part has room, amounts that take a later price leave the fast path.
 A reader that takes each amount may hold an expired one for final, so with it only a first price counts, and no correction.
 
-**Still open.** Seed 530004710 has another cause. Clocks that were ahead expire amounts, and once they are mended a plain price for that time is let in. Judging it by wave time would set live prices aside for as long as the clocks had been ahead.
-
 **Tests.** `keys::first_prices`, `keys::late::expired_amounts_take_a_first_price_of_floats` and `edited::unknowns::a_first_price_is_corrected_after_its_amounts_have_expired`.

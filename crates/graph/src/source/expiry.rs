@@ -1,9 +1,11 @@
 //! Keeps a price or a mapping from changing for a time whose amounts have expired, which nobody could work out again.
 
+use super::Rules;
 use super::logbook::{Intake, Logbook};
+use crate::RuleSet;
 use crate::store::Datum;
 
-const DAY_MS: u64 = 86_400_000;
+pub(super) const DAY_MS: u64 = 86_400_000;
 
 /// When the amounts of a key space expire.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +36,36 @@ impl Logbook {
         }
     }
 
+    /// Of a plain price, until when amounts had expired by the clocks of the last wave. It has no keys with horizons of
+    /// their own, and version 4 has fixed the fields, so that table holds it.
+    fn noted_expiry_ms(&self) -> Option<u64> {
+        self.unusual.as_ref()?.later_horizons.get(0)
+    }
+
+    /// What that should be now. `None` while none of its amounts can have expired.
+    fn expiry_ms(&self, rules: &Rules, clock_ms: u64) -> Option<u64> {
+        let Expiry { retain_ms, .. } = rules.expiry.filter(|_| rules.rule_set >= RuleSet::Five)?;
+        let first_ms = self.unusual.as_ref()?.first_horizon_ms?;
+        Some(expired_until_ms(clock_ms, retain_ms)).filter(|&until_ms| first_ms < until_ms)
+    }
+
+    pub(super) fn has_followed_clocks(&self, rules: &Rules, clock_ms: u64) -> bool {
+        self.has_noted_horizon() && self.noted_expiry_ms() == self.expiry_ms(rules, clock_ms)
+    }
+
+    /// For a plain price's first wave of each day. Amounts stay expired when the clocks go back, but those that are
+    /// dated from now on are new.
+    pub(super) fn follow_clocks(&mut self, intake: &mut Intake) {
+        self.note_horizon(intake);
+        let (before_ms, now_ms) = (self.noted_expiry_ms(), self.expiry_ms(&intake.rules, intake.clock_ms));
+        let unusual = self.unusual();
+        if let Some(before_ms) = before_ms.filter(|_| now_ms < before_ms) {
+            unusual.forgotten_before_ms = unusual.forgotten_before_ms.max(before_ms.min(intake.clock_ms));
+            unusual.later_horizons.remove(0);
+        }
+        now_ms.into_iter().for_each(|now_ms| _ = unusual.later_horizons.insert(0, now_ms));
+    }
+
     pub(super) fn could_change_expired(&mut self, reading: &Datum, intake: &Intake) -> bool {
         let Some(expiry) = intake.rules.expiry else { return false };
         let (&Datum { key, time_ms, .. }, until_ms) = (reading, expired_until_ms(intake.clock_ms, expiry.retain_ms));
@@ -58,6 +90,6 @@ impl Logbook {
         if is_by_key && series.dated.head(key).end_ms() == 0 && !series.has_undated_of(key) {
             unusual.later_horizons.insert(key, intake.clock_ms.saturating_sub(retain_ms));
         }
-        Some(unusual.later_horizons.get(key).unwrap_or(first_ms))
+        Some(unusual.later_horizons.get(key).filter(|_| is_by_key).unwrap_or(first_ms))
     }
 }

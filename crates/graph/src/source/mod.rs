@@ -53,8 +53,11 @@ pub(crate) struct Sources {
     dates: DateTable,
     /// When each source with held facts has the first due, with its slot.
     due: BTreeSet<(u64, u32)>,
-    /// The slots that have yet to [note](Logbook::note_horizon) their first horizon.
+    /// The slots that have yet to [follow the clocks](Logbook::follow_clocks).
     unnoted: Vec<u32>,
+    /// Those that do so on each day, and the end of the last such day.
+    daily: Vec<u32>,
+    day_end_ms: u64,
     /// The slots whose logbooks this wave has written to.
     opened: Vec<u32>,
     /// Those of them that have [crowds](crowds).
@@ -77,6 +80,7 @@ impl Sources {
     /// Adds a new source as the next slot. One that is not read only judges facts, and takes no undated updates.
     pub fn push(&mut self, setup: &SourceSetup, rules: Rules, is_read: bool) {
         self.unnoted.extend(rules.expiry.map(|_| self.merged.len() as u32));
+        self.daily.extend(rules.expiry.filter(|_| rules.rule_set >= RuleSet::Five).map(|_| self.merged.len() as u32));
         self.merged.push(if is_read { Merged::new(setup) } else { Merged::default() });
         self.details.push(Details { book: None, rules, has_events: setup.merge == Merge::Sum, is_opened: false });
     }
@@ -95,21 +99,21 @@ impl Sources {
         (self.wave, self.time, self.stamp) = (wave, time, dates::stamp(None, time.time_ms));
     }
 
-    /// The time of the clocks at which the first held fact is due.
-    pub fn due_ms(&self) -> Option<u64> {
-        self.due.first().map(|&(due_ms, _)| due_ms)
-    }
-
     /// Lets in one source's held facts whose time has come, and gives its slot.
     pub fn release(&mut self, changes: &mut Vec<Change<Value>>) -> Option<u32> {
+        let clock_ms = self.time.clock_ms();
+        let day_end_ms = (clock_ms + 1).next_multiple_of(expiry::DAY_MS);
+        if std::mem::replace(&mut self.day_end_ms, day_end_ms) != day_end_ms {
+            self.unnoted.extend(&self.daily);
+        }
         while let Some(slot) = self.unnoted.pop() {
-            if !self.book(slot).is_some_and(Logbook::has_noted_horizon) {
-                self.judge(slot, changes, |book, intake| book.note_horizon(intake));
+            let rules = &self.details[slot as usize].rules;
+            if !self.book(slot).is_some_and(|book| book.has_followed_clocks(rules, clock_ms)) {
+                self.judge(slot, changes, Logbook::follow_clocks);
                 return Some(slot);
             }
         }
-        self.due_ms().filter(|&due_ms| due_ms <= self.time.clock_ms())?;
-        let (_, slot) = *self.due.first()?;
+        let (_, slot) = *self.due.first().filter(|&&(due_ms, _)| due_ms <= clock_ms)?;
         self.judge(slot, changes, Logbook::release);
         Some(slot)
     }

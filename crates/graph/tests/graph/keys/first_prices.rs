@@ -77,11 +77,12 @@ fn the_first_price_of_any_number_of_expired_amounts_can_be_corrected() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn no_price_is_let_in_for_amounts_that_fast_clocks_have_expired() {
     let (mut rig, ahead_ms) = (rig(5, "int"), THEN + 20 * DAY);
     rig.write("spot", 0, 3, Some(THEN)).series("use", 0, THEN, HOUR, &[1, 1]).wave(THEN + DAY);
     rig.write("use", 0, 1, Some(ahead_ms)).wave(ahead_ms);
     let mended = wavefront_graph::WaveTime::from(ahead_ms).then(ahead_ms + 1, THEN + 2 * DAY);
-    assert!(rig.write("spot", 0, 4, Some(THEN)).wave(mended).json("by_spot")["0"].is_number(), "an open bug");
+    assert_eq!(rig.write("spot", 0, 4, Some(THEN)).wave(mended).json("by_spot")["0"], 9);
+    let later = mended.then(ahead_ms + 2, THEN + 2 * DAY + 1);
+    assert_eq!(rig.write("spot", 0, 5, Some(THEN + 2 * DAY)).wave(later).json("by_spot")["0"], 11);
 }
