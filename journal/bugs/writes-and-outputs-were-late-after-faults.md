@@ -18,6 +18,8 @@
 - **H. History is lost while members keep restarting (open).** The leader gives it up only once all have answered one search, and a sink waits until then.
   Scenario: `history-lost-while-nodes-flap`.
 - **I. A leader loses its quorum of voters while restarted nodes are up (open).** It saved nothing for 1.8 s, until an election let those count. Scenario: `quorum-needs-restarted-nodes`.
+  Resigning after 300 ms where the disks are known to fail mended only one of five failing seeds in 100, and was not kept. In three others, a bid had four promises of five, and waited for over a second for the node whose disk had just failed.
+  One of the four had probably missed its probe. To end such a bid early, and probe again, has not been tried.
 - **J. A cell with a user's kind waits for a newcomer that replays slowly (open).** Its outputs need a twin, which must replay from the last checkpoint. Sweeps found it in five seeds, all with a reactor that takes 20 time-outs on a new node.
   A single node waited for its first twin as soon as that was a member, which took no fault: `first-twin-replays-slowly` failed in 398 of 400 seeds.
   It now [goes on alone](../two-of-three.md#the-rules) until the twin is level. The wait after lost runners is open.
