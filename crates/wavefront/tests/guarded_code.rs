@@ -388,8 +388,9 @@ fn a_reactor_whose_keys_together_take_an_hour_can_be_removed() {
 
 fn an_edit_withholds_no_waves_from_other_signals() {
     let reactor = |name, kind| json!({"name": name, "kind": kind, "inputs": ["in"]});
-    let mut cluster = start(1, json!([reactor("bad", "touchy"), reactor("total", "total")]));
+    let mut cluster = start(1, json!([reactor("bad", "fickle"), reactor("total", "total")]));
     let wave = cluster.node(0).write(1, "in", -1);
+    assert_eq!(cluster.node(0).call("GET", "/v1/read?signals=bad", "").0, 200);
     cluster.kill(0);
     cluster.restart(0).unwrap();
     let node = cluster.node(0);
