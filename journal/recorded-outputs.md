@@ -47,6 +47,8 @@ The simulator, five nodes, a chain of three reactors beside one of a user's kind
 - To tell a hang from a slow replay after a restart, we first asked whether the cell had stood still for 450 ms at the end of the log. That missed three seeds of four. Now the first try has the usual time-out.
 
 ## What is left
+- Sound reactors now lose the waves that a sibling in their cell no longer computes, even if a third copy could bear them out (`record/two_differing_copies_withhold_sound_siblings`, found by a model tester).
+  We had the leader wait for every assigned copy, and let any juror's ballot name the reactor. The script still showed it in 4 of 12 clusters, against 2 of 6, so that was dropped. The verdict probably comes before the third node has rejoined.
 - On three nodes, one copy that matches the log is still not enough. It has no twin for the next wave, as the outvoted copy cannot reach its state.
 - A quarantine that withholds waves for a hang, or for a difference that a sound copy has outlived, voids the cell's fingerprints but spares its other reactors. A second faulty reactor could change then.
 - `history_gone` does not tell withheld waves from expired ones. The nodes' logs do.
