@@ -27,8 +27,8 @@ pub(crate) fn write(merged: &mut Merged, dates: &mut Dates, book: Option<&mut Lo
 
 /// Applies the changes that the logbook has just made.
 pub(super) fn follow(merged: &mut Merged, dates: &mut Dates, book: &mut Logbook, changes: &[Change<Value>]) {
-    for &Change { key, at_ms, ref old, ref new, .. } in changes {
-        merged.update_count += u32::from(old.is_none());
+    for &Change { key, at_ms, ref old, ref new, is_paired, .. } in changes {
+        merged.update_count += u32::from(old.is_none() && !is_paired);
         match new {
             Some(new) if merged.merge == Some(Merge::Sum) => merged.apply(key, new),
             Some(new) => offer(merged, dates, book, (key, stamp(at_ms, 0), new)),
