@@ -1,10 +1,8 @@
 //! How the leader's reading of the clocks reaches the next leader: each node keeps it from the heartbeats.
 
 use crate::context::Context;
-use crate::protocol::block::{Block, LogCommand};
 use crate::protocol::message::ClockReading;
 use crate::types::Micros;
-use serde::{Deserialize, Serialize};
 
 /// Clocks that are this close agree, and a correction up to this size is no jump.
 pub const STEP_MS_MAX: u64 = 1000;
@@ -24,27 +22,13 @@ impl ClockReading {
     }
 }
 
-/// Where the clocks will be if it was wrong to set them back. Wave time runs slowly, and so does not tell.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct SetBack {
-    pub by_ms: i64,
-    /// It happened while all nodes were down, so the length of that outage is to be added, and nobody knows it.
-    pub is_unseen: bool,
-}
-
-impl Block {
-    pub fn set_back(&self) -> Option<SetBack> {
-        self.log_commands.iter().find_map(|it| if let LogCommand::SetBack(it) = *it { Some(it) } else { None })
-    }
-}
-
 #[derive(Default)]
 pub struct Timekeeper {
     kept: Option<ClockReading>,
     sunk_us: Micros,
     /// Wave time less the clocks, as the leader last told.
     pub ahead_ms: i64,
-    /// The time from which the clocks were set back, less the steady clock. Version 4 logs no [`SetBack`].
+    /// The time from which the clocks were set back, less the steady clock. Version 4 logs no `SetBack`.
     pub former_ms: Option<i64>,
 }
 

@@ -12,6 +12,20 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wavefront_graph::{Clocks, WaveTime};
 
+/// Where the clocks will be if it was wrong to set them back. Wave time runs slowly, and so does not tell.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SetBack {
+    pub by_ms: i64,
+    /// It happened while all nodes were down, so the length of that outage is to be added, and nobody knows it.
+    pub is_unseen: bool,
+}
+
+impl Block {
+    pub fn set_back(&self) -> Option<SetBack> {
+        self.log_commands.iter().find_map(|it| if let LogCommand::SetBack(it) = *it { Some(it) } else { None })
+    }
+}
+
 /// One wave. `(wave, origin)` names it, and with it all blocks before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Block {
@@ -87,7 +101,7 @@ pub enum LogCommand {
     /// The members that were drained while they were away, so that nobody waits for them. From version 5 on.
     Forsake(std::collections::BTreeSet<crate::types::NodeId>),
     /// In each block whose time is ahead of clocks that may yet be mended. From version 5 on.
-    SetBack(crate::log::time::SetBack),
+    SetBack(SetBack),
     /// From version 5 on.
     Outputs(Fingerprints),
 }

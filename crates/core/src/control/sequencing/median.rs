@@ -7,7 +7,8 @@
 use super::poll::{Poll, STEP_MS};
 use crate::context::Context;
 use crate::log::election::campaign::Clocks;
-use crate::log::time::{SetBack, slew_ms_max};
+use crate::log::time::slew_ms_max;
+use crate::protocol::block::SetBack;
 use crate::protocol::message::ClockReading;
 use crate::types::roster::Roster;
 use crate::types::{Micros, Wave};

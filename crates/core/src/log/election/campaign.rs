@@ -135,7 +135,7 @@ pub struct Clocks {
     /// The time from which this node saw them set back.
     pub former_ms: Option<i64>,
     /// What the log's last block tells of that.
-    pub set_back: crate::log::time::SetBack,
+    pub set_back: crate::protocol::block::SetBack,
 }
 
 impl Clocks {
