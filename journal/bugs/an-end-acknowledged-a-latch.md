@@ -1,6 +1,6 @@
 # A reading that got an end acknowledged a latch
 
-**Found by** the simulator (seeds 866 and 530001275). The oracle had been changed to accept it, and a second reader called that an excuse.
+**Found by** the simulator (seed 866). The oracle had been changed to accept it, and a second reader called that an excuse.
 
 **How it showed.** An acknowledgement came before an alarm or in its wave, and so did not count. It was sent again with `until_ms`, and the latch went off.
 
