@@ -63,5 +63,5 @@ Seeds 530000000 to 530020000 ran on `deecd9f0`. **28 missed a limit on time, and
 | 07788, 07830, 10654, 17461 | A node does not become whole | fixed |
 | 00512 | A group's explanation lacks a key without a mapping | fixed |
 | 01275 | A latch differs. The oracle misses an acknowledgement that is withdrawn in its own wave | open |
-| 09962 | A `stale_keys` lacks a meter | open, not traced |
+| 09962 | A `stale_keys` differs. The oracle lacks a rule for withdrawals | open |
 | 13168, 13585 | An invoice has an overflow | open, not traced |

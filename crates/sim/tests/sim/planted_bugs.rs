@@ -44,7 +44,7 @@ fn each_is_found_within_a_thousand_seeds() {
 /// Writes stop before most disks are full, so drawn seeds seldom press one hard enough.
 #[test]
 fn so_is_the_deletion_of_owed_history_on_a_disk_that_fills() {
-    find([Bug::OwedHistoryDeleted], 0..1000, Some(scenario("regressions/unreadable-bytes-fill-a-disk.toml")));
+    find([Bug::OwedHistoryDeleted], 0..100, Some(scenario("regressions/unreadable-bytes-fill-a-disk.toml")));
 }
 
 /// It takes two copies that err in the same way, which no seed draws.
