@@ -1,4 +1,4 @@
-# NEM12's gaps withdrew too little or too much
+# NEM12's gaps withdrew too little or too much (open in part)
 
 **Found by** a model tester.
 
@@ -8,11 +8,9 @@
 
 **Fix.** Such a source gets a withdrawal for each quarter hour, for which `remember` is sized. The import then reads its series, and withdraws what still begins within a gap. A gap spares the times for which the same file has values of another serial number or of its own revision.
 
-**The other order.** An older file in intervals of 5 minutes still counted 192 of 288 if it was imported after the gap. Withdrawals in steps of 5 minutes were tried, and made a source forget 774 good rows (`import/nem12_withdrawals_use_up_memory`).
-A withdrawal with an end cannot keep shorter intervals out, since withdrawing an interval is what lets those count again.
-So an import notes each meter's last 2,800 gaps in a shared writer. A later import with such intervals reads the note, and withdraws what it has put within them.
-It skips a gap whose quarter hours all have readings again, since the source may have been removed and added anew. Gaps that 0.4.0 withdrew have no note.
+**Left.** An older file in intervals of 5 minutes that is imported after the gap. Withdrawals in steps of 5 minutes were tried, and made a source forget 774 good rows (`import/nem12_withdrawals_use_up_memory`).
+A withdrawal with an end cannot keep shorter intervals out, since withdrawing an interval is what lets those count again. It would take a new kind of fact.
 
-**Cost.** Twice the withdrawals for half hours, and the token must let it read the source. A writer's name for each meter with gaps, and a look at it for each meter in steps of 5 minutes. The shorter intervals count until the import ends.
+**Cost.** Twice the withdrawals for half hours, and the token must let it read the source.
 
-**Tests.** `import/misread_tests.rs`, and `import/nem12_gap_leaves_shorter_intervals`, also with `--five-reversed`.
+**Tests.** `import/misread_tests.rs`, and `import/nem12_gap_leaves_shorter_intervals`, which is expected to fail with `--five-reversed`.

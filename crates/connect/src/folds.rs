@@ -3,7 +3,6 @@
 //! A broker repeats messages in their order and only on a new connection, which begins with no meter known. So a repeat
 //! gets the answer of its first delivery, or none.
 
-use crate::guesses::Guessed;
 use crate::moment::Moment;
 use crate::recent::Recent;
 use std::collections::HashMap;
@@ -17,8 +16,6 @@ const METERS_MAX: usize = 1 << 20;
 pub struct Folds {
     paces: Recent<Pace, METERS_MAX>,
     belied: HashMap<u64, RangeInclusive<u64>>,
-    has_guessed: bool,
-    pub guessed: Guessed,
 }
 
 /// Of one meter's local times so far.
@@ -61,19 +58,9 @@ impl Folds {
         let (at_ms, is_guess) = pace.choose(moment, sent_ms)?;
         let from_ms = pace.guess.map_or(at_ms, |guess| guess.from_ms);
         pace.guess = is_guess.then_some(Guess { from_ms, is_second_hour: at_ms == moment.last_ms });
-        self.has_guessed |= is_guess;
         pace.delays = Some(Delays::with(pace.delays, at_ms, sent_ms));
         pace.note(at_ms);
         Some(at_ms)
-    }
-
-    pub fn has_guessed(&self) -> bool {
-        self.has_guessed
-    }
-
-    /// The time from which a later one could still belie a meter's times.
-    pub fn guessed_from_ms(&mut self, meter: u64) -> Option<u64> {
-        self.paces.entry(meter).guess.map(|guess| guess.from_ms)
     }
 
     /// By meter, the times that it has given and that later ones have put in doubt, since the last call.
@@ -203,7 +190,7 @@ mod tests {
         assert_none_misdated(&[&all[..16], &all[12..]].concat(), hourly);
     }
 
-    /// An open bug. They are taken back only in the hour after. Until then, its messages are those of a meter that skips nothing.
+    /// An open bug. Until the hour after, its messages are those of a meter that skips nothing.
     #[test]
     #[should_panic = "misdated"]
     fn a_backlog_that_skips_the_first_hour_is_not_misdated() {

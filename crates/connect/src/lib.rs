@@ -12,7 +12,6 @@ mod change;
 mod config;
 mod feed;
 mod folds;
-mod guesses;
 mod ingest;
 #[cfg(feature = "kafka")]
 mod kafka;

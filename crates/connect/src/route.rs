@@ -36,7 +36,7 @@ pub struct Route {
     until: Option<String>,
     interval_ms: Option<NonZeroU64>,
     #[serde(default, deserialize_with = "zone")]
-    pub time_zone: Option<TimeZone>,
+    time_zone: Option<TimeZone>,
     revision: Option<String>,
     #[serde(default)]
     pub at_least_once: bool,

@@ -3,12 +3,12 @@
 use crate::body::{Payload, only_looks_whole, unquoted};
 use crate::catalog::Catalog;
 use crate::folds::Folds;
-use crate::guesses;
 use crate::message::Message;
 use crate::route::Route;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
+use std::collections::HashSet;
 use wavefront_graph::{Merge, Update, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -28,7 +28,7 @@ pub struct Rows {
 }
 
 /// One reading of a message, which becomes an update if the graph has a source that takes it.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Row {
     /// Which `[[in]]` has read it.
     pub route: usize,
@@ -53,11 +53,9 @@ pub struct Date {
 }
 
 /// A value before its source's type is known.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub enum Untyped {
     Null,
-    /// Withdraws a reading of an earlier message, whose time has come into doubt.
-    TakenBack,
     Whole(i64),
     /// JSON, and its form in [`Payload::exact`] if that differs.
     Other(String, Option<String>),
@@ -79,13 +77,31 @@ impl Rows {
                 Err(cause) => read.causes.push(cause),
             });
         }
-        let belied = folds.take_belied();
-        let Some(room) = MESSAGE_BYTES_MAX.checked_sub(read.rows.iter().map(Row::bytes_without_end).sum()) else {
+        read.take_back_guesses(message, folds);
+        if read.rows.iter().map(Row::bytes_without_end).sum::<usize>() > MESSAGE_BYTES_MAX {
             return refused(format!("its {} readings are too much for one batch: split it", read.rows.len()));
-        };
-        guesses::take_back(&mut read, message, &belied, &mut folds.guessed, room / UPDATE_BYTES);
-        guesses::keep(read.rows.iter().filter(|row| routes[row.route].time_zone.is_some()), message, folds);
+        }
         read
+    }
+
+    /// Leaves the times open that were guessed from a spacing which the message has then belied.
+    fn take_back_guesses(&mut self, message: &Message, folds: &mut Folds) {
+        let (belied, mut seen) = (folds.take_belied(), HashSet::new());
+        for row in self.rows.iter_mut().take_while(|_| !belied.is_empty()) {
+            let stream = stream(message, row.route, &row.source, row.key);
+            let Some((times, date)) = belied.get(&stream).zip(row.date.as_mut()) else { continue };
+            let is_first = seen.insert(stream);
+            if is_first && date.at_ms.is_none_or(|at_ms| at_ms > *times.start()) {
+                let cause = anyhow!(
+                    "its meter has skipped or resent the hour that the clocks showed twice, so its earlier readings \
+                     of that hour may be dated an hour off"
+                );
+                self.causes.push(numbered(row.number, cause));
+            }
+            if date.at_ms.is_some_and(|at_ms| times.contains(&at_ms)) {
+                (date.at_ms, date.until_ms) = (None, None);
+            }
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -132,10 +148,6 @@ impl Row {
                 .check_interval(at_ms..until_ms)
                 .map_err(|cause| anyhow!("{cause}: give its [[in]] only a `time`"))?;
         }
-        ensure!(
-            merge != Merge::Sum || !matches!(self.value, Untyped::TakenBack),
-            "an event cannot be withdrawn, so it still counts, and must not be sent again"
-        );
         let json = self.value.json(&source.value_type)?;
         let value = if json.is_null() && at_ms.is_some() && merge != Merge::Sum {
             None
@@ -161,9 +173,9 @@ impl Untyped {
         }
     }
 
-    pub fn json(&self, value_type: &str) -> serde_json::Result<Json> {
+    fn json(&self, value_type: &str) -> serde_json::Result<Json> {
         match self {
-            Self::Null | Self::TakenBack => Ok(Json::Null),
+            Self::Null => Ok(Json::Null),
             Self::Whole(whole) => Ok((*whole).into()),
             Self::Other(_, Some(exact)) if matches!(value_type, "int" | "bool") => serde_json::from_str(exact),
             Self::Other(text, _) => serde_json::from_str(text),
