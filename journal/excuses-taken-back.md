@@ -73,7 +73,7 @@ The engine has since been fixed for the latch, the succeeding bill, the barred p
 | Unused keyed registers, unfit edits, unmapped keys, `blame.rs` and `d4700fc1` | Sound. Nothing asserts that `dated_change_refused` is still reached |
 
 Later fixes shifted the seeds' timing, and one check became more lenient for that. Nobody else has read that change.
-`.ci/determinism` expects seeds 976 and 1008 to reach open bugs, as it does 459. No fix was built for either. In 976 all nodes lose power during a hang, and the election, a new time-out and the save of the fingerprints take over 2 s. In 1008 an explanation misses a change in an edit's wave.
+`.ci/determinism` expects seeds 121, 976 and 1008 to reach open bugs, as it does 459. No fix was built for those three. In 121 a sink is late while two of five nodes are away. In 976 all nodes lose power during a hang, and the election, a new time-out and the save of the fingerprints take over 2 s. In 1008 an explanation misses a change in an edit's wave.
 
 `tried/edits-under-set-back-clocks.patch` mends seed 459 by giving the edit a later date, and lets the oracles judge windows and ages. It is not applied:
 its oracle takes that date from the engine, and `edited::forgotten` still expects the refusal.
