@@ -136,11 +136,12 @@ impl Seeding {
 
     /// Whether compared cells are to have two runners at least.
     pub fn wants_pairs(&self, cx: &Context, overview: &Overview) -> bool {
-        self.has_room_for_pairs(cx, overview) && !self.is_lone
+        self.enrolment.is_some() && Self::has_room_for_pairs(cx, overview) && !self.is_lone
     }
 
-    fn has_room_for_pairs(&self, cx: &Context, overview: &Overview) -> bool {
-        self.enrolment.is_some() && cx.settings.runners > 1 && overview.membership.cluster_size() > 1
+    /// It goes by the cluster alone, since an edit may bring the first compared cell.
+    fn has_room_for_pairs(cx: &Context, overview: &Overview) -> bool {
+        cx.settings.runners > 1 && overview.membership.cluster_size() > 1
     }
 
     /// A runner that was alone goes on so until its twin is level, since that may take long to start.
@@ -153,7 +154,7 @@ impl Seeding {
             lags_us.sort_unstable();
             lags_us.get(AGREEING - 1).is_some_and(|&lag_us| lag_us <= lags_us[0] + cx.allow(LAG))
         };
-        self.is_lone = !self.has_room_for_pairs(cx, overview) || (self.is_lone && !self.compared.iter().all(is_level));
+        self.is_lone = !Self::has_room_for_pairs(cx, overview) || (self.is_lone && !self.compared.iter().all(is_level));
     }
 
     /// Runners go on alone only once the log says that they may.
