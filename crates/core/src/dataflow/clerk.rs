@@ -56,10 +56,20 @@ impl Clerk {
         }
     }
 
+    fn since(&self, cluster_state: &ClusterState) -> Wave {
+        cluster_state.view.juries.get(&self.released.cell).map_or(0, |jury| jury.since)
+    }
+
+    /// The last wave of a job that begins with `first`. A hang loses all waves of its job, so one that an earlier jury
+    /// left unfinished runs alone.
+    pub fn job_end(&self, cluster_state: &ClusterState, first: Wave) -> Wave {
+        let recorded = cluster_state.recorded(self.released.cell).unwrap_or(self.recorded);
+        if first < self.since(cluster_state) { recorded.max(first) } else { Wave::MAX }
+    }
+
     /// For the next wave. Only the outputs of an earlier jury can be others than this one's.
     pub fn precedent(&self, cluster_state: &ClusterState) -> Precedent {
-        let (cell, wave) = (self.released.cell, self.released.last() + 1);
-        let since = cluster_state.view.juries.get(&cell).map_or(0, |jury| jury.since);
+        let (cell, wave, since) = (self.released.cell, self.released.last() + 1, self.since(cluster_state));
         let is_news = cluster_state.recorded.as_ref().is_some_and(|it| it.saved >= since);
         match self.logged.as_ref().filter(|(saved, _)| *saved >= since) {
             _ if wave >= since => Precedent::None,

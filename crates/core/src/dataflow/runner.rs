@@ -500,6 +500,7 @@ impl CellRunner {
         let count = if is_live && self.costs.turnaround_us > 0 { count } else { count.min(usize::from(is_live)) };
         // The longer time-out is for a whole job, and later waves must not have it.
         let stop = if self.taken < self.patient_through { self.patient_through } else { Wave::MAX };
+        let stop = self.twins.clerk.iter().map(|it| it.job_end(cluster_state, self.taken + 1)).fold(stop, Wave::min);
         let count = self.orders.stop().min(stop).saturating_sub(self.taken).min(count as Wave) as usize;
         let stretch @ Stretch { waves: count, .. } = self.costs.stretch((0..count).map(|place| self.is_fed(place)));
         let (snapshots, scans) = (self.snapshots.wanted(), self.orders.due(self.taken + count as Wave));
