@@ -4,7 +4,7 @@ use super::collection::Runners;
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::control::Leader;
-use crate::control::runners::quarantine;
+use crate::control::runners::quarantine::must_states_agree;
 use crate::program::plan::CellId;
 use crate::protocol::message::{LeaderMessage, Message, Saving};
 use crate::protocol::state::{Found, Top};
@@ -40,7 +40,8 @@ impl Leader {
             }
             Saving::State { .. } | Saving::Needs(_) | Saving::Stripes(_) | Saving::Advanced => None,
         };
-        let evidence = evidence.filter(|_| quarantine::must_states_agree(&self.dedup_table.quarantines, base, wave));
+        let may_be_kept = self.checkpoints.collection(wave).is_some() || self.checkpoints.collected() == wave;
+        let evidence = evidence.filter(|_| must_states_agree(&self.dedup_table.quarantines, base, wave, may_be_kept));
         if evidence.is_some_and(|(hash, root)| self.inspector.on_state(cx, &self.program, (cell, wave), hash, root)) {
             let twins = &self.placement.assignments[cell as usize];
             twins.iter().for_each(|&twin| self.send(cx, twin, LeaderMessage::WantRoot(cell, wave)));

@@ -52,10 +52,11 @@ pub fn last_disagreement(quarantines: &[Quarantine]) -> Wave {
     quarantines.iter().filter(|quarantine| !quarantine.rewinds()).map(|quarantine| quarantine.from).max().unwrap_or(0)
 }
 
-/// For the state after `wave` of a runner that started from `base`. A wave may be run without its quarantine, and with it.
-pub fn must_states_agree(quarantines: &[Quarantine], base: Wave, wave: Wave) -> bool {
-    let rewinds = |it: &Quarantine| (it.from..it.logged).contains(&wave);
-    base >= last_disagreement(quarantines) && !quarantines.iter().any(rewinds)
+/// For the state after `wave` of a runner that started from `base`. A wave may be run without its quarantine, and with
+/// it. Its checkpoint is then given up, so a state that `may_be_kept` has no such excuse.
+pub fn must_states_agree(quarantines: &[Quarantine], base: Wave, wave: Wave, may_be_kept: bool) -> bool {
+    let runs_twice = |it: &Quarantine| (it.is_withheld() || !may_be_kept) && (it.from..it.logged).contains(&wave);
+    base >= last_disagreement(quarantines) && !quarantines.iter().any(runs_twice)
 }
 
 impl Inspector {
@@ -384,5 +385,17 @@ impl Inspector {
             && assignments.iter().any(|&node| overview.peers.runner(node, cell).is_some_and(|it| it.is_paired));
         let is_five = Version::of(overview.program.graph()) >= Version::FIVE;
         rules::is_unseen(unknown, seconders, is_paired, is_five) || planted!(cx, EarlierRunnersForgotten)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_state_that_may_enter_a_checkpoint_is_compared_though_its_wave_was_rewound() {
+        let hang = [Quarantine::new("slow".into(), 5, 9, "it hung".into(), false)];
+        assert_eq!([4, 5, 8, 9].map(|wave| must_states_agree(&hang, 0, wave, true)), [true; 4]);
+        assert_eq!([4, 5, 8, 9].map(|wave| must_states_agree(&hang, 0, wave, false)), [true, false, false, true]);
     }
 }
