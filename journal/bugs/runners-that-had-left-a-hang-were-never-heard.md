@@ -8,8 +8,9 @@
 
 **Fix.** From version 5 on, a process that loses a cell tells the leader how far it had got. A quarantine of an unseen wave ends the longer time-out from that wave on.
 
-**Left.** That word is sent once, and only to the present leader. A longer try that has begun runs to its end.
+**Since then.** [Fingerprints](../recorded-outputs.md) show that the wave is unseen, and new runners start as soon as two are gone. With that word ignored, three seeds with pauses of 0.6, 0.9 and 2 s
+had every hang and quarantine in the same microsecond. So the message is gone again.
 
-**Cost.** One message for each such move.
+**Left.** A longer try that has begun runs to its end.
 
-**Tests.** `juries::a_runner_that_has_left_a_hang_still_bears_witness`, and `record/later_hangs_take_ten_timeouts_each`.
+**Tests.** `juries::a_hang_beside_two_lost_runners_costs_no_wave_and_no_longer_try`, and `record/later_hangs_take_ten_timeouts_each`.

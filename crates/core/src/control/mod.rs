@@ -141,7 +141,6 @@ impl Leader {
             FollowerMessage::MemoryUse(memory_use) => {
                 self.peers.get_mut(from).into_iter().for_each(|peer| peer.memory_use = Some(memory_use))
             }
-            FollowerMessage::Departed(departure) => self.seeding.on_departure(&self.program, departure),
             FollowerMessage::Released(course, news) => self.on_released(cx, from, course, &news),
             FollowerMessage::WantFingerprints(cell) => self.send_fingerprints(cx, from, cell),
             FollowerMessage::WantProgram => _ = self.announced.lacking_program.insert(from),
@@ -218,9 +217,8 @@ impl Leader {
     }
 
     pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, pull: Pull) {
-        let view = self.announced.view.as_ref().map_or(0, |view| view.version);
         if let (Consumer::Cell(cell), Some(after)) = (stream.consumer, pull.after)
-            && self.seeding.admits_pull(cx, overview!(self), (from, cell), pull.jury, view)
+            && self.seeding.admits_pull(cx, overview!(self), (from, cell), pull.jury)
         {
             self.sequencer.shares.on_pull(cx, from, stream, Want::Part(cell as usize), after, &pull);
         }

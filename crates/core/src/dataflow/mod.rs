@@ -32,7 +32,7 @@ use crate::program::plan::CellId;
 use crate::program::{Program, generation};
 use crate::protocol::blob::{Kept, Key};
 use crate::protocol::fingerprints::{Fingerprints, recorded_cells};
-use crate::protocol::message::{Departure, FollowerMessage, Message, RunnerReport, Seed, WriteOrder};
+use crate::protocol::message::{FollowerMessage, Message, RunnerReport, Seed, WriteOrder};
 use crate::protocol::quarantine::Quarantine;
 use crate::protocol::scan::{Place, ScanReply, ScanRequest};
 use crate::protocol::state::Entry;
@@ -45,7 +45,7 @@ use crate::store::quorum::COPIED_BYTES_MAX;
 use crate::store::sealing::Planned;
 use crate::types::roster::Roster;
 use crate::types::timeout::OVERDUE;
-use crate::types::{Invariant, Micros, NodeId, Outlook, Usage, Version, Wave, holds};
+use crate::types::{Invariant, Micros, NodeId, Outlook, Usage, Wave, holds};
 use deduplicator::Answers;
 
 use run::Ran;
@@ -127,13 +127,6 @@ impl Cells {
         let rewinds = new.view.quarantines.iter().filter(|quarantine| quarantine.rewinds());
         for quarantine in rewinds.skip(old.map_or(0, |old| old.view.course().rewinds as usize)) {
             self.rewind(cx, new, quarantine);
-        }
-        let may_hang = new.program.own_cells.iter().filter(|_| !is_new_program && cx.bus.version() >= Version::FIVE);
-        let had = |&cell: &CellId| old.is_some_and(|old| old.view.assignments[cell as usize].contains(&cx.me));
-        for cell in Vec::from_iter(may_hang.copied().filter(|cell| had(cell) && !assigned.contains(cell))) {
-            let (generation, process, view) = (new.program.generation(), cx.incarnation, new.view.version);
-            let computed = self.computed.get(&(new.view.epoch, cell)).copied().unwrap_or(0);
-            cx.tell_leader(new, FollowerMessage::Departed(Departure { generation, cell, process, view, computed }));
         }
         for cell in assigned {
             match self.runners.get_mut(&cell) {

@@ -222,21 +222,9 @@ pub enum FollowerMessage {
     /// Since version 5.
     MemoryUse(MemoryUse),
     /// Since version 5.
-    Departed(Departure),
-    /// Since version 5.
     Released(Course, Fingerprints),
     /// Since version 5.
     WantFingerprints(CellId),
-}
-
-/// A process has lost a cell in the view of this version, and had run no wave of it after `computed`.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Departure {
-    pub generation: u32,
-    pub cell: CellId,
-    pub process: Incarnation,
-    pub view: u64,
-    pub computed: Wave,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use crate::program::plan::CellId;
 use crate::protocol::block::{Block, LogCommand, Runners};
 use crate::protocol::fingerprints::Fingerprints;
 use crate::protocol::jury::Jury;
-use crate::protocol::message::{Departure, Failure, LeaderMessage, Message, RunnerReport, Saving, Seed, Stuck};
+use crate::protocol::message::{Failure, LeaderMessage, Message, RunnerReport, Saving, Seed, Stuck};
 use crate::protocol::quarantine::Quarantine;
 use crate::types::roster::Incarnation;
 use crate::types::rules::{AGREEING, keeps_jurors, releases_needed};
@@ -48,9 +48,6 @@ pub struct Seeding {
     wanted: BTreeMap<(CellId, NodeId), Incarnation>,
     /// When each runner was last granted shares or more time, in this term.
     served: BTreeMap<(CellId, Incarnation), Micros>,
-    /// The version of the view in which each was last granted shares, and the last wave of each that has since left its cell.
-    granted_in: BTreeMap<(CellId, Incarnation), u64>,
-    departed: BTreeMap<(CellId, Incarnation), Wave>,
     /// The runners that have yet to start again for a quarantine, each with the first wave that it changes.
     rewound: BTreeMap<(CellId, NodeId), Wave>,
     /// The last wave of each runner that has retired, until the log drops it.
@@ -101,8 +98,6 @@ impl Seeding {
             is_stale: true,
             wanted: BTreeMap::new(),
             served: BTreeMap::new(),
-            granted_in: BTreeMap::new(),
-            departed: BTreeMap::new(),
             rewound: BTreeMap::new(),
             retired: BTreeMap::new(),
             patient: BTreeMap::new(),
@@ -129,8 +124,6 @@ impl Seeding {
         if let Some(enrolment) = &mut self.enrolment {
             enrolment.forget_before(checkpoint);
             self.served.retain(|&(cell, process), _| enrolment.names(cell, process));
-            self.granted_in.retain(|&(cell, process), _| enrolment.names(cell, process));
-            self.departed.retain(|&(cell, process), _| enrolment.names(cell, process));
         }
     }
 
@@ -331,7 +324,6 @@ impl Seeding {
         overview: &Overview,
         (node, cell): (NodeId, CellId),
         jury: Wave,
-        view: u64,
     ) -> bool {
         let process = overview.peers.get(node).map_or(0, |peer| peer.incarnation);
         let is_admitted = self.admits(overview, node, cell, process) && jury >= self.jury_number(overview, cell);
@@ -339,8 +331,6 @@ impl Seeding {
             self.served.insert((cell, process), cx.mono_us());
             self.rewound.remove(&(cell, node));
             self.retired.remove(&(cell, process));
-            self.granted_in.insert((cell, process), view);
-            self.departed.remove(&(cell, process));
         }
         is_admitted
     }
@@ -374,22 +364,11 @@ impl Seeding {
         self.retired.extend(peers.get(node).map(|peer| ((cell, peer.incarnation), last)));
     }
 
-    /// It counts unless the process has been granted shares again.
-    pub fn on_departure(&mut self, program: &Program, departure: Departure) {
-        let Departure { generation, cell, process, view, computed } = departure;
-        if generation == program.generation() && self.granted_in.get(&(cell, process)).is_none_or(|&last| last < view) {
-            self.departed.insert((cell, process), computed);
-        }
-    }
-
     /// The processes that may have run this wave of the cell. `None` if the log does not tell.
     pub fn candidates(&self, overview: &Overview, cell: CellId, wave: Wave) -> Option<Candidates> {
         let mut candidates = self.enrolment_of(overview, cell)?.candidates(cell, wave)?;
         let Seeding { inherited, served, .. } = self;
         candidates.processes.retain(|&(process, since)| since <= *inherited || served.contains_key(&(cell, process)));
-        candidates
-            .processes
-            .retain(|&(process, _)| self.departed.get(&(cell, process)).is_none_or(|&last| last >= wave));
         Some(candidates)
     }
 
