@@ -27,6 +27,7 @@ A search with three nodes and `--give-up` was stopped after 30 s. The model has 
 ## When new copies differ from the log
 A fingerprint names no reactor, and a hash for each reactor would about double the log. So the waves are withheld from all that depends on the users' reactors of that cell or of those downstream.
 A reactor is quarantined too if a ballot names it, or if the cell has no other. Stopping all would end thousands of sound bills for one that has changed.
+But [a copy that still gives the logged outputs](bugs/two-differing-copies-withheld-sound-siblings.md) names the reactor, and vouches for the others.
 
 ## Costs
 The simulator, five nodes, a chain of three reactors beside one of a user's kind, 100 batches a second. The figures are each of three seeds' median from write to sink, in ms.
@@ -47,8 +48,8 @@ The simulator, five nodes, a chain of three reactors beside one of a user's kind
 - To tell a hang from a slow replay after a restart, we first asked whether the cell had stood still for 450 ms at the end of the log. That missed three seeds of four. Now the first try has the usual time-out.
 
 ## What is left
-- Sound reactors now lose the waves that a sibling in their cell no longer computes, even if a third copy could bear them out (`record/two_differing_copies_withhold_sound_siblings`, found by a model tester).
-  We had the leader wait for every assigned copy, and let any juror's ballot name the reactor. The script still showed it in 4 of 12 clusters, against 2 of 6, so that was dropped. The verdict probably comes before the third node has rejoined.
+- If no copy bears the log out within a second, sound reactors lose the waves that a sibling in their cell no longer computes. A second hash that locates one differing reactor would fail as soon as that has a reader in the cell.
+- If copies differ from the log on a wave before a checkpoint that a new leader has whole but does not know to be saved, there is no verdict, and the cell stalls (`scenarios/juries/all-err-behind-a-checkpoint.toml`).
 - On three nodes, one copy that matches the log is still not enough. It has no twin for the next wave, as the outvoted copy cannot reach its state.
 - A quarantine that withholds waves for a hang, or for a difference that a sound copy has outlived, voids the cell's fingerprints but spares its other reactors. A second faulty reactor could change then.
 - `history_gone` does not tell withheld waves from expired ones. The nodes' logs do.

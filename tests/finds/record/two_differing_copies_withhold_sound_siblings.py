@@ -3,7 +3,10 @@ other reactors miss no wave.
 
 PROGRAM is checks/program, whose `odd_one_out` drops a minus sign in a process with the word n0 among its arguments.
 `odd` gets -5, and twelve reactors of its kind read another source, which is never negative. All nodes restart, two of them
-with `--zone n0` (or --one, --all). The sink of a sibling must go on. It tries six clusters. --control changes no zone."""
+with `--zone n0` (or --one, --all). The sink of a sibling must go on. It tries six clusters. --control changes no zone.
+With --late, the third node is back half a second after the others."""
+
+# Also: --late
 
 from lib import *
 
@@ -31,7 +34,10 @@ async def is_refused(turn: int) -> bool:
             : 0 if "--control" in sys.argv else 3 if "--all" in sys.argv else 1 if "--one" in sys.argv else 2
         ]:
             it.zone = "n0"
-        [it.start() for it in cluster.nodes]
+        for it in [node, *others] if "--late" in sys.argv else cluster.nodes:
+            if "--late" in sys.argv and it is others[-1]:
+                await asyncio.sleep(0.5)
+            it.start()
         await cluster.whole()
         if not await sound.reach(await cluster.write({"source": "y", "value": 4})) and not sound.refusal:
             raise RuntimeError("the sink stalled")

@@ -337,6 +337,16 @@ impl CellRunner {
                 }
             }
         }
+        if let State::Stopped { stuck: Some(stuck), .. } = &mut self.state
+            && stuck.failure == Failure::Deviated
+            && let Some(reactor) = self.twins.deviant(cluster_state)
+        {
+            cx.warn(
+                "twins_disagree",
+                format!("{} in wave {}", cluster_state.program.graph().name(reactor), stuck.wave),
+            );
+            (stuck.reactor, stuck.failure) = (reactor, Failure::Disagreed);
+        }
     }
 
     pub fn on_stuck(&mut self, cx: &Context, (reactor, key): (SignalId, Option<u64>), wave: Wave, cause: String) {

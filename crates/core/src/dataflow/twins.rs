@@ -191,6 +191,13 @@ impl Twins {
         Some(Ok(computed))
     }
 
+    /// The first reactor that differs from the log in the next wave, once some juror's ballot has the logged outputs.
+    pub fn deviant(&self, cluster_state: &ClusterState) -> Option<SignalId> {
+        let Precedent::Binding(logged) = self.clerk.as_ref()?.precedent(cluster_state) else { return None };
+        let mut ballots = self.inlets.values().filter_map(|inlet| Ballot::read(&inlet.peek()?.bytes));
+        first_difference(&self.held.front()?.outputs, ballots.find(|it| fingerprint(it.outputs) == logged)?.outputs)
+    }
+
     /// `None` while the next wave is undecided.
     fn count(&mut self, cx: &Context) -> Option<Result<(), SignalId>> {
         let (Held { outputs, ballot: own, .. }, doubt) = (self.held.front()?, self.doubt.take());

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use wavefront_graph::Kinds;
-use wavefront_sim::{Scenario, Simulation, Watch};
+use wavefront_sim::{Detail, Promise, Scenario, Simulation, Watch};
 
 fn scenario(name: &str) -> Scenario {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/juries/{name}.toml"));
@@ -66,22 +66,53 @@ fn a_value_that_was_seen_does_not_change_when_all_who_agreed_on_it_are_lost() {
     assert_eq!([reached["outputs_changed"].seeds, reached["waves_withheld"].seeds], [6, 6]);
 }
 
+/// An open bug: no quarantine may reach behind that checkpoint, and no runner gets to start from it.
+#[test]
+#[should_panic(expected = "the cell stalled")]
+fn all_copies_differ_behind_a_checkpoint_that_a_new_leader_has_inherited() {
+    let report = simulation("all-err-behind-a-checkpoint").run(0, Watch::default()).unwrap();
+    assert!(report.violations.iter().all(|it| it.promise != Promise::Timely), "the cell stalled");
+}
+
+/// The oracle excuses only what depends on a reactor whose quarantine withholds the waves.
+#[test]
+fn one_copy_that_still_gives_what_was_seen_tells_which_reactors_differ() {
+    for faulty in [1, 13] {
+        let mut scenario = scenario("two-err-after-a-restart");
+        let first = scenario.graph.erring[0];
+        scenario.graph.erring[..faulty].fill(first);
+        let reached = Simulation::new(Kinds::standard()).scenario(scenario).check(0..6).reached;
+        assert_eq!(reached["outputs_changed"].seeds, 6);
+        assert_eq!([reached["quarantined"].times, reached["waves_withheld"].times], [6 * faulty as u64; 2]);
+    }
+}
+
 #[test]
 fn a_hang_beside_two_lost_runners_costs_no_wave_and_no_longer_try() {
-    let reached = simulation("hang-beside-two-deaths").check(0..3).reached;
-    assert_eq!(reached["quarantined"].seeds, 3);
-    assert!(!reached.contains_key("waves_withheld") && !reached.contains_key("runner_given_longer"));
+    for name in ["hang-beside-two-deaths", "hang-beside-two-pauses"] {
+        let reached = simulation(name).check(0..3).reached;
+        assert_eq!(reached["quarantined"].seeds, 3, "{name}");
+        assert!(!reached.contains_key("waves_withheld") && !reached.contains_key("runner_given_longer"), "{name}");
+    }
+}
+
+#[test]
+fn the_waves_before_a_hang_do_not_wait_for_it_after_a_restart() {
+    for seed in 0..4 {
+        let mut log = vec![];
+        let watch = Watch { log: Some((Detail::Clients, &mut log)), ..Watch::default() };
+        assert_eq!(simulation("hang-after-a-restart").run(seed, watch).unwrap().violations, []);
+        let log = String::from_utf8(log).unwrap();
+        let (_, hang) = log.split_once("reactor_hung: in wave ").unwrap();
+        let hung: u64 = hang.split(' ').next().unwrap().parse().unwrap();
+        let (before_time_out, _) = log.split_once("reactor_stuck").unwrap();
+        let sinks = 1 + scenario("hang-after-a-restart").clients.sinks;
+        assert_eq!(before_time_out.matches(&format!("frame: wave {},", hung - 1)).count(), sinks, "seed {seed}");
+    }
 }
 
 #[test]
 fn juries_outlast_moves_edits_and_checkpoints() {
     let reached = simulation("juries-change").check(0..3).reached;
     assert!(reached["graph_changed"].times >= 9 && reached.contains_key("twins_disagree"), "{reached:?}");
-}
-
-#[test]
-fn a_runner_that_has_left_a_hang_still_bears_witness() {
-    let reached = simulation("hang-beside-two-pauses").check(0..3).reached;
-    assert_eq!(reached["quarantined"].seeds, 3);
-    assert!(!reached.contains_key("runner_given_longer") && !reached.contains_key("waves_withheld"));
 }

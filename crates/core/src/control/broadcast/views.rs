@@ -9,6 +9,7 @@ use crate::protocol::message::{LeaderMessage, Message};
 use crate::protocol::stream::Consumer;
 use crate::protocol::view::{ClusterState, View, Warnings};
 use crate::types::roster::{Member, RosterVersion};
+use crate::types::rules::{AGREEING, JURORS};
 use crate::types::timeout::{OVERTAKING, RETRY, Timeout};
 use crate::types::{Micros, NodeId};
 use std::collections::BTreeSet;
@@ -49,7 +50,11 @@ impl Leader {
         let roster = &self.membership.roster;
         if std::mem::take(&mut self.peers.has_changed) {
             let replay = CatchUp {
-                is_paired: self.seeding.wants_pairs(cx, overview!(self)),
+                copies: match self.seeding.wants_pairs(cx, overview!(self)) {
+                    true if self.inspector.adjourned_in > self.checkpoints.latest.wave => JURORS,
+                    true => AGREEING,
+                    false => 1,
+                },
                 span_us: self.sequencer.time_ms.saturating_sub(self.checkpoints.latest.time_ms).saturating_mul(1000),
                 latest: self.sequencer.last,
                 log: self.pace.replay_after(self.checkpoints.latest.wave),

@@ -29,8 +29,8 @@ pub const MEASURABLE_US: Micros = 1_000;
 
 /// What a new runner faces, which starts from the latest checkpoint.
 pub struct CatchUp {
-    /// Whether it needs a twin.
-    pub is_paired: bool,
+    /// How many copies it takes to decide on a wave, with its own.
+    pub copies: usize,
     /// The time from that checkpoint to the latest wave.
     pub span_us: Micros,
     pub latest: Wave,
@@ -311,7 +311,7 @@ impl Placement {
         // An unwanted runner is better than none, so the best nodes are open to cells whatever ails them.
         let mut reluctances: Vec<_> = up.iter().map(|member| reluctance(member)).collect();
         reluctances.sort_unstable();
-        let borne = reluctances.into_iter().take(1 + usize::from(replay.is_paired)).max();
+        let borne = reluctances.into_iter().take(replay.copies).max();
         let hosts: Vec<Host> = up
             .iter()
             .map(|member| Host {

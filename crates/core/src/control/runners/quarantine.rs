@@ -21,9 +21,10 @@ use crate::protocol::jury::Jury;
 use crate::protocol::message::{Failure, Report, RunnerReport, Stuck};
 use crate::protocol::quarantine::{Quarantine, is_quarantined};
 use crate::types::rules::{self, AGREEING};
-use crate::types::timeout::LAG;
+use crate::types::timeout::{BEHIND, LAG};
 use crate::types::{Micros, NodeId, Version, Wave, planted};
 use bytes::Bytes;
+use std::collections::BTreeMap;
 use wavefront_graph::{PriceBar, SignalId};
 
 /// What is known of one cell's state at a checkpoint.
@@ -45,6 +46,10 @@ pub struct Inspector {
     /// Whether some runner may have released, and so saved, a wave that the last verdict changes.
     pub voids_states: bool,
     suspect: Option<((SignalId, CellId), Micros)>,
+    /// For each cell whose verdict waits for a copy that bears out the log: the most that any has released, and since when.
+    adjourned: BTreeMap<CellId, (Wave, Micros)>,
+    /// The last wave in which one did. That copy must stay until a checkpoint has passed it.
+    pub adjourned_in: Wave,
 }
 
 /// Runners that started before this wave may have taken in a disagreement.
@@ -70,6 +75,8 @@ impl Inspector {
             has_news: false,
             voids_states: false,
             suspect: None,
+            adjourned: BTreeMap::new(),
+            adjourned_in: 0,
         }
     }
 
@@ -134,6 +141,18 @@ fn is_overruled(overview: &Overview, seeding: &Seeding, cell: CellId, stuck: &St
     stuck.differs() && Some(stuck.wave) <= seeding.register.last_logged(cell) && others.count() >= AGREEING
 }
 
+/// Whether a copy that has given all logged outputs votes on this wave. No other reactor can then change unnoticed.
+fn is_borne_out(overview: &Overview, seeding: &Seeding, cell: CellId, wave: Wave) -> bool {
+    let jury = seeding.jury(overview, cell).unwrap_or_default();
+    let voters = jury.voters(wave).filter_map(|(node, _)| overview.peers.runner(node, cell));
+    voters.map(|it| it.released).max() >= seeding.register.last_logged(cell)
+}
+
+fn most_released(overview: &Overview, cell: CellId) -> Wave {
+    let runners = overview.assignments[cell as usize].iter().filter_map(|&node| overview.peers.runner(node, cell));
+    runners.map(|it| it.released).max().unwrap_or(0)
+}
+
 /// For a wave that the cell cannot release, in the block of the wave `logged`.
 fn sentence(
     overview: &Overview,
@@ -152,8 +171,7 @@ fn sentence(
         ),
     };
     // Without a copy that has all logged outputs, nothing tells which other reactors no longer give theirs.
-    let runners = overview.assignments[cell as usize].iter().filter_map(|&node| overview.peers.runner(node, cell));
-    let is_lost = runners.map(|it| it.released).max() < seeding.register.last_logged(cell);
+    let is_lost = !is_borne_out(overview, seeding, cell, stuck.wave);
     quarantine.rerunning(Vec::from_iter(
         (stuck.failure == Failure::Deviated || (is_withheld && stuck.differs() && is_lost))
             .then_some((cell, stuck.wave)),
@@ -176,8 +194,13 @@ fn released_by_others(overview: &Overview, seeding: &Seeding, cell: CellId) -> O
 /// What to do about a cell whose runner has given up.
 enum Ruling {
     Wait,
+    /// A quarantine is certain, but may yet spare the other reactors.
+    Adjourn,
     Retry(Vec<NodeId>),
-    Quarantine { stuck: Stuck, is_withheld: bool },
+    Quarantine {
+        stuck: Stuck,
+        is_withheld: bool,
+    },
 }
 
 impl Inspector {
@@ -196,10 +219,17 @@ impl Inspector {
         for cell in 0..overview.program.cells.len() as CellId {
             match self.rule(cx, overview, seeding, cell) {
                 Ruling::Wait => {}
+                Ruling::Adjourn => {
+                    let now = (most_released(overview, cell), cx.mono_us());
+                    let known = self.adjourned.entry(cell).or_insert(now);
+                    *known = if known.0 < now.0 { now } else { *known };
+                    self.adjourned_in = wave;
+                }
                 Ruling::Retry(nodes) => {
                     nodes.into_iter().for_each(|node| seeding.give_longer(cx, overview, node, cell))
                 }
                 Ruling::Quarantine { stuck, is_withheld } => {
+                    self.adjourned.remove(&cell);
                     self.voids_states = is_withheld || stuck.differs() || self.states[cell as usize].wave >= stuck.wave;
                     if is_withheld {
                         cx.warn("waves_withheld", format!("{} to {wave}", stuck.wave));
@@ -239,7 +269,7 @@ impl Inspector {
 
     /// Whether a coming wave will quarantine a reactor of the cell.
     pub fn is_verdict_due(&self, cx: &Context, overview: &Overview, seeding: &Seeding, cell: CellId) -> bool {
-        matches!(self.rule(cx, overview, seeding, cell), Ruling::Quarantine { .. })
+        matches!(self.rule(cx, overview, seeding, cell), Ruling::Quarantine { .. } | Ruling::Adjourn)
     }
 
     fn rule(&self, cx: &Context, overview: &Overview, seeding: &Seeding, cell: CellId) -> Ruling {
@@ -252,9 +282,8 @@ impl Inspector {
         let goes_on = |&node: &NodeId| !failure(node).is_some_and(is_out);
         let assignments = Vec::from_iter(overview.assignments[cell as usize].iter().copied().filter(goes_on));
         let failures = assignments.iter().filter_map(|&node| failure(node));
-        let Some(stuck) = failures.min_by_key(|stuck| (stuck.wave, stuck.is_worth_retrying())) else {
-            return Ruling::Wait;
-        };
+        let rank = |it: &&Stuck| (it.wave, it.is_worth_retrying(), it.failure == Failure::Deviated);
+        let Some(stuck) = failures.min_by_key(rank) else { return Ruling::Wait };
         let wave = stuck.wave;
         let reported =
             |node: NodeId| self.reported_failure(overview, seeding, node, cell).filter(|failure| failure.wave == wave);
@@ -266,6 +295,7 @@ impl Inspector {
             _ if wave <= overview.checkpoints.collected().max(self.inherited_checkpoint) => {
                 return retry(Stuck::may_retry);
             }
+            _ if self.awaits_sound_copy(cx, overview, seeding, cell, stuck) => return Ruling::Adjourn,
             (_, Failure::Deviated) => return Ruling::Quarantine { stuck: stuck.clone(), is_withheld: true },
             (Some(true), Failure::Unfinished { .. }) => return retry(Stuck::may_retry),
             (Some(_), Failure::Disagreed) => return Ruling::Wait,
@@ -316,6 +346,30 @@ impl Inspector {
                 }
             }
         }
+    }
+
+    /// Whether a further copy may yet give the logged outputs, and so tell in which reactor the others differ from them.
+    /// After a restart, its node may still be on its way back.
+    fn awaits_sound_copy(
+        &self,
+        cx: &Context,
+        overview: &Overview,
+        seeding: &Seeding,
+        cell: CellId,
+        stuck: &Stuck,
+    ) -> bool {
+        let is_logged = |it: &Stuck| Some(it.wave) <= seeding.register.last_logged(cell);
+        let has_failed = |&&node: &&NodeId| self.reported_failure(overview, seeding, node, cell).is_some_and(is_logged);
+        let failed = overview.assignments[cell as usize].iter().filter(has_failed).count();
+        let seats = if cx.settings.runners > 1 { cx.settings.compared_runners } else { 1 };
+        let has_stalled = |&(released, since_us): &(Wave, Micros)| {
+            released >= most_released(overview, cell) && cx.is_past(since_us, BEHIND)
+        };
+        stuck.differs()
+            && is_logged(stuck)
+            && (stuck.failure == Failure::Deviated || !is_borne_out(overview, seeding, cell, stuck.wave))
+            && failed < seats.min(overview.membership.cluster_size())
+            && !self.adjourned.get(&cell).is_some_and(has_stalled)
     }
 
     /// Whether ballots that are yet to come may release the wave, or show that nothing will. A voter without a runner is

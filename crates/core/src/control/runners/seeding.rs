@@ -283,11 +283,15 @@ impl Seeding {
         (is_logged && self.is_report_current(overview, node, cell, stuck.wave)).then_some(stuck.wave)
     }
 
-    /// Such a runner among the two most senior jurors, and whether it holds up waves on which only those vote.
+    /// Such a runner among the two most senior jurors, and whether it keeps a sound one from waves on which only those vote.
     fn overruled_senior(&self, overview: &Overview, cell: CellId) -> Option<(Incarnation, bool)> {
         let jury = self.jury_in(overview, cell, Wave::MAX)?;
-        let overruled = |(node, process)| Some((process, self.overruled(overview, node, cell)? < jury.since));
-        jury.jurors().take(AGREEING).find_map(overruled)
+        let seniors = || jury.jurors().take(AGREEING);
+        let is_sound_junior = |&node: &NodeId| {
+            seniors().all(|(senior, _)| senior != node) && self.overruled(overview, node, cell).is_none()
+        };
+        let (process, wave) = seniors().find_map(|(node, it)| Some((it, self.overruled(overview, node, cell)?)))?;
+        Some((process, wave < jury.since && overview.assignments[cell as usize].iter().any(is_sound_junior)))
     }
 
     /// One of the two most senior jurors that are left, if the other has released every wave that it can have voted on.

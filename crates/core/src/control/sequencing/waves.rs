@@ -150,6 +150,7 @@ impl Leader {
         }
         self.seeding.is_stale |= self.inspector.has_news;
         let verdict = self.inspector.verdict(cx, overview!(self), &mut self.seeding, receipt.wave);
+        self.peers.has_changed |= self.inspector.adjourned_in == receipt.wave;
         self.mark_overrunning(cx);
         if let Some(verdict) = verdict {
             if self.inspector.voids_states && self.checkpoints.is_collecting() {
