@@ -6,7 +6,7 @@
 
 **Cause.** A plain quotient summed its terms by quarter hour, unless a bill read it.
 
-**Fix.** From version 5 on it keeps them apart for those readers too. One that has had amounts under version 4 goes on summing until an edit gives it another date.
+**Fix.** From version 5 on it keeps them apart for those readers too. One that has had amounts under version 4 [does so after its last sum](a-division-went-on-summing-after-the-upgrade.md).
 
 **Cost.** Such a division keeps up to 500,000 amounts, as it does for a bill.
 

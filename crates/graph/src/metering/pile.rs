@@ -42,6 +42,10 @@ impl<N: Number> Pile<N> {
         self.first_exact().map(|window| window.start).into_iter().chain(self.lumps.first_key()).min()
     }
 
+    pub fn lumps_until_ms(&self) -> u64 {
+        self.lumps.at_or_before(u64::MAX).map_or(0, |(start_ms, lump)| start_ms + lump.length_ms)
+    }
+
     /// One of the earliest among those that are no lumps.
     pub fn first(&self) -> Option<Piece> {
         let mut pieces = Vec::from_iter(self.spans.first().map(|(_, span)| span));

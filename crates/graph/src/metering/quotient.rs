@@ -133,6 +133,11 @@ impl Quotient {
         }
         let is_priced = graph.is_priced(id);
         self.exact_from_ms.get_or_insert(if is_priced { 0 } else { u64::MAX });
+        if is_priced && !is_edit && self.exact_from_ms() == u64::MAX && graph.rule_set() >= RuleSet::Five {
+            // Version 4 summed them for a reader that takes each as an update.
+            let strays = self.strays.iter().map(|(_, (arrival, _))| quarter_hour_of(arrival.time_ms).end);
+            self.exact_from_ms = Some(strays.fold(self.terms.lumps_until_ms(), u64::max));
+        }
         let numerator = Vec::from_iter(numerator.into_iter().map(placed));
         if is_upgrade {
             // What the wave takes back was passed on divided, and is in the numerator already.
