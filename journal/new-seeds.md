@@ -47,7 +47,7 @@ The [known issues](../docs/known-issues.md) list them.
 | 72000147, 72000156 | The simulated operator took its last try of a change to a dead machine | it asks one that works, by the same deadline |
 | 71000692, 71001004, 72004256, 72004326 | Most clocks had been six hours ahead, and the edit is refused until they have caught up, as the manual says | they still fail the check |
 | 71001269 | One of three disks has no room for what a named sink is owed. Nothing is lost: the leader rebuilds those waves again and again | open. The node now logs `disk_small` |
-| 972005322 | A drain does not end beside a member whose disk fails | open, not traced |
+| 972005322 | A drain does not end beside a member whose disk fails | [fixed](bugs/a-capped-line-overflowed-with-its-measure.md) |
 | 72000073 | A runner heard only a later wave of a copy that had erred, and so blamed that reactor's reader | open |
 | 71000273, 71000363, 1084 | Tiny caches of pages or tiny blobs, while disks rot or nodes come and go | open, not traced |
 | 72000204, 72001154, 972001981 | Not traced | they now pass, perhaps by timing, with lags of 1.1 to 1.97 s |

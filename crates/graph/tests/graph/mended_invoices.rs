@@ -490,3 +490,51 @@ fn no_power_of_two_wraps_an_amount_to_one_that_fits() {
         }
     }
 }
+
+const OVERFLOW: &str = "it: overflow: the result does not fit 64 bits";
+
+fn of_events(line: &Json) -> [Json; 3] {
+    let line = with(json!({"name": "use", "of": "used", "price": 1}), line);
+    [
+        source("events", "sum"),
+        reactor("used", "total", &["events"], json!({})),
+        invoice(&["used"], &json!({"lines": [line]})),
+    ]
+}
+
+#[test]
+fn only_a_lines_part_of_its_measure_has_to_fit() {
+    let cases = [
+        (json!({"above": 100, "up_to": 400}), [json!(300), json!(0)]),
+        (json!({"above": -100}), [json!(OVERFLOW), json!(-100)]),
+        (json!({"above": 12}), [json!(i64::MAX - 2), json!(0)]),
+        (json!({"up_to": 400}), [json!(400), json!(OVERFLOW)]),
+        (json!({"flat": true, "above": 100}), [json!(1), json!(0)]),
+        (json!({"flat": true, "up_to": i64::MAX}), [json!(0), json!(0)]),
+    ];
+    for (band, amounts) in cases {
+        for (sign, amount) in [1, -1].into_iter().zip(amounts) {
+            // The total itself fits in the end.
+            let events = [(day(1), i64::MAX), (day(2), 10), (day(33), -i64::MAX)].map(|it| (it.0, sign * it.1));
+            let history = |it: &mut Meter| _ = it.send("events", &events);
+            if amount == OVERFLOW {
+                assert_eq!(Meter::both(&of_events(&band))[0].send("events", &events).january()[0], amount);
+            } else {
+                check(&of_events(&band), history, [json!([OVERFLOW, null]), json!([amount, null])]);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_mean_of_the_highest_intervals_may_fit_though_they_do_not() {
+    let quarter = 1 << 61;
+    for mut meter in Meter::both(&of_events(&json!({"highest": 8, "one_a_day": true}))) {
+        let intervals = [(day(1), 5), (day(1) + 60 * MINUTE, 6), (day(2), 8), (day(3), 2), (day(33), -21)];
+        for (at_ms, count) in intervals {
+            meter.send("events", &vec![(at_ms, quarter * i64::signum(count)); count.unsigned_abs() as usize]);
+        }
+        assert_eq!(meter.january()[0], 2 * quarter);
+        assert_eq!(meter.send("events", &[(day(2), -quarter); 8]).january()[0], quarter);
+    }
+}

@@ -9,6 +9,7 @@ use crate::metering::piece::{Original, Piece};
 use crate::metering::{QUARTER_HOUR_MS, first_difference, step_at};
 use crate::standard::{Invoice, Item};
 use crate::{Error, ExactSum, IntSum, Number, Result, RuleSet};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::ops::Range;
@@ -22,7 +23,7 @@ type Plans = Vec<(u64, Plan)>;
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(crate) struct Page<N: Number> {
-    /// By line, and then any about missing plans. A period that a later calendar has done away with has none.
+    /// By line, and then any about missing plans or huge intervals. A period that a later calendar has done away with has none.
     tallies: Vec<Tally<N>>,
     plans: Plans,
     /// The sum of its [doubts](Amounts::doubts).
@@ -56,12 +57,20 @@ enum Tally<N: Number> {
     Unplanned(u32, N::Sum),
     /// Use without a plan stays free, as version 4 left it. Some had expired by the upgrade, so no plan could end an error.
     Waived,
+    /// The growth of this line's interval at this place, for which its records have only the greatest int.
+    Huge(u32, u32, N::Sum),
 }
 
 impl<N: Number> Tally<N> {
     fn records(&self) -> &[(u32, N)] {
         if let Self::Records(records) | Self::RecordsUpTo(records, ..) = self { records } else { &[] }
     }
+}
+
+/// The greatest and the least number stand for any that does not fit.
+fn saturated<N: Number>(sum: &N::Sum) -> N {
+    let is_positive = || sum.divided_by(N::GREATEST).ok().is_none_or(|parts| parts > N::default());
+    sum.get().unwrap_or_else(|_| if is_positive() { N::GREATEST } else { N::LEAST })
 }
 
 /// The highest intervals so far, each with its heat.
@@ -348,15 +357,19 @@ impl<'a, N: Number> OpenPage<'a, N> {
         });
         let records = self.page.tallies[line].records();
         let mut records = Vec::from_iter(records.iter().copied().take_while(|&(start, _)| start < first));
+        self.page
+            .tallies
+            .retain(|it| !matches!(it, Tally::Huge(own, start, _) if *own as usize == line && *start >= first));
         let (mut ranking, mut start, last) = (self.ranking(line, &records), first, first + sums.len() as u32);
         for end in later.iter().copied().take_while(|&end| end < last).chain([last]) {
             let mut sum = std::mem::take(&mut sum);
             let counted = (start..end).filter(|&place| self.counts(line, place, plans));
             counted.for_each(|place| sum.add_sum(&sums[(place - first) as usize]));
-            // The greatest number stands for any that does not fit, and makes the statement an error.
-            let is_positive = || sum.divided_by(N::GREATEST).ok().is_none_or(|parts| parts > N::default());
-            let growth = sum.get().unwrap_or_else(|_| if is_positive() { N::GREATEST } else { N::LEAST });
+            let growth = saturated::<N>(&sum);
             records.extend(ranking.offer(|| self.heat(line, start), growth).then_some((start, growth)));
+            if growth == N::GREATEST && self.is_exact() {
+                self.page.tallies.push(Tally::Huge(line as u32, start, sum.clone()));
+            }
             if sum != N::Sum::default() {
                 grown = Some((start, sum));
             }
@@ -392,6 +405,35 @@ impl<'a, N: Number> OpenPage<'a, N> {
         }
     }
 
+    /// Whether only the results have to fit.
+    fn is_exact(&self) -> bool {
+        N::IS_EXACT && self.terms.rule_set >= RuleSet::Five
+    }
+
+    /// A measure that has overflowed, as a sum and what to divide it by. Version 4 kept no huge intervals.
+    fn huge_measure(&self, line: usize) -> Option<(N::Sum, N)> {
+        let records = match self.is_exact().then(|| &self.page.tallies[line])? {
+            Tally::Sum(sum) => return Some((sum.clone(), 1.into())),
+            tally => tally.records(),
+        };
+        let mut huge = Vec::from_iter(self.page.tallies.iter().filter_map(|tally| match tally {
+            Tally::Huge(own, start, sum) if *own as usize == line => Some((*start, sum)),
+            _ => None,
+        }));
+        let is_kept = |&(place, growth): &(u32, N)| growth != N::GREATEST || huge.iter().any(|it| it.0 == place);
+        records.iter().all(is_kept).then_some(())?;
+        huge.sort_by(|(_, one), (_, other)| {
+            let mut more = (*other).clone();
+            more.remove_sum(one);
+            saturated::<N>(&more).compare(N::default())
+        });
+        let (Ranking { best, len }, mut sum) = (self.ranking(line, records), N::Sum::default());
+        let highest = huge.into_iter().unique_by(|&(start, _)| self.heat(line, start)).take(len);
+        highest.for_each(|(_, growth)| sum.add_sum(growth));
+        best.into_iter().filter(|&(_, growth)| growth != N::GREATEST).for_each(|(_, growth)| sum.add(growth));
+        Some((sum, N::from_int(len as i64)))
+    }
+
     /// Without its revision and its difference.
     pub fn statement(
         &self,
@@ -415,9 +457,13 @@ impl<'a, N: Number> OpenPage<'a, N> {
             [reported.first_quarter, reported.end_quarter.unwrap_or(u64::MAX)].map(|it| self.grid.place(it));
         let is_unserved = first >= end && !counted.is_empty() && self.terms.rule_set >= RuleSet::Five;
         for (nth, line) in params.lines.iter().enumerate() {
-            let item = match self.measure(nth, reported)? {
-                measure if is_unserved && line.brackets_zero() && measure == N::default() => Item::default(),
-                measure => line.priced(measure, self.terms.rule_set)?,
+            let item = match self.measure(nth, reported) {
+                Ok(measure) if is_unserved && line.brackets_zero() && measure == N::default() => Item::default(),
+                Ok(measure) => line.priced(measure, self.terms.rule_set)?,
+                Err(overflow) => {
+                    let (sum, parts) = self.huge_measure(nth).ok_or(overflow)?;
+                    line.priced_exactly(sum, parts, self.terms.rule_set)?
+                }
             };
             sum.add(item.amount);
             invoice.lines.insert(line.name.clone(), item);

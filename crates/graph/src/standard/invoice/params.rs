@@ -80,20 +80,46 @@ impl<N: Number> Line<N> {
             && self.up_to.is_none_or(|it| it >= N::default())
     }
 
+    fn capped(&self, measure: N) -> N {
+        self.up_to.filter(|&up_to| up_to < measure).unwrap_or(measure)
+    }
+
+    fn in_band(&self, measure: N) -> N {
+        self.capped(self.above.filter(|&above| above > measure).unwrap_or(measure))
+    }
+
     pub(crate) fn priced(&self, measure: N, rule_set: RuleSet) -> Result<Item<N>> {
-        let capped = |it: N| self.up_to.filter(|&up_to| up_to < it).unwrap_or(it);
-        let in_band = |it: N| capped(self.above.filter(|&above| above > it).unwrap_or(it));
-        let top = capped(measure);
+        let top = self.capped(measure);
         let quantity = match self.above {
             _ if self.flat => i8::from(top == measure && measure > self.above.unwrap_or_default()).into(),
             // The measure runs from 0, so a band below 0 has only a part of a negative one.
             _ if rule_set >= RuleSet::Five => {
-                in_band(measure).minus(in_band(N::default())).ok_or_else(Error::overflow)?
+                self.in_band(measure).minus(self.in_band(N::default())).ok_or_else(Error::overflow)?
             }
             Some(above) if top > above => top.minus(above).ok_or_else(Error::overflow)?,
             Some(_) => N::default(),
             None => top,
         };
+        self.item(quantity)
+    }
+
+    /// The same for the measure `sum` ÷ `parts`, of ints. Only the line's part of it has to fit.
+    pub(crate) fn priced_exactly(&self, mut sum: N::Sum, parts: N, rule_set: RuleSet) -> Result<Item<N>> {
+        if let Ok(measure) = sum.divided_by(parts) {
+            return self.priced(measure, rule_set);
+        }
+        let is_positive = sum.divided_by(N::GREATEST)? > N::default();
+        match if is_positive { self.up_to } else { self.above } {
+            bound if self.flat => self.item(i8::from(is_positive && bound.is_none()).into()),
+            Some(bound) => self.priced(bound, rule_set),
+            None => {
+                sum.remove_product(self.in_band(N::default()), parts);
+                self.item(sum.divided_by(parts)?)
+            }
+        }
+    }
+
+    fn item(&self, quantity: N) -> Result<Item<N>> {
         let mut cost = N::Sum::default();
         cost.add_product(quantity, self.price);
         Ok(Item { quantity, amount: cost.divided_by(self.divisor.unwrap_or(1.into()))? })
