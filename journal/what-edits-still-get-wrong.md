@@ -1,15 +1,30 @@
 # What edits still get wrong
 
-None of the options below was built. Each was judged by reading the code.
+## Options for the mending edit
+It took out a meter that 0.3.0 had removed, and [now mends only what was misplaced](bugs/a-mending-edit-dropped-removed-meters.md).
 
-| Bug | Option | Why not |
-|---|---|---|
-| A mending edit takes out a meter that 0.3.0 removed | Keep a period whose readings add up to less than its amount | That is also what the errors look like that it is to mend, such as a rise booked at its end. 0.3.0 kept no trace of a removed signal. |
-| | Refuse a date before the last edit of 0.3.0 | No cluster that was ever edited could mend its older invoices. |
+| Option | Why not |
+|---|---|
+| Keep a period whose readings add up to less than its amount | That is also what the errors look like that it is to mend, such as a rise booked at its end. 0.3.0 kept no trace of a removed signal. |
+| Refuse a date before the last edit of 0.3.0 | No cluster that was ever edited could mend its older invoices. |
+| Let the period find the rises in its input's pieces | Built as `2ad89432`, and undone. Sums by quarter hour hide the rises, so tariffs' bills stayed unmended. |
 
-## A fix of the mending edit that was undone
+## What no mending edit can tell
+A period's amount less its kept facts is a sum of two unknowns: amounts without facts, and errors of earlier releases. The edit can part them only where it can work the errors out.
 
-`2ad89432` was built, and kept removed meters and the undated amounts of 0.2.0. It also made a bill unknown if a late price might miss a meter, and stopped a division from summing after the upgrade.
-But `operator/invoices_of_0_3_0_are_mended --edited` then failed: if 0.3.0 had made any edit, the mending edit left a bill of a dial at a tariff as it was, and said nothing.
-That is the commoner case, so the whole commit was undone. The cause was not traced. The suspect is `Opening::keep_surplus`, whose test for billed rises may miss a tariff's pieces.
-Its two other fixes do not depend on that part.
+| Case | Why the errors cannot be worked out |
+|---|---|
+| The amounts pass a `linear` | 0.3.0 booked its growth when a reading came, and kept no reading's time of arrival. A late reading and a removed meter leave the same states. Built all the same, it left a day with a late reading at 9,342 for 11,127. |
+| A `bill` or `total` reads a `sum` | 0.3.0 took each of the sum's values for an amount. That depends on how readings fell into waves. |
+| 0.4.0 made the upgrade | What was misplaced depends on the readings as they were at the upgrade. 0.4.0 noted nothing, and a reading does not tell whether it came before or after. |
+| The first period has less than its facts | 0.3.0 did not note when a `close` was added. That looks like a removed meter that fed in. |
+
+In these cases the edit trusts the facts, since late readings and added invoices are commoner than removed meters.
+
+## What 0.4.0 dropped at its upgrade
+It kept a bill's old ledger only for times of which the series had nothing.
+
+| What is gone | Outcome of a late price |
+|---|---|
+| The amounts of a removed meter | Only their sum is left, in the bill's value. The bill [is unknown](bugs/a-late-price-missed-a-meter-after-0-4-0.md). |
+| The rises next to an undated update, of a dial that also had dated readings | The source never kept that update, so they cannot be worked out again. The bill is unknown. |

@@ -27,6 +27,7 @@ pub struct Board {
     /// For the standard kind that runs: what it is to count, the pieces that it passes on, and its new base.
     pub(crate) intake: crate::engine::Intake,
     pub(crate) emitted: std::cell::RefCell<Vec<crate::metering::piece::Piece>>,
+    pub(crate) misplaced: std::cell::RefCell<Vec<crate::metering::piece::Piece>>,
     pub(crate) new_base: std::cell::Cell<Option<Value>>,
     pub(crate) is_edit_wave: bool,
     /// Whether an output must read back as it is.

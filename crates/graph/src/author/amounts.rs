@@ -98,6 +98,11 @@ impl<P> Wave<'_, P> {
         }
     }
 
+    /// The same for what earlier releases have [misplaced](Facts::misplaced) of it.
+    pub(crate) fn emit_misplaced(&self, pieces: impl IntoIterator<Item = Piece>) {
+        self.board.misplaced.borrow_mut().extend(pieces);
+    }
+
     /// The same for growth that lies at this wave.
     #[inline]
     pub(crate) fn emit_undated<N: Number>(&self, sum: &N::Sum) {

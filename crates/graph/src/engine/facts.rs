@@ -95,6 +95,7 @@ pub(crate) struct Holdings {
     // The rest is of the open wave, and by slot.
     pub(super) pieces: BTreeMap<u32, Vec<Piece>>,
     pub(super) numerators: BTreeMap<u32, Vec<Piece>>,
+    pub(super) misplaced: BTreeMap<u32, Vec<Piece>>,
     pub(super) rebased: BTreeMap<u32, Value>,
     /// By gathering reactor, what its partial sides have told.
     pub(super) gathered: BTreeMap<SignalId, Vec<Bytes>>,
@@ -122,6 +123,7 @@ impl Holdings {
             running,
             pieces,
             numerators,
+            misplaced: BTreeMap::new(),
             rebased,
             gathered: BTreeMap::new(),
             grown,
@@ -163,6 +165,7 @@ impl Holdings {
         self.is_edit_wave = false;
         self.pieces.clear();
         self.numerators.clear();
+        self.misplaced.clear();
         self.rebased.clear();
         self.gathered.clear();
     }

@@ -13,6 +13,7 @@ mod keyed;
 mod lapses;
 mod layout;
 mod marks;
+mod misplaced;
 mod numerators;
 mod outputs;
 mod passing;

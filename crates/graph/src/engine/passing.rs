@@ -43,6 +43,8 @@ pub(crate) enum Tidings {
     /// It has [jumped](super::jumps), or these keys of a part have. Likewise.
     Jumped,
     JumpedKeys(u32, Vec<u64>),
+    /// What earlier releases have [misplaced](super::misplaced) of its amounts. Likewise.
+    Misplaced(Vec<Piece>),
 }
 
 impl Passed {
@@ -92,6 +94,7 @@ impl Circuit {
             Tidings::Piece(piece) => self.held.pieces.entry(slot).or_default().push(piece),
             Tidings::Quarters(sums) => self.held.pieces.entry(slot).or_default().extend(sums.into_pieces()),
             Tidings::Numerator(piece) => return self.held.numerators.entry(slot).or_default().push(piece),
+            Tidings::Misplaced(pieces) => return drop(self.held.misplaced.insert(slot, pieces)),
             Tidings::Undivided(sum) => return drop(self.add_to_start(slot, sum)),
             Tidings::Keyed(told) => return self.keyed.hear(id, *told),
             Tidings::Gathered(gathered) => return self.hear_gathered(id, gathered),
@@ -144,6 +147,9 @@ impl Circuit {
         if self.held.graph.keeps_numerator(id) {
             self.find_start(slot, &pieces);
         }
+        if self.held.is_edit_wave {
+            self.pass_on_misplaced(place);
+        }
         if self.held.graph.divides(id) {
             let numerator = pieces.iter().take_while(|_| self.held.graph.is_priced(id));
             self.passed_on.extend(numerator.map(|piece| (id, Passed(Tidings::Numerator(piece.clone())))));
@@ -187,16 +193,22 @@ impl Circuit {
             pieces.retain(|piece| !piece.is_unknown() || (restates && piece.phase == Phase::Restated));
             pieces.iter_mut().filter(|it| !restates || it.phase == Phase::Former).for_each(|it| it.phase = Phase::Now);
         }
-        let is_each = || graph.has_increments(id) || graph.wants_each_amount(id) || graph.feeds_a_join(id);
-        let quarters = match pieces.len() > LOOSE_MAX && !is_each() {
-            true if graph.value_type(id) == f64::TYPE => Quarters::take::<f64>(&mut pieces, graph.cuts()),
-            true => Quarters::take::<i64>(&mut pieces, graph.cuts()),
-            false => Vec::new(),
-        };
+        let quarters = self.take_quarters(id, &mut pieces);
         if is_edit_wave || (pieces.len() > LOOSE_MAX && graph.setup(id).kind.traits.sort == Sort::Relaying) {
             pieces = pieces::condense(pieces, graph.has_increments(id) && graph.wants_pieces(id));
         }
         pieces.into_iter().map(Tidings::Piece).chain(quarters.into_iter().map(Tidings::Quarters))
+    }
+
+    /// Takes those out of the list that the reactor's readers need only by quarter hour.
+    pub(super) fn take_quarters(&self, id: SignalId, pieces: &mut Vec<Piece>) -> Vec<Quarters> {
+        let graph = &self.held.graph;
+        let is_each = || graph.has_increments(id) || graph.wants_each_amount(id) || graph.feeds_a_join(id);
+        match pieces.len() > LOOSE_MAX && !is_each() {
+            true if graph.value_type(id) == f64::TYPE => Quarters::take::<f64>(pieces, graph.cuts()),
+            true => Quarters::take::<i64>(pieces, graph.cuts()),
+            false => Vec::new(),
+        }
     }
 
     /// Shows a standard reactor's pieces to those that read changes.

@@ -233,6 +233,19 @@ impl Piece {
         Self { factor, ..self }
     }
 
+    /// A whole rise as earlier releases had it: at its end.
+    pub(crate) fn unspread(&self) -> Option<Self> {
+        let (at_ms, until_ms) = (self.until_ms, self.until_ms + 1);
+        (self.is_rise && self.arrival.is_none()).then(|| Self {
+            at_ms,
+            until_ms,
+            from_ms: at_ms,
+            to_ms: until_ms,
+            is_rise: false,
+            ..self.clone()
+        })
+    }
+
     pub fn window(&self) -> Range<u64> {
         self.from_ms..self.to_ms
     }

@@ -3,8 +3,8 @@
 use crate::keys::metering::KeyedBill;
 use crate::keys::{Operators, Site};
 use crate::metering::piece::Piece;
-use crate::metering::prices::{Account, Price, Pricing};
-use crate::past::standard::bill::Legacy;
+use crate::metering::prices::{Account, Price, Pricing, priced};
+use crate::past::standard::bill::{Legacy, audit};
 use crate::traits::{OfCombined, Sort, Traits};
 use crate::{ExactSum, Number, Reactor, Result, Tally, Timeline, View, Wave};
 use serde::de::DeserializeOwned;
@@ -117,6 +117,7 @@ impl<N: Number, P: Fallback<N>> Bill<N, P> {
         let (old_price, old_amounts) =
             self.legacy.as_mut().map(|legacy| legacy.follow(price, (&pull, meters.pieces()), account)).unzip();
         let price = price.inheriting(old_price.as_ref().and_then(Option::as_ref));
+        wave.emit_misplaced(facts.misplaced().iter().flat_map(|piece| priced(piece, price, N::IS_EXACT)).flatten());
         let pricing = &mut Pricing {
             price,
             now: shown.value().ok().filter(|_| price.is_as_shown()),
@@ -133,10 +134,12 @@ impl<N: Number, P: Fallback<N>> Bill<N, P> {
             false => account.take_together(meters.pieces(), pricing),
         }
         Piece::of_sum::<N>(&Piece::undated(arrival, 0), undated, |piece| account.take(&piece, pricing));
-        match old_amounts {
-            Some(old) => account.settle(&|times, each| old.complete(facts.graph(), &pull, times, each), pricing),
-            None => account.settle(&pull, pricing),
-        }
+        let pull = |times, each: &mut dyn FnMut(Piece)| match old_amounts {
+            Some(old) => old.complete(facts.graph(), &pull, times, each),
+            None => pull(times, each),
+        };
+        audit(account, price, &pull);
+        account.settle(&pull, pricing);
         self.legacy.take_if(|legacy| legacy.is_spent());
     }
 }

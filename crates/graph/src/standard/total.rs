@@ -18,6 +18,9 @@ pub(super) fn add_up<N: Number, R: Reads, P>(total: &mut N::Sum, inputs: &Inputs
     if wave.is_passing_on() {
         inputs.pieces().iter().for_each(|piece| wave.emit(piece.clone()));
         wave.emit_undated::<N>(&undated);
+        if inputs.follows_an_edit() {
+            wave.emit_misplaced(inputs.facts().misplaced());
+        }
     }
 }
 

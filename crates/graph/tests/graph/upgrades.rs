@@ -2,6 +2,7 @@
 
 mod bills;
 mod former_prices;
+mod mending;
 
 use crate::meters::retune;
 use crate::rig::{Rig, graph, reactor, source};

@@ -1,5 +1,7 @@
 //! Carries a graph's annals over to the graph that an edit makes of it, and notes what the edit changes.
 
+mod mending;
+
 use super::chronicle::{Amendment, Chronicle, PricePart, Reseating, Timeless, amended_params, with_prices};
 use super::steps::Succession;
 use super::{Annals, Dates, Errors, Latest, UNLISTED, Upgrade};
@@ -57,7 +59,11 @@ impl Graph {
             }
         }
         let dates = Dates::new(amending.finish().into(), None);
-        Self { dates, ..self }
+        let mut graph = Self { dates, ..self };
+        if graph.describes_the_past() {
+            std::sync::Arc::get_mut(&mut graph.dates.annals).expect("they are new").latest = Latest::Mending;
+        }
+        graph
     }
 }
 

@@ -438,7 +438,7 @@ impl<'a> Price<'a> {
     }
 
     /// The times whose present cost may differ from the edited one, rising and apart. Each ends with a millisecond.
-    pub(super) fn shifted(&self) -> Arc<[Range<Stamp>]> {
+    pub fn shifted(&self) -> Arc<[Range<Stamp>]> {
         if let Some(shifted) = self.worked().shifts.get(&self.number()).filter(|_| self.key.is_none()) {
             return shifted.clone();
         }

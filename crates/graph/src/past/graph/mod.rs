@@ -74,7 +74,7 @@ impl Graph {
     /// This graph as one that goes on from the states of the `old` one, by the rules of the `real` one.
     #[doc(hidden)]
     pub fn continuing(mut self, old: &Graph, real: &Graph, saved: impl FnMut(SignalId) -> Option<SignalState>) -> Self {
-        let lineage = Lineage { edits: self.edits(), ..real.lineage };
+        let mut lineage = Lineage { edits: self.edits(), ..real.lineage };
         if real.rule_set().is_past() {
             let namesakes = self.namesakes(old);
             let graph = self.with_lineage(lineage).with_tenures_after(old, &namesakes);
@@ -84,6 +84,7 @@ impl Graph {
             self.past.changed_ms = real.upgrade().and_then(|upgrade| upgrade.edited_ms);
             self = self.recollecting_from(saved).raised_to(real.rule_set());
             real.settlement().into_iter().for_each(|settlement| self.settle(settlement.clone()));
+            lineage.upgraded_to = self.lineage.upgraded_to;
         }
         self.with_lineage(lineage)
     }

@@ -84,18 +84,3 @@ fn a_dated_price_of_format_1_holds_through_the_outage_of_a_restore() {
     rig.wave(NOW + 8 * HOUR).reading("meter", 0, 100, Some(NOW + 6 * HOUR));
     assert_eq!(rig.wave(NOW + 8 * HOUR).get("bill"), 700);
 }
-
-#[test]
-#[should_panic = "an open bug"]
-fn a_mending_edit_leaves_a_removed_meter_in_its_periods() {
-    let so_far = reactor("year", "so_far", &["all"], json!({"zone": "UTC", "period": "year"}));
-    let signals = |meters: &[&str]| {
-        let sources = meters.iter().map(|name| source(name, "last"));
-        Vec::from_iter(sources.chain([reactor("all", "total", meters, Json::Null), so_far.clone()]))
-    };
-    let mut rig = Rig::of(graph(&Kinds::standard(), &signals(&["a", "b"])).unwrap().under(RuleSet::Three));
-    rig.reading("a", 0, 1, Some(NOW - HOUR)).reading("b", 0, 20, Some(NOW - HOUR)).wave(NOW);
-    raise_after_edits(rig.edit_to(&signals(&["a"])).wave(NOW + 1), Some(NOW + 1)).wave(NOW + HOUR);
-    rig.try_edit(&Default::default(), Some(0), NOW + 2 * HOUR).unwrap();
-    assert_eq!(rig.wave(NOW + 2 * HOUR).get("year"), 21, "an open bug");
-}

@@ -54,6 +54,10 @@ impl<N: Number> Legacy<N> {
         if let Some(old) = self.old.take() {
             self.open(*old, price, meters, account);
         }
+        let is_edit = price.facts.is_edit_wave();
+        if let Some(from_ms) = is_edit.then(|| price.facts.graph().described_from_ms(price.facts.reactor())).flatten() {
+            self.amounts.drop_surplus(from_ms);
+        }
         let mut inherited = self.prices.follow_inherited(price.facts, self.until_ms);
         if let Some(inherited) = &mut inherited {
             self.until_ms = inherited.until_ms.min(price.edited_ms(false).unwrap_or(u64::MAX));

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// By how much of their size two rule sets' sums of the same floats may differ.
-const ROUNDING: f64 = 1e-9;
+pub(super) const ROUNDING: f64 = 1e-9;
 
 /// All amounts of a bill's meters, and those that the open wave has changed.
 pub(crate) type Meters<'a> = (Pull<'a>, &'a [Piece]);
@@ -85,10 +85,16 @@ impl<N: Number> Kept<N> {
 fn untold_until_ms(graph: &Graph) -> u64 {
     let upgrade = graph.upgrade().filter(|_| graph.rule_set() >= RuleSet::Five);
     upgrade
-        .and_then(|it| {
-            Some((it.edited_ms.max(graph.unrecorded_until_ms())? + 1).min(it.mended_from_ms.unwrap_or(u64::MAX)))
-        })
+        .and_then(|it| Some((graph.untraced_meters_ms()? + 1).min(it.mended_from_ms.unwrap_or(u64::MAX))))
         .unwrap_or(0)
+}
+
+/// Gives a piece as rule set three had it, for which a rise lay at its end.
+pub(super) fn unspread<N: Number>(piece: Piece, mut each: impl FnMut(Piece)) {
+    match piece.is_rise && piece.arrival.is_none() {
+        true => Piece::of_sum::<N>(&Piece::point(piece.until_ms, 0), &piece.sum::<N>(), each),
+        false => each(piece),
+    }
 }
 
 fn hull(all: impl IntoIterator<Item = Range<u64>>) -> Option<Range<u64>> {
@@ -145,6 +151,12 @@ impl OldAmounts {
         self.pieces.is_empty() && self.forgotten.is_none()
     }
 
+    /// For when an edit has said which meters the bill had from this time on.
+    pub(super) fn drop_surplus(&mut self, from_ms: u64) {
+        let dated = self.pieces.range((from_ms.max(self.until_ms[0]), 0)..).filter(|(_, it)| it.arrival.is_none());
+        Vec::from_iter(dated).into_iter().for_each(|(place, _)| _ = self.pieces.remove(place));
+    }
+
     /// The times of the undated ones whose loss no series knows of. The bill cannot restate them.
     pub fn unrecorded(&self) -> Option<Range<u64>> {
         let later = self.pieces.range((self.until_ms[1], 0)..).map(|(_, piece)| piece);
@@ -164,8 +176,7 @@ impl OldAmounts {
         let cut =
             pool.filter(|((at_ms, _), pool)| *at_ms < times.start && at_ms + pool.to_ms - pool.from_ms > times.start);
         let (own, untold_ms) = (self.pieces.range((times.start, 0)..(times.end, 0)), untold_until_ms(graph));
-        own.filter(|(place, piece)| place.0 < untold_ms || piece.arrival.is_some() || self.stands_in(piece))
-            .for_each(|(_, piece)| each(piece));
+        own.for_each(|(_, piece)| each(piece));
         let [dated, undated] =
             [(lost.dated, self.until_ms[0]), (lost.undated, self.until_ms[1])].map(|(lost, until_ms)| {
                 let later = lost.map(|lost| lost.start.max(until_ms)..lost.end);

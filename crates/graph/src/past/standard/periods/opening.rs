@@ -86,18 +86,21 @@ impl<N: Number> Opening<N> {
             // Rule set four took the undated amounts that nobody had kept for balances.
             self.balances.clear();
         }
-        let mut dropped = Vec::new();
+        let (graph, mut dropped) = (facts.graph(), Vec::new());
+        let unproven_ms = graph.unproven_until_ms(facts.reactor());
         if facts.arrival().wave == upgrade.wave {
-            let traced_ms = upgrade.edited_ms.max(facts.graph().unrecorded_until_ms());
+            let traced_ms = graph.untraced_meters_ms().filter(|_| unproven_ms == 0);
             self.learn(pieces, self.first_ms, traced_ms.unwrap_or(0), periods, calendar)?;
-        } else if let Some(from_ms) = facts.graph().mends_from_ms().filter(|_| facts.is_edit_wave()) {
-            self.learn(pieces, self.first_ms.max(from_ms), 0, periods, calendar)?;
+            self.keep_surplus(&facts.misplaced(), whole_from(pieces, self.first_ms)..unproven_ms, periods, calendar)?;
+        } else if let Some(from_ms) = graph.mends_from_ms().filter(|_| facts.is_edit_wave()) {
+            let told_ms = graph.described_from_ms(facts.reactor()).unwrap_or(from_ms.max(unproven_ms));
+            self.learn(pieces, self.first_ms.max(told_ms), 0, periods, calendar)?;
             dropped.extend(self.balances.extract_if(.., |_, it| it.start_ms >= from_ms).map(|(_, balance)| balance));
         }
         if !self.balances.is_empty() {
             let changed = by_period(pieces.iter(), periods, calendar)?
                 .into_iter()
-                .filter(|(_, it)| it.amount != N::Sum::default());
+                .filter(|(_, it)| it.amount != N::Sum::default() && it.start_ms >= unproven_ms);
             dropped.extend(changed.filter_map(|(end_ms, _)| self.balances.remove(&end_ms)));
         }
         dropped.iter().try_for_each(|balance| add(periods, calendar, balance.start_ms, &balance.amount, true))
@@ -113,7 +116,7 @@ impl<N: Number> Opening<N> {
         periods: &impl Periods<N>,
         calendar: &Calendar,
     ) -> Result<()> {
-        let whole_ms = pieces.iter().filter(|it| it.is_unknown()).map(|it| it.to_ms).fold(from_ms, u64::max);
+        let whole_ms = whole_from(pieces, from_ms);
         let restated = pieces.iter().filter(|piece| piece.phase == Phase::Restated && piece.to_ms > whole_ms);
         let (mut right, mut balances) = (by_period(restated, periods, calendar)?, periods.amounts());
         balances.retain(|end_ms, old| {
@@ -128,6 +131,38 @@ impl<N: Number> Opening<N> {
             .extend(balances.into_iter().filter(|(_, it)| it.start_ms >= whole_ms && it.amount != N::Sum::default()));
         Ok(())
     }
+
+    /// The balances of the periods that began in these times may have amounts of which no fact is left. So only what was
+    /// misplaced is to be dropped, unless a period lacks amounts because it may have begun before its reactor did.
+    fn keep_surplus(
+        &mut self,
+        misplaced: &[Piece],
+        starts: Range<u64>,
+        periods: &impl Periods<N>,
+        calendar: &Calendar,
+    ) -> Result<()> {
+        let (mut kept, old) = (by_period(misplaced.iter(), periods, calendar)?, periods.amounts());
+        let first_end_ms = old.iter().find(|(_, it)| it.amount != N::Sum::default()).map_or(u64::MAX, |it| *it.0);
+        let size = |sum: &N::Sum| sum.get().map_or(f64::MAX, |it| it.to_float().abs());
+        let amount_in = |all: &BTreeMap<_, Booked<_>>, end_ms| all.get(&end_ms).cloned().unwrap_or_default().amount;
+        for (end_ms, balance) in self.balances.extract_if(.., |_, it| starts.contains(&it.start_ms)) {
+            // The period's amount, and what the earlier rules made of the kept facts.
+            let (had, mut explained) = (amount_in(&old, end_ms), amount_in(&kept, end_ms));
+            explained.add_sum(&had);
+            explained.remove_sum(&balance.amount);
+            if end_ms <= first_end_ms && size(&had) < size(&explained) {
+                kept.insert(end_ms, balance);
+            }
+        }
+        kept.retain(|_, it| starts.contains(&it.start_ms) && it.amount != N::Sum::default());
+        self.balances.append(&mut kept);
+        Ok(())
+    }
+}
+
+/// From when all amounts have been restated.
+fn whole_from(pieces: &[Piece], from_ms: u64) -> u64 {
+    pieces.iter().filter(|it| it.is_unknown()).map(|it| it.to_ms).fold(from_ms, u64::max)
 }
 
 fn by_period<'a, N: Number>(

@@ -1,0 +1,285 @@
+//! Amounts that no kept fact accounts for outlast a mending edit, and no late price misses them silently.
+
+use super::raise_after_edits;
+use crate::meters::under;
+use crate::rig::{Rig, reactor, source};
+use rand::{Rng, SeedableRng};
+use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
+use wavefront_graph::{Graph, RuleSet};
+
+const HOUR: u64 = 3_600_000;
+/// A midnight in UTC.
+const NOW: u64 = 1_799_193_600_000;
+
+/// `today` follows the last of these kinds, each of which reads the one before.
+fn chain(kinds: &[&str], meters: &[&str]) -> Vec<Json> {
+    let mut signals = Vec::from_iter(meters.iter().map(|name| source(name, "last")));
+    let mut inputs = meters.to_vec();
+    for &kind in kinds {
+        inputs.splice(..0, (kind == "bill").then_some("price"));
+        signals.push(reactor(kind, kind, &std::mem::replace(&mut inputs, vec![kind]), json!({})));
+    }
+    let today = reactor("today", "so_far", &inputs, json!({"zone": "UTC", "period": "day"}));
+    [signals, vec![json!({"name": "price", "initial": 1}), today]].concat()
+}
+
+fn edit(rig: &mut Rig, edit: Json, from_ms: u64) -> Json {
+    let now_ms = rig.time_ms + 1;
+    rig.try_edit(&serde_json::from_value(edit).unwrap(), Some(from_ms), now_ms).unwrap().wave(now_ms).get("today")
+}
+
+fn without_b(rig: &mut Rig, kinds: &[&str]) {
+    rig.edit_to(&chain(kinds, &["a"])).wave(NOW + 4 * HOUR);
+    raise_after_edits(rig, Some(NOW + 4 * HOUR)).wave(NOW + 5 * HOUR);
+}
+
+#[test]
+fn a_mending_edit_leaves_a_removed_meter_in_its_periods_and_its_bill() {
+    for kind in ["total", "bill"] {
+        let mut rig = under(RuleSet::Three, &chain(&[kind], &["a", "b"]));
+        rig.reading("a", 0, 1, Some(NOW + HOUR)).reading("b", 0, 20, Some(NOW + HOUR)).wave(NOW + 3 * HOUR);
+        without_b(&mut rig, &[kind]);
+        assert_eq!(edit(&mut rig, json!({}), 0), 21, "{kind}");
+        rig.reading("price", 0, 2, Some(NOW)).wave(NOW + 6 * HOUR);
+        assert_eq!([rig.get(kind), rig.get("today")], [if kind == "bill" { 42 } else { 21 }; 2]);
+    }
+}
+
+#[test]
+fn a_mending_edit_spreads_the_rises_beside_those_of_a_removed_dial_once() {
+    for kinds in [&["register"][..], &["register", "bill"]] {
+        let mut rig = under(RuleSet::Three, &chain(kinds, &["a", "b"]));
+        rig.reading("a", 0, 100, Some(NOW - HOUR)).reading("b", 0, 100, Some(NOW + HOUR)).wave(NOW + 2 * HOUR);
+        rig.reading("a", 0, 108, Some(NOW + HOUR)).reading("b", 0, 120, Some(NOW + 2 * HOUR)).wave(NOW + 3 * HOUR);
+        without_b(&mut rig, kinds);
+        assert_eq!(rig.get("today"), 28);
+        assert_eq!([NOW, 0].map(|from_ms| edit(&mut rig, json!({}), from_ms)), [24; 2]);
+    }
+}
+
+#[test]
+fn a_mending_edit_keeps_the_undated_amounts_of_rule_set_two() {
+    let mut rig = under(RuleSet::Two, &chain(&["total"], &["a"]));
+    rig.write("a", 300).wave(NOW + HOUR).reading("a", 0, 1, Some(NOW + 2 * HOUR)).wave(NOW + 3 * HOUR);
+    raise_after_edits(&mut rig, None).wave(NOW + 4 * HOUR);
+    assert_eq!(edit(&mut rig, json!({}), 0), 301);
+}
+
+#[test]
+fn edits_that_describe_an_old_rewiring_count_nothing_twice() {
+    let signals = |inputs: &[&str]| {
+        let mut signals = chain(&["total", "sum"], &["a"]);
+        signals[2]["inputs"] = json!(inputs);
+        [signals, vec![source("b", "last"), reactor("other", "total", &["b"], json!({}))]].concat()
+    };
+    let mut rig = under(RuleSet::Three, &signals(&["total", "other"]));
+    rig.reading("a", 0, 1, Some(NOW + HOUR)).reading("b", 0, 20, Some(NOW + HOUR)).wave(NOW + 3 * HOUR);
+    raise_after_edits(rig.edit_to(&signals(&["total"])).wave(NOW + 4 * HOUR), Some(NOW + 4 * HOUR));
+    rig.wave(NOW + 5 * HOUR).reading("b", 0, 300, Some(NOW + 5 * HOUR)).wave(NOW + 6 * HOUR);
+    let rewire = |how: &str| json!({"rewire": [{"name": "sum", how: ["other"]}]});
+    let edits = [(json!({}), 0), (rewire("add"), NOW), (rewire("remove"), NOW + 4 * HOUR)];
+    assert_eq!(edits.map(|(it, from_ms)| edit(&mut rig, it, from_ms)), [21, 321, 21]);
+}
+
+/// `invoice` follows the dials through these reactors, each of which reads the one before.
+fn invoiced(way: &[&str], meters: &[&str]) -> Vec<Json> {
+    let rates = json!([{"from": "22:00", "to": "06:00", "price": 4}]);
+    let mut signals = vec![
+        reactor("tariff", "tariff", &[], json!({"zone": "UTC", "price": 10, "rates": rates})),
+        json!({"name": "spot", "initial": 3}),
+        reactor("0", "register", meters, json!({})),
+    ];
+    for (nth, &step) in way.iter().enumerate() {
+        let (name, input) = (&(nth + 1).to_string(), &*nth.to_string());
+        signals.push(match step {
+            "tariff" | "spot" => reactor(name, "bill", &[step, input], json!({})),
+            "tax" => reactor(name, "linear", &[input], json!({"weights": [119], "divisor": 100})),
+            "double" => reactor(name, "linear", &[input], json!({"weights": [2]})),
+            kind => reactor(name, kind, &[input], json!({})),
+        });
+    }
+    signals.push(reactor("invoice", "close", &[&way.len().to_string()], json!({"zone": "UTC", "period": "day"})));
+    [signals, meters.iter().map(|name| source(name, "last")).collect()].concat()
+}
+
+/// Adds the statements of the next waves to those by day.
+fn note_statements(rig: &mut Rig, by_day: &mut BTreeMap<u64, i64>) {
+    for _ in 0..8 {
+        let statement = rig.wave_without_failover(rig.time_ms).get("invoice");
+        if let Some(day) = statement["start_ms"].as_u64().unwrap_or_else(|| panic!("{statement}")).checked_sub(NOW) {
+            by_day.insert(day / (24 * HOUR), statement["amount"].as_i64().unwrap());
+        }
+    }
+}
+
+/// The twin has always had the present rules, and keeps the dial `b`. That one rises only where all rules agree.
+fn mends_as_without_an_upgrade(way: &[&str], removes_b: bool) -> bool {
+    [1, 3, 5].into_iter().all(|step| {
+        let (random, mut dial) = (&mut rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(step as u64), 5000);
+        let mut rigs = [RuleSet::Three, RuleSet::NEWEST].map(|it| under(it, &invoiced(way, &["a", "b"])));
+        let (mut statements, now_ms) = ([BTreeMap::new(), BTreeMap::new()], NOW + 120 * HOUR);
+        for hour in (0..96).step_by(step) {
+            dial += random.random_range(1..900);
+            for (rig, by_day) in rigs.iter_mut().zip(&mut statements) {
+                rig.time_ms = NOW + hour * HOUR + 9;
+                note_statements(rig.reading("a", 0, dial, Some(NOW + hour * HOUR + 7)), by_day);
+            }
+        }
+        for (rig, by_day) in rigs.iter_mut().zip(&mut statements) {
+            rig.time_ms = now_ms;
+            for (hour, shown) in [(31, 0), (32, 700), (33, 1500)] {
+                note_statements(rig.reading("b", 0, shown, Some(NOW + hour * HOUR)), by_day);
+            }
+        }
+        let mut edited = invoiced(way, if removes_b { &["a"] } else { &["a", "b"] });
+        edited.push(source("unrelated", "last"));
+        raise_after_edits(rigs[0].edit_to(&edited).wave(now_ms), Some(now_ms)).wave(now_ms + 1);
+        for (rig, by_day) in rigs.iter_mut().zip(&mut statements) {
+            rig.reading("a", 0, 4900, Some(NOW - 2 * HOUR)).reading("spot", 0, 5, Some(NOW + 30 * HOUR));
+            note_statements(rig, by_day);
+            for from_ms in [NOW + 48 * HOUR, NOW - 48 * HOUR] {
+                note_statements(rig.try_edit(&Default::default(), Some(from_ms), rig.time_ms).unwrap(), by_day);
+            }
+        }
+        statements[0].len() == 5 && statements[0] == statements[1]
+    })
+}
+
+#[test]
+fn mended_invoices_keep_a_removed_dial_and_spread_the_rises_of_the_others() {
+    let ways: [&[&str]; _] = [&[], &["sum"], &["total"], &["tariff"], &["spot"], &["total", "sum"], &["tariff", "sum"]];
+    for (way, removes_b) in itertools::iproduct!(ways, [false, true]) {
+        assert!(mends_as_without_an_upgrade(way, removes_b), "{way:?}, {removes_b}");
+    }
+}
+
+#[test]
+fn invoices_that_went_by_the_values_of_a_sum_are_mended_after_an_old_edit() {
+    for way in [&["tax"][..], &["spot", "double", "sum"], &["sum", "tariff"], &["double", "total"]] {
+        assert!(mends_as_without_an_upgrade(way, false), "{way:?}");
+    }
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_mending_edit_leaves_a_removed_meter_in_the_periods_of_a_linear() {
+    assert!(mends_as_without_an_upgrade(&["tariff", "double"], true), "an open bug");
+}
+
+#[test]
+fn a_mending_edit_fills_a_period_that_began_before_its_reactor() {
+    let signals = chain(&["register"], &["a"]);
+    let mut rig = under(RuleSet::Three, &signals[..signals.len() - 1]);
+    rig.reading("a", 0, 100, Some(NOW - HOUR)).reading("a", 0, 108, Some(NOW + HOUR)).wave(NOW + 2 * HOUR);
+    rig.edit_to(&signals).wave(NOW + 3 * HOUR).reading("a", 0, 109, Some(NOW + 4 * HOUR)).wave(NOW + 4 * HOUR);
+    raise_after_edits(&mut rig, Some(NOW + 3 * HOUR)).wave(NOW + 5 * HOUR);
+    assert_eq!([rig.get("today"), edit(&mut rig, json!({}), 0)], [1, 5]);
+}
+
+#[test]
+fn a_mending_edit_that_gives_other_periods_spreads_each_rise_once() {
+    let mut rig = under(RuleSet::Three, &chain(&["register"], &["a", "b"]));
+    rig.reading("a", 0, 100, Some(NOW - HOUR)).reading("a", 0, 108, Some(NOW + HOUR)).wave(NOW + 2 * HOUR);
+    without_b(&mut rig, &["register"]);
+    let mut signals = chain(&["register"], &["a"]);
+    signals.last_mut().unwrap()["params"]["period"] = "month".into();
+    let old = rig.engine.graph();
+    let retune = old.edit_to(&crate::rig::graph(old.kinds(), &signals).unwrap());
+    assert_eq!(rig.try_edit(&retune, Some(0), NOW + 6 * HOUR).unwrap().wave(NOW + 6 * HOUR).get("today"), 8);
+}
+
+fn copy(rig: &Rig) -> Graph {
+    Graph::decode(&rig.engine.graph().encode(), rig.engine.graph().kinds()).unwrap()
+}
+
+fn finish(rig: &mut Rig) -> &mut Rig {
+    rig.switch_to(copy(rig).under(RuleSet::Five).into())
+}
+
+/// As 0.4.0 did it.
+fn raise_to_four(rig: &mut Rig) -> &mut Rig {
+    let edited_ms = Some(rig.time_ms);
+    let real = raise_after_edits(rig, edited_ms).unsettled.take().unwrap().0.under(RuleSet::Four);
+    let saved = BTreeMap::from_iter(rig.engine.save());
+    let new = copy(rig).continuing(rig.engine.graph(), &real, |id| saved.get(&id).cloned());
+    rig.unsettled = Some((new, Default::default()));
+    rig
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_mending_edit_leaves_a_removed_meter_in_periods_that_version_4_has_upgraded() {
+    let mut rig = under(RuleSet::Three, &chain(&["total"], &["a", "b"]));
+    rig.reading("a", 0, 1, Some(NOW + HOUR)).reading("b", 0, 20, Some(NOW + HOUR)).wave(NOW + 3 * HOUR);
+    raise_to_four(rig.edit_to(&chain(&["total"], &["a"])).wave(NOW + 4 * HOUR));
+    assert_eq!(finish(rig.wave(NOW + 5 * HOUR)).wave(NOW + 6 * HOUR).get("today"), 21);
+    assert_eq!(edit(&mut rig, json!({}), 0), 21, "an open bug");
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_late_price_reaches_the_rises_beside_an_undated_update_after_version_4() {
+    let mut rig = under(RuleSet::Three, &chain(&["register", "bill"], &["a"]));
+    rig.reading("a", 0, 1, Some(NOW + HOUR)).wave(NOW + HOUR).write("a", 20).wave(NOW + 2 * HOUR);
+    rig.reading("a", 0, 22, Some(NOW + 3 * HOUR - 1)).wave(NOW + 3 * HOUR - 1);
+    finish(raise_to_four(&mut rig).wave(NOW + 3 * HOUR)).wave(NOW + 4 * HOUR);
+    assert_eq!(rig.reading("price", 0, 2, Some(NOW)).wave(NOW + 5 * HOUR).get("bill"), 42, "an open bug");
+}
+
+#[test]
+fn a_late_price_does_not_silently_miss_a_meter_whose_amounts_version_4_has_dropped() {
+    for (kinds, meters) in itertools::iproduct!([&["bill"][..], &["register", "bill"]], [&["a", "b", "c"][..], &["a"]])
+    {
+        let mut rig = under(RuleSet::Three, &chain(kinds, &["a", "b"]));
+        rig.reading("a", 0, 0, Some(NOW + HOUR)).reading("b", 0, 0, Some(NOW + HOUR)).wave(NOW + HOUR);
+        rig.reading("a", 0, 1, Some(NOW + 2 * HOUR)).reading("b", 0, 20, Some(NOW + 2 * HOUR)).wave(NOW + 3 * HOUR);
+        raise_to_four(rig.edit_to(&chain(kinds, meters)).wave(NOW + 4 * HOUR));
+        finish(rig.wave(NOW + 5 * HOUR)).reading("price", 0, 9, Some(NOW + 5 * HOUR)).wave(NOW + 6 * HOUR);
+        assert_eq!(rig.get("bill"), 21);
+        for price in [2, 3] {
+            let bill = rig.reading("price", 0, price, Some(NOW)).wave(NOW + 7 * HOUR).get("bill");
+            assert!(
+                if meters.len() > 1 { bill == 21 * price } else { rig.error("bill").contains("unknown") },
+                "{bill}"
+            );
+        }
+    }
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_bill_follows_a_former_price_that_an_edit_of_version_4_has_cut_off() {
+    let mut signals = [chain(&["bill"], &["a"]), vec![json!({"name": "other", "initial": 7})]].concat();
+    let mut rig = under(RuleSet::Three, &signals);
+    rig.reading("a", 0, 10, Some(NOW + HOUR)).wave(NOW + HOUR);
+    signals[1]["inputs"][0] = "other".into();
+    raise_to_four(rig.edit_to(&signals).wave(NOW + 2 * HOUR)).wave(NOW + 3 * HOUR);
+    assert_eq!(rig.reading("price", 0, 2, Some(NOW)).wave(NOW + 3 * HOUR).get("bill"), 20);
+    signals.push(source("unrelated", "last"));
+    finish(rig.edit_to(&signals).wave(NOW + 4 * HOUR));
+    assert_eq!(rig.reading("price", 0, 3, Some(NOW)).wave(NOW + 5 * HOUR).get("bill"), 30, "an open bug");
+}
+
+fn peak_of_a_division(readings_under_four: usize) -> Json {
+    let mut signals = chain(&["register"], &["a"]);
+    signals.push(reactor("half", "linear", &["register"], json!({"weights": [1], "divisor": 2})));
+    signals.push(reactor("peak", "peak", &["half"], json!({})));
+    let mut rig = under(RuleSet::Four, &signals);
+    for (nth, (hours, dial)) in [(0, 100), (1, 102), (6, 174), (7, 176)].into_iter().enumerate() {
+        (nth == readings_under_four).then(|| finish(&mut rig));
+        rig.reading("a", 0, dial, Some(NOW + hours * HOUR + 5)).wave(NOW + 8 * HOUR);
+    }
+    rig.get("peak")
+}
+
+#[test]
+fn a_peak_of_a_division_sees_whole_rises_once_the_upgrade_is_finished() {
+    assert_eq!([0, 2].map(peak_of_a_division), [36; 2]);
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_peak_of_a_division_sees_the_whole_rises_of_version_4() {
+    assert_eq!(peak_of_a_division(3), 36, "an open bug");
+}
