@@ -24,6 +24,8 @@ pub struct Bridge {
     /// A new part starts empty where it runs.
     pub(super) started: Vec<SignalId>,
     pub(super) doubted: Doubted,
+    /// The bills that its hold asks for their former prices. With any, it is only for that.
+    pub relinked: Vec<SignalId>,
 }
 
 /// The heirs of old signals: for each run of them, its first old and first new number, and its length.
@@ -94,7 +96,27 @@ impl Bridge {
         let mut started: Vec<_> = fresh.chain(migrated).collect();
         started.sort_unstable();
         let (packed, renumbering, new, moves) = (new.pack(), Renumbering::of(&heirs), Arc::new(new), Moves::default());
-        let bridge = Self { old, new, packed, origins, moves, renumbering, heirs, predecessors, started, doubted };
+        let bridge = Self {
+            old,
+            new,
+            packed,
+            origins,
+            moves,
+            renumbering,
+            heirs,
+            predecessors,
+            started,
+            doubted,
+            relinked: vec![],
+        };
+        Self { moves: Moves::of(&bridge), ..bridge }
+    }
+
+    pub(super) fn relinking(self, relinked: Vec<SignalId>) -> Self {
+        if relinked.is_empty() {
+            return self;
+        }
+        let bridge = Self { relinked, ..self };
         Self { moves: Moves::of(&bridge), ..bridge }
     }
 

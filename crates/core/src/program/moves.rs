@@ -69,6 +69,9 @@ impl Transfer {
         let mut states = cell_state::open_some(cell, &[&whole[..], &values].concat())?;
         match self.purpose {
             Purpose::Judging => return Ok(answers(&states, |signal, state| graph.kept(signal, state))),
+            Purpose::Recollecting if !graph.rule_set().is_past() => {
+                return Ok(answers(&states, |signal, state| graph.former_stays(signal, state)));
+            }
             Purpose::Recollecting => return Ok(answers(&states, |signal, state| graph.recollect(signal, state))),
             Purpose::Moving | Purpose::Starting => {}
         }
@@ -157,6 +160,7 @@ impl Moves {
         let asked = bridge.is_edit().then(|| new.graph.asked(&old.graph)).into_iter().flatten();
         let asked = asked.flat_map(|was| old.graph.holders_of(was));
         let recollected = (!bridge.raises_rules()).then(|| old.graph.to_recollect()).into_iter().flatten();
+        let recollected = recollected.chain(bridge.relinked.iter().copied());
         let asked = asked.map(|it| (it, Purpose::Judging)).chain(recollected.map(|it| (it, Purpose::Recollecting)));
         for (was, purpose) in bridge.ended().map(|it| (it, Purpose::Starting)).chain(asked) {
             wanted.entry((old.cell_of(was), purpose)).or_default().entry(was).or_default();
@@ -208,7 +212,11 @@ impl Bridge {
 
     /// With any, the hold was only for these.
     pub fn recollections(&self, contents: &[Option<SavedState>]) -> Result<Recollections, String> {
-        self.answers(Purpose::Recollecting, contents)
+        if self.old.graph.rule_set().is_past() {
+            return self.answers(Purpose::Recollecting, contents);
+        }
+        let stays = self.answers::<Vec<_>>(Purpose::Recollecting, contents)?;
+        Ok(stays.into_iter().map(|(bill, stays)| (bill, stays.into())).collect())
     }
 
     fn answers<T: DeserializeOwned>(

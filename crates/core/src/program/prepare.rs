@@ -36,8 +36,8 @@ pub enum Goal {
         /// If those are needed and missing, the program stays as it is, and its hold only gathers them.
         recollections: Recollections,
     },
-    /// The same graph and cells, at this program's newest cluster version.
-    NewestVersion,
+    /// The same graph and cells, at this program's newest cluster version. Its recollections are gathered likewise.
+    NewestVersion(Recollections),
     /// Cells that suit the cluster's size.
     Resize,
     /// These cells in parts of about so many bytes.
@@ -46,7 +46,7 @@ pub enum Goal {
 
 impl Prepare {
     pub fn bridge(&self) -> Result<Bridge, String> {
-        let (old, mut graph) = (&self.old, self.old.graph.clone());
+        let (old, mut graph, mut relinked) = (&self.old, self.old.graph.clone(), vec![]);
         let namesakes = || Vec::from_iter(old.graph.ids().map(Some));
         let (kept, nodes) = match &self.goal {
             Goal::Edit(apply) => return self.edit(apply),
@@ -58,9 +58,12 @@ impl Prepare {
                 }
                 (Some(self.present_cut()), old.nodes)
             }
-            Goal::NewestVersion => {
-                let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
-                graph = Arc::new(copy.under(graph.kinds().rule_sets()[1]));
+            Goal::NewestVersion(recollections) => {
+                relinked.extend(recollections.is_empty().then(|| graph.to_relink()).into_iter().flatten());
+                if relinked.is_empty() {
+                    let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
+                    graph = Arc::new(copy.under(graph.kinds().rule_sets()[1]).relinked(recollections));
+                }
                 (Some(self.present_cut()), old.nodes)
             }
             Goal::Resize if self.may_cut_anew => (None, self.nodes),
@@ -95,7 +98,7 @@ impl Prepare {
             None => (plan::cut(&graph, nodes), vec![]),
         };
         let new = Program::new(self.epoch(), graph, &cut, nodes, vec![]);
-        Ok(Bridge::new(old.clone(), new, origins, &namesakes(), &[], Doubted::default()))
+        Ok(Bridge::new(old.clone(), new, origins, &namesakes(), &[], Doubted::default()).relinking(relinked))
     }
 
     fn epoch(&self) -> u64 {

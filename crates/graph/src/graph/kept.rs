@@ -50,7 +50,7 @@ impl Graph {
             && self.read_over_time(id).next().is_some()
     }
 
-    fn runner(&self, id: SignalId, state: &SignalState) -> Result<Option<Runner>> {
+    pub(super) fn runner(&self, id: SignalId, state: &SignalState) -> Result<Option<Runner>> {
         let mut runner = Runner::new(self.setup(id), 0);
         let restored = runner.restore(self.setup(id), split_facts(&state.state)?.1, &state.chunks);
         Ok(restored.ok().map(|()| runner))

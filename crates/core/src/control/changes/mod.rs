@@ -234,6 +234,7 @@ impl Leader {
                 if self.changes.apply.is_none()
                     && self.has_newest_rules()
                     && !bridge.raises_rules()
+                    && bridge.relinked.is_empty()
                     && bridge.new.has_the_cut_of(&bridge.old)
                     && self.shards_for(cx, &bridge.new) == self.shards() =>
             {
@@ -419,7 +420,10 @@ impl Leader {
         match (carried, &mut self.changes.stage) {
             (Ok(carried), _) if !carried.recollections.is_empty() => {
                 self.peers.excuse_hold(cx, self.changes.since_us);
-                self.raise_rules(cx, carried.recollections);
+                match self.has_newest_rules() {
+                    true => self.prepare(cx, Goal::NewestVersion(carried.recollections)),
+                    false => self.raise_rules(cx, carried.recollections),
+                }
             }
             (Ok(carried), Stage::Holding(_, hold)) => {
                 if !hold.on_carried(carried, &mut self.checkpoints.allowance) {
@@ -578,7 +582,7 @@ impl Leader {
             }
             Stage::Idle if has_lost_raise && cx.mono_us() >= self.changes.rules_due_us => {
                 cx.warn("raise_lost", "the log has lost a raise of the version, which is now made again".into());
-                self.prepare(cx, Goal::NewestVersion)
+                self.prepare(cx, Goal::NewestVersion([].into()))
             }
             Stage::Idle if lacks_a_shard && cx.mono_us() >= self.changes.size.1 => {
                 self.prepare(cx, Goal::Split([].into(), 1))

@@ -26,7 +26,7 @@ impl Leader {
                 if cx.release.newest == version && self.changes.editors.take_turn(cx, from, is_busy) {
                     self.changes.raise = Some(version);
                     self.changes.askers.push((from, ticket));
-                    self.prepare(cx, Goal::NewestVersion);
+                    self.prepare(cx, Goal::NewestVersion([].into()));
                 }
                 return;
             }

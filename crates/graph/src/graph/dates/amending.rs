@@ -1,6 +1,7 @@
 //! Carries a graph's annals over to the graph that an edit makes of it, and notes what the edit changes.
 
 mod mending;
+mod relinking;
 
 use super::chronicle::{Amendment, Chronicle, PricePart, Reseating, Timeless, amended_params, with_prices};
 use super::steps::Succession;

@@ -5,6 +5,7 @@ use crate::graph::dates::Dates;
 use crate::graph::dates::chronicle::{Chronicle, Measure, PricePart, Seat};
 use crate::graph::dates::steps::Succession;
 use crate::past::formula::SavedTerm;
+use crate::past::history::Stays;
 use crate::past::upgrade::FormerWiring;
 use crate::{Graph, RuleSet, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,15 @@ pub struct Recollection {
     wiring: FormerWiring,
     /// As [`Outputs::redefined`](crate::Outputs::redefined).
     redefined: Vec<(u64, u64)>,
+    /// All that a state of version 4 is asked for. See [`Graph::to_relink`].
+    #[serde(skip)]
+    pub(crate) stays: Stays,
+}
+
+impl From<Stays> for Recollection {
+    fn from(stays: Stays) -> Self {
+        Self { stays, ..Self::default() }
+    }
 }
 
 pub type Recollections = BTreeMap<SignalId, Recollection>;
@@ -34,7 +44,11 @@ impl Graph {
     #[doc(hidden)]
     pub fn recollect(&self, id: SignalId, state: &SignalState) -> Recollection {
         let wiring = if self.is_source(id) { FormerWiring::default() } else { self.former_wiring(id, state) };
-        Recollection { wiring, redefined: state.outputs.redefined.iter().flatten().copied().collect() }
+        Recollection {
+            wiring,
+            redefined: state.outputs.redefined.iter().flatten().copied().collect(),
+            stays: Vec::new(),
+        }
     }
 
     /// Comes before its rules are [raised](Self::raised).

@@ -2,7 +2,7 @@
 
 use super::{History, Past, Shift};
 use crate::past::formula::{Definition, Leaf};
-use crate::{Change, RuleSet, Value, Wave};
+use crate::{Change, Graph, RuleSet, SignalId, Value, Wave};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// When a definition ends.
@@ -27,7 +27,20 @@ pub(super) fn stay_hash(source: u64, end: u64) -> u64 {
     xxh3_64_with_seed(&end.to_le_bytes(), source)
 }
 
+pub(crate) fn stay_hash_of(graph: &Graph, source: SignalId, end_ms: u64) -> u64 {
+    stay_hash(Leaf::new(graph.name(source), graph.source_setup(source)).identity(), end_ms)
+}
+
+/// The ends of earlier definitions, each with a hash under which it keeps a source.
+pub type Stays = Vec<(u64, u64)>;
+
 impl History {
+    pub(crate) fn former_stays(&self) -> Stays {
+        let eras = self.past.iter().flat_map(|past| past.eras.earlier());
+        eras.flat_map(|era| era.definition.iter().flat_map(Definition::leaves).map(|leaf| (era.end_ms, leaf.name_hash)))
+            .collect()
+    }
+
     /// The end of its last earlier definition that has sources, or 0. A late reading can change its value before then.
     pub(crate) fn former_end_ms(&self) -> u64 {
         let mut eras = self.past.iter().flat_map(|past| past.eras.earlier().rev());

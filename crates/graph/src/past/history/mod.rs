@@ -22,6 +22,7 @@ use crate::past::series::{Series, stamp, time_of};
 use crate::{Change, Data, Error, ExactSum, History, InputView, Merge, Number, Result, RuleSet, Shift, Value, Wave};
 use eras::Eras;
 use former::End;
+pub(crate) use former::{Stays, stay_hash_of};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -194,7 +194,10 @@ fn copy(rig: &Rig) -> Graph {
 }
 
 fn finish(rig: &mut Rig) -> &mut Rig {
-    rig.switch_to(copy(rig).under(RuleSet::Five).into())
+    let (graph, saved) = (copy(rig), BTreeMap::from_iter(rig.engine.save()));
+    let recollections =
+        graph.to_relink().into_iter().map(|id| (id, graph.former_stays(id, &saved[&id]).into())).collect();
+    rig.switch_to(graph.under(RuleSet::Five).relinked(&recollections).into())
 }
 
 /// As 0.4.0 did it.
@@ -248,7 +251,6 @@ fn a_late_price_does_not_silently_miss_a_meter_whose_amounts_version_4_has_dropp
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_bill_follows_a_former_price_that_an_edit_of_version_4_has_cut_off() {
     let mut signals = [chain(&["bill"], &["a"]), vec![json!({"name": "other", "initial": 7})]].concat();
     let mut rig = under(RuleSet::Three, &signals);
@@ -258,7 +260,7 @@ fn a_bill_follows_a_former_price_that_an_edit_of_version_4_has_cut_off() {
     assert_eq!(rig.reading("price", 0, 2, Some(NOW)).wave(NOW + 3 * HOUR).get("bill"), 20);
     signals.push(source("unrelated", "last"));
     finish(rig.edit_to(&signals).wave(NOW + 4 * HOUR));
-    assert_eq!(rig.reading("price", 0, 3, Some(NOW)).wave(NOW + 5 * HOUR).get("bill"), 30, "an open bug");
+    assert_eq!(rig.reading("price", 0, 3, Some(NOW)).wave(NOW + 5 * HOUR).get("bill"), 30);
 }
 
 fn peak_of_a_division(readings_under_four: usize) -> Json {
