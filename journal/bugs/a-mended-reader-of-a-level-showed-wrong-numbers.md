@@ -12,6 +12,3 @@ Refusing the edit was the other option, but it would have kept a `close` from it
 **Cost.** Undoing a mistaken connection of a level no longer clears a total's error, once a dated reading has moved that level. What version 4 has mended stays wrong, since it left no record.
 
 **Tests.** `edited::levels`, and `readings/mended_close_bills_earlier_days_today`.
-
-**Open, with no fix tried.** If a level's first dated reading comes after the edit, for a time before it, the former reader shows no error. The mark of a moved level has no date, so it would spoil the reader for every later reading too.
-Test: `a_late_reading_for_the_time_of_a_former_level_is_an_error`.

@@ -221,7 +221,7 @@ impl Circuit {
     #[inline(always)]
     fn run_reactor(&mut self, place: usize, changed: &mut dyn FnMut(SignalId, &Value)) {
         let Owned { id, slot, alarm, duties, .. } = self.reactors[place];
-        let wake_ms = self.reactors[place].runner.wake_ms();
+        let (wake_ms, last_change) = (self.reactors[place].runner.wake_ms(), self.reactors[place].outputs.last_change);
         let has_changed = self.evaluate(place, Moment::wave(self.held.wave, self.held.time));
         if has_changed {
             self.announce(slot);
@@ -235,7 +235,7 @@ impl Circuit {
             self.note_rise(place, wake_ms);
         }
         if duties.passes_on | duties.marks | duties.has_facts | self.held.is_edit_wave {
-            self.pass_on(place, wake_ms);
+            self.pass_on(place, wake_ms, last_change);
         }
         if duties.gathers {
             self.board.intake.clear();

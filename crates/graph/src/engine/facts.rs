@@ -3,7 +3,7 @@
 //! They belong to their signal. Every engine that needs them keeps the same, so no result depends on the cut.
 
 use super::circuit::Circuit;
-use super::faults::Faults;
+use super::faults::{Faults, Move};
 use super::ids::Ids;
 use crate::keys::KeyView;
 use crate::keys::Ledger;
@@ -97,6 +97,7 @@ pub(crate) struct Holdings {
     pub(super) numerators: BTreeMap<u32, Vec<Piece>>,
     pub(super) misplaced: BTreeMap<u32, Vec<Piece>>,
     pub(super) rebased: BTreeMap<u32, Value>,
+    pub(super) moves: BTreeMap<u32, Move>,
     /// By gathering reactor, what its partial sides have told.
     pub(super) gathered: BTreeMap<SignalId, Vec<Bytes>>,
     /// Those whose facts have grown.
@@ -125,6 +126,7 @@ impl Holdings {
             numerators,
             misplaced: BTreeMap::new(),
             rebased,
+            moves: BTreeMap::new(),
             gathered: BTreeMap::new(),
             grown,
         }
@@ -167,6 +169,7 @@ impl Holdings {
         self.numerators.clear();
         self.misplaced.clear();
         self.rebased.clear();
+        self.moves.clear();
         self.gathered.clear();
     }
 }

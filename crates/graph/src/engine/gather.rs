@@ -7,6 +7,7 @@ use super::{Amends, Supplies};
 use crate::live::{Tallied, as_int};
 use crate::metering::piece::{Phase, Piece};
 use crate::{Change, Error, SignalId, Value};
+use std::ops::Range;
 
 /// What the engine has collected for the reactor that runs.
 #[derive(Default)]
@@ -20,12 +21,14 @@ pub(crate) struct Intake {
     /// The slots of its hidden edges that have news.
     pub hidden: Vec<u32>,
     pub fault: Option<Error>,
+    /// The times that a late reading has just spoiled.
+    pub spoiled: Option<Range<u64>>,
 }
 
 impl Intake {
     #[inline]
     pub fn clear(&mut self) {
-        (self.tallied, self.fault) = (Tallied::default(), None);
+        (self.tallied, self.fault, self.spoiled) = (Tallied::default(), None, None);
         self.pieces.clear();
         self.origins.clear();
         self.left_out.clear();
@@ -161,14 +164,14 @@ impl Circuit {
     fn gather_pieces(&mut self, place: usize) -> bool {
         let Owned { id, hidden_edge, duties, .. } = self.reactors[place];
         let (mut intake, mut amends) = (std::mem::take(&mut self.board.intake), Vec::new());
-        intake.fault = self.note_faults(place);
+        (intake.fault, intake.spoiled) = self.note_faults(place);
         if self.held.graph.lapse(id).is_some() {
             self.set_lapsed_aside(place);
         }
         let (facts, graph) = (Facts::of(&self.held, &self.board), &self.held.graph);
         let restated = if self.held.is_edit_wave { graph.restated(id) } else { &[] };
         let mut gatherer = Gatherer { supplies: facts, counts: duties.counts, restated, intake: &mut intake };
-        let mut must_run = duties.has_fault || gatherer.intake.fault.is_some();
+        let mut must_run = duties.has_fault || gatherer.intake.fault.is_some() || gatherer.intake.spoiled.is_some();
         for &edge in &self.changed_edges {
             let (slot, feeding) = (self.edge_slots[edge as usize], self.edge_feedings[edge as usize]);
             let had = (gatherer.intake.pieces.len(), gatherer.intake.tallied.count, amends.len());

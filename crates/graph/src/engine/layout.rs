@@ -131,10 +131,12 @@ impl<'a> Wirer<'a> {
             let turns = |tap: &Tap| {
                 matches!(tap.supply, Supply::Track(_)) || is_ahead(tap.undated.start) || is_ahead(tap.undated.end)
             };
-            let has_turns = self.feedings.get(feeding as usize).is_none_or(|it| it.taps.iter().any(turns));
+            let fed = self.feedings.get(feeding as usize);
+            let has_turns = fed.is_none_or(|it| it.taps.iter().any(turns));
             // A reactor may become unknown.
             let is_reading = has_turns || !graph.is_source(signal);
-            let hears = Hears { value: false, amounts: true, marks: false };
+            let marks = fed.is_some_and(|it| it.is_fragile) && graph.wants_dated_marks(signal);
+            let hears = Hears { value: false, amounts: true, marks };
             Edge { signal: Some(signal), hears, is_reading, feeding, is_tallied: false, needs_each_update: is_reading }
         };
         fed.into_iter().chain(self.watched().into_iter().map(|signal| (signal, NONE))).map(edge).collect()

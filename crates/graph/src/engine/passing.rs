@@ -1,6 +1,7 @@
 //! What a reactor tells its readers beside its value, in its own engine and in others.
 
 use super::circuit::{Circuit, Owned};
+use super::faults::Move;
 use super::quarters::Quarters;
 use super::{Facts, Slot, pieces};
 use crate::keys::{Starts, Told};
@@ -45,6 +46,8 @@ pub(crate) enum Tidings {
     JumpedKeys(u32, Vec<u64>),
     /// What earlier releases have [misplaced](super::misplaced) of its amounts. Likewise.
     Misplaced(Vec<Piece>),
+    /// In place of `Moved`, if there is more to tell. Likewise.
+    MovedSo(Move),
 }
 
 impl Passed {
@@ -106,6 +109,10 @@ impl Circuit {
                 return self.touched.push(slot);
             }
             Tidings::Moved => signal.is_moved = true,
+            Tidings::MovedSo(how) => {
+                signal.is_moved = true;
+                self.held.moves.insert(slot, how);
+            }
             Tidings::Rebased(value) => _ = self.held.rebased.insert(slot, value),
         }
         if is_first {
@@ -133,9 +140,9 @@ impl Circuit {
         }
     }
 
-    /// For the reactor that has just run, with the wake-up that it had before.
+    /// For the reactor that has just run, with the wake-up and the last change that it had before.
     #[inline(never)]
-    pub(super) fn pass_on(&mut self, place: usize, wake_ms: Option<u64>) {
+    pub(super) fn pass_on(&mut self, place: usize, wake_ms: Option<u64>, last_change: u64) {
         let Owned { id, slot, duties, .. } = self.reactors[place];
         let mut pieces = match duties.relays {
             true => std::mem::take(&mut self.board.intake.pieces),
@@ -169,11 +176,9 @@ impl Circuit {
                 (&mut self.held.facts.entry(slot).or_default().known_growth, [signal.previous(), &signal.value]);
             pieces.extend(pieces::untold_growth(self.held.graph.value_type(id), known, values, &self.changes, arrival));
         }
-        let edges = self.changed_edges.iter().map(|&edge| self.edge_slots[edge as usize]);
-        let is_moved =
-            duties.marks && edges.chain(self.board.intake.hidden.iter().copied()).any(|it| self.is_moved(it));
-        let marks =
-            is_moved.then_some(Tidings::Moved).into_iter().chain(self.board.new_base.take().map(Tidings::Rebased));
+        let moved = duties.marks.then(|| self.own_move(id, last_change)).flatten();
+        let moved = moved.map(|how| if how == Move::default() { Tidings::Moved } else { Tidings::MovedSo(how) });
+        let marks = moved.into_iter().chain(self.board.new_base.take().map(Tidings::Rebased));
         let jump = (self.held.is_edit_wave && self.has_jumped(place, wake_ms)).then_some(Tidings::Jumped);
         let tidings = self.shorten(id, pieces).chain(marks).chain(jump).map(Passed);
         for passed in std::mem::take(&mut self.changes).into_iter().map(Passed::from).chain(tidings) {

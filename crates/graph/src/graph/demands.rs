@@ -11,6 +11,7 @@ use crate::traits::Purpose;
 use crate::{Data, Feed, Graph, Keying, SignalId, Sort, Tracking};
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
@@ -19,6 +20,7 @@ struct Demand {
     wants_pieces: bool,
     is_priced: bool,
     wants_marks: bool,
+    wants_dated_marks: bool,
     wants_each_amount: bool,
     /// A late price may need its amounts again.
     is_pulled: bool,
@@ -73,7 +75,12 @@ impl Graph {
     /// Whether some reader must learn when a dated reading moves it.
     #[doc(hidden)]
     pub fn wants_marks(&self, id: SignalId) -> bool {
-        self.demand(id).wants_marks
+        self.demand(id).wants_marks || self.wants_dated_marks(id)
+    }
+
+    /// Whether it is a former input, or behind one, whose reader must also learn that reading's date.
+    pub(crate) fn wants_dated_marks(&self, id: SignalId) -> bool {
+        self.demand(id).wants_dated_marks
     }
 
     /// Whether some reader can tell its amounts from their sum over a short time.
@@ -212,6 +219,7 @@ impl Graph {
                 demands.add_watch(self, id, setup, inputs, &mut watched);
                 demands.add_retention(self, id, inputs);
                 demands.add_reader(self, id, setup, inputs);
+                demands.add_former_levels(self, id, setup, inputs);
             });
             Demands { price_sources: demands.by_signal.iter().filter(|it| it.is_price_source).count(), ..demands }
         })
@@ -279,6 +287,20 @@ impl Demands {
             self.add_track(sources.into_iter(), Tracking::Newest);
             reactors.iter().for_each(|&it| self.by_signal[it.index()].wants_pieces |= graph.has_increments(it));
             watched.extend(reactors);
+        }
+    }
+
+    fn add_former_levels(&mut self, graph: &Graph, id: SignalId, setup: &Setup, inputs: &[SignalId]) {
+        if graph.rule_set() < crate::RuleSet::Five || setup.has_own_kind() {
+            return;
+        }
+        let want = |demand: &mut Demand| demand.wants_dated_marks = true;
+        if self.by_signal[id.index()].wants_dated_marks {
+            inputs.iter().copied().chain(graph.reseated(id)).for_each(|it| want(&mut self.by_signal[it.index()]));
+        } else if matches!(setup.kind.traits.sort, Sort::Adding | Sort::Following) {
+            let present = LazyCell::new(|| BTreeSet::from_iter(inputs));
+            let levels = graph.reseated(id).filter(|&input| graph.feed(id, input) == Feed::Values);
+            levels.filter(|it| !present.contains(it)).for_each(|it| want(&mut self.by_signal[it.index()]));
         }
     }
 

@@ -28,7 +28,18 @@ impl Graph {
             }
             None => kept_of_reactor(state),
         };
+        let read = || self.with_faults(id, state, read()?);
         scoped(&state.chunks, read).0.unwrap_or(Kept { has_updates: true, from_ms: u64::MAX, ..Kept::default() })
+    }
+
+    fn with_faults(&self, id: SignalId, state: &SignalState, kept: Kept) -> Result<Kept> {
+        let is_plain = self.part(id).is_none() && !self.is_source(id);
+        let facts = if is_plain && self.rule_set() >= RuleSet::Five { split_facts(&state.state)?.0 } else { None };
+        Ok(if facts.is_some_and(|it| it.has_only_moved_levels(self, id)) {
+            kept.with_only_moved_levels()
+        } else {
+            kept
+        })
     }
 
     fn kept_by_part(&self, id: SignalId, state: &SignalState) -> Result<Kept> {

@@ -134,7 +134,8 @@ impl<N: Number> Follower<N> {
         periods: &mut impl Periods<N>,
         mut long: Option<&mut LongSpans>,
     ) -> Result<&Calendar> {
-        let (facts, step) = (input.facts().expect("only the present engine runs it"), self.step(input, wave));
+        let facts = input.facts().expect("only the present engine runs it");
+        let step = self.step(input, wave).filter(|_| !facts.leaves_level_untaken());
         let calendar = match &mut self.calendar {
             Some(calendar) => calendar,
             none => none.insert(calendar_of(facts, facts.graph().dated(), wave.params())?.into()),
@@ -228,10 +229,32 @@ impl<N: Number> Reactor for SoFar<N> {
 pub struct Close<N: Number = i64, P = PeriodParams> {
     follower: Follower<N>,
     statements: Statements<N>,
-    #[serde(skip_serializing_if = "LongSpans::is_empty", deserialize_with = "crate::append::take_if_any")]
-    long: LongSpans,
+    #[serde(skip_serializing_if = "Backlog::is_empty", deserialize_with = "crate::append::take_if_any")]
+    backlog: Backlog,
     #[serde(skip)]
     params: PhantomData<fn(P)>,
+}
+
+/// What a [`Close`] leaves to later waves.
+#[derive(Default, Serialize, Deserialize)]
+struct Backlog {
+    long: LongSpans,
+    /// The times whose statements are yet to be revoked.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "crate::append::take_if_any")]
+    spoiled: Option<Range<u64>>,
+}
+
+impl Backlog {
+    fn is_empty(&self) -> bool {
+        self.long.is_empty() && self.spoiled.is_none()
+    }
+
+    fn next_spoiled<N: Number>(&mut self, statements: &Statements<N>) -> Option<Range<u64>> {
+        let times = self.spoiled.take().filter(|it| !it.is_empty())?;
+        let (end_ms, stated) = statements.stated.at_or_after(times.start + 1).filter(|it| it.1.start_ms < times.end)?;
+        self.spoiled = Some(end_ms..times.end);
+        Some(stated.start_ms..end_ms)
+    }
 }
 
 impl<N: Number, P> Default for Close<N, P> {
@@ -239,7 +262,7 @@ impl<N: Number, P> Default for Close<N, P> {
         Self {
             follower: Follower::default(),
             statements: Statements::default(),
-            long: LongSpans::default(),
+            backlog: Backlog::default(),
             params: PhantomData,
         }
     }
@@ -260,21 +283,27 @@ where
             wave.wake_at_clock(0);
             return Ok(Closing::default());
         }
-        let calendar = self.follower.follow(&total, wave, &mut self.statements, Some(&mut self.long))?;
+        let calendar = self.follower.follow(&total, wave, &mut self.statements, Some(&mut self.backlog.long))?;
+        self.backlog.spoiled = total.facts().and_then(Facts::newly_spoiled).or(self.backlog.spoiled.take());
         // A statement would lack an amount that nobody knows, so periods wait until the input is known again.
         if let Some(error) = total.check().err().filter(Error::is_unknown) {
             return Err(error);
         }
-        let waiting_ms = self.long.last_end_ms(calendar);
-        let due_ms =
-            self.statements.close_one(calendar, wave.clock_ms(), wave.params().settle_after_ms(), waiting_ms)?;
-        wave.wake_at_clock(due_ms.min(self.long.wake_ms(wave.clock_ms())));
+        let (clock_ms, waiting_ms) = (wave.clock_ms(), self.backlog.long.last_end_ms(calendar));
+        let due_ms = match self.backlog.next_spoiled(&self.statements) {
+            Some(period) => {
+                self.statements.close_again(period);
+                0
+            }
+            None => self.statements.close_one(calendar, clock_ms, wave.params().settle_after_ms(), waiting_ms)?,
+        };
+        wave.wake_at_clock(due_ms.min(self.backlog.long.wake_ms(clock_ms)));
         let end_ms = self.statements.last_ms;
         let Some(Stated { start_ms, amount, revision }) = self.statements.stated.get(end_ms) else {
             return Ok(Closing::default());
         };
-        total.facts().map_or(Ok(()), |facts| facts.check_period(&(start_ms..end_ms)))?;
-        let amount = self.follower.amount_of(start_ms..end_ms, &amount);
+        let sound = total.facts().map_or(Ok(()), |facts| facts.check_period(&(start_ms..end_ms)));
+        let amount = sound.and_then(|()| self.follower.amount_of(start_ms..end_ms, &amount));
         let amount = amount.map_err(|error| error.of_period([start_ms, end_ms, revision], wave.rule_set()))?;
         Ok(Closing { start_ms, end_ms, amount, revision: Some(revision) })
     }
@@ -282,7 +311,7 @@ where
     fn statements(&self, params: &P, clock_ms: u64, Site { graph, id }: Site) -> Vec<SeriesRow> {
         let stated =
             self.statements.current(clock_ms.saturating_sub(params.settle_after_ms()), std::iter::empty()).into_iter();
-        let waiting_ms = self.long.until_ms();
+        let waiting_ms = self.backlog.long.until_ms();
         let row = |(end_ms, Stated { start_ms, amount, revision })| {
             let amount = self.follower.amount_of(start_ms..end_ms, &amount).and_then(Data::into_value);
             let amount = if start_ms < waiting_ms { Err(LongSpans::error()) } else { amount };
@@ -304,7 +333,7 @@ where
         let new = |(opening, statements)| Self {
             follower: Follower::after(opening),
             statements,
-            long: LongSpans::default(),
+            backlog: Backlog::default(),
             params: PhantomData,
         };
         Some(Opening::of_close(version, state)?.map(new))

@@ -212,7 +212,7 @@ impl Players {
             let may_have_other_inputs =
                 self.figures.edits > 0 || drops_signals || plan.rewired.len() + plan.added.len() > 0;
             let splits_a_period = may_have_other_inputs && refusal.contains("a period keeps its inputs");
-            let is_replacement = self.history.justifies(&refusal, &graph, &edited, from_ms.is_some());
+            let is_replacement = self.history.justifies(&refusal, &graph, &edited);
             return require(is_fair || splits_a_period || is_replacement, || {
                 ("refusal".into(), format!("nothing is forgotten, but in wave {wave}: {refusal}"))
             });

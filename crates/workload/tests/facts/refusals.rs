@@ -26,12 +26,11 @@ fn relays(graph: &Graph, id: SignalId) -> bool {
 }
 
 /// Whether late readings still pass the signal of this name.
-fn goes_on(name: &str, old: &Graph, new: &Graph, is_dated: bool) -> bool {
+fn goes_on(name: &str, old: &Graph, new: &Graph) -> bool {
     let Some((was, id)) = old.find(name).zip(new.find(name)) else { return false };
     let (was_float, is_float) = (old.value_type(was) == f64::TYPE, new.value_type(id) == f64::TYPE);
     let are_kin = match (old.kind(was), new.kind(id)) {
         ("linear", "sum") if is_float => false,
-        ("bill", "bill") => !is_dated,
         _ => relays(old, was) && relays(new, id) && !old.divides(was),
     };
     new.inherits(id, old, was)
@@ -83,10 +82,10 @@ impl History {
         found
     }
 
-    pub fn justifies(&self, refusal: &str, old: &Graph, Edited { graph: new, .. }: &Edited, is_dated: bool) -> bool {
+    pub fn justifies(&self, refusal: &str, old: &Graph, Edited { graph: new, .. }: &Edited) -> bool {
         let [_, name, problem, ref rest @ ..] = Vec::from_iter(refusal.split('"'))[..] else { return false };
         let Some((was, id)) = old.find(name).zip(new.find(name)) else { return false };
-        let (behind, goes_on) = (self.behind(name, |_| true), |name: &str| goes_on(name, old, new, is_dated));
+        let (behind, goes_on) = (self.behind(name, |_| true), |name: &str| goes_on(name, old, new));
         if old.is_source(was) || !old.is_total(was) || !behind.iter().any(|&it| self.0[it].has_updates) {
             return false;
         }

@@ -9,6 +9,7 @@ pub(crate) mod chronicle;
 mod divided;
 mod forebears;
 mod forms;
+mod levels;
 pub(crate) mod moves;
 mod needs;
 mod outages;

@@ -18,7 +18,7 @@ pub struct Kept {
     /// The same for the dated ones alone.
     pub dated_from_ms: u64,
     /// A source's undated updates all lie before this time, as do the readings that a `window`, `peak` or `count` has
-    /// taken for final.
+    /// taken for final. A reactor that adds up [levels](super::levels) tells of those here.
     pub undated_until_ms: u64,
     /// A source's dated updates lie before this.
     pub dated_until_ms: u64,
@@ -94,6 +94,7 @@ impl Graph {
         let feeding = Vec::from_iter(old.feeding(asked.iter().copied()));
         asked.extend([old.origins(asked.iter().copied()), keyed, feeding].concat());
         asked.extend(self.asked_for_outages(old));
+        asked.extend(self.redated_levels(old).concat());
         asked.extend(self.asked_for_moves(old).map(|(_, was)| was));
         asked.extend(self.newly_divided(old).map(|(_, source)| source));
         asked.extend(self.dates.annals.leaving.values().map(|&(was, _)| was));
@@ -163,6 +164,7 @@ impl Graph {
         let bits = self.dates.annals.leaving.values().map(|&(was, _)| (was, kept(was).bits)).collect();
         refusal.map_or(Ok(()), Err)?;
         self.check_moves(old, &kept)?;
+        self.check_redated_levels(old, time.time_ms, &kept)?;
         let judgement = Judgement { unused: self.unused(old, &kept), removed_until_ms, errors, bits };
         self.check_replacements(old, &judgement.unused)?;
         let settlement = Settlement { wave: 0, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement };

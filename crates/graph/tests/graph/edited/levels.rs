@@ -1,8 +1,9 @@
-//! No edit brings back the amounts of a level that dated readings have moved.
+//! The readers of a level that dated readings have moved are errors for all times whose amounts they lack.
 
 use super::{HOUR, NOW, Site, plain};
 use crate::rig::reactor;
 use serde_json::{Value as Json, json};
+use wavefront_graph::Error;
 
 const DAY: u64 = 24 * HOUR;
 
@@ -77,9 +78,88 @@ fn an_invoice_states_no_period_of_a_removed_total_that_lacked_amounts() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_late_reading_for_the_time_of_a_former_level_is_an_error() {
-    let mut site = following("used");
-    site.write("meter", 5).put(&[plain("lacking", "total", &["meter"])]).reading("meter", 3, NOW);
-    assert!(site.0.get("lacking")["error"].is_string(), "an open bug");
+    for (kind, level) in itertools::iproduct!(["total", "register"], ["level", "outer"]) {
+        let it = |input| plain("it", kind, &[input]);
+        let levels = [plain("level", "sum", &["meter"]), plain("outer", "max", &["level"])];
+        let mut site = Site::new(&["meter"], &[&levels[..], &[it(level)]].concat());
+        let edited_ms = site.write("meter", 5).put(&[it("meter")]).now();
+        site.reading("meter", 7, edited_ms).numbers(["it"]);
+        assert!(site.reading("meter", 3, edited_ms - 1).0.error("it").contains("under another name"), "{kind} {level}");
+        assert!(site.write("meter", 9).0.error("it").contains("under another name"));
+    }
+}
+
+#[test]
+fn it_revokes_each_statement_of_that_time_and_no_other() {
+    for level in ["level", "meter"] {
+        let mut site = following("used");
+        site.write("meter", 1).0.wave(NOW + DAY);
+        site.edit(json!({"rewire": rewired("used", level)}), None).write("meter", 2).0.wave(NOW + 2 * DAY);
+        site.edit(json!({"rewire": rewired(level, "used")}), None).write("meter", 4).0.wave(NOW + 3 * DAY);
+        site.write("meter", 8).0.wave(NOW + 4 * DAY);
+        assert_eq!(site.reading("meter", 16, NOW + 4 * DAY).0.get("close")["amount"], 8);
+        site.reading("meter", 3, NOW + DAY + HOUR);
+        for start_ms in [NOW + 12 * HOUR, NOW + 36 * HOUR, NOW + 36 * HOUR] {
+            let error = site.0.error("close");
+            assert_eq!(Error::period_of("close", &error), Some([start_ms, start_ms + DAY, 1]), "{error}");
+            assert_eq!(site.wave().numbers(["so_far"]), [16.0]);
+        }
+        assert_eq!(site.0.wave(NOW + 5 * DAY).get("close")["amount"], 16);
+    }
+}
+
+#[test]
+fn and_spoils_the_open_period() {
+    let mut site = following("level");
+    site.write("meter", 5).edit(json!({"rewire": rewired("level", "used")}), None).numbers(["so_far"]);
+    assert!(site.reading("meter", 3, NOW).0.error("so_far").contains("without dates"));
+}
+
+/// The sum that a `total` and the periods read has the dial itself.
+fn of_a_dial() -> Site {
+    let signals =
+        [plain("used", "register", &["dial"]), plain("net", "sum", &["dial"]), plain("all", "total", &["net"])];
+    Site::new(&["dial"], &[&signals[..], &by_days("net")].concat())
+}
+
+fn to_the_register() -> Json {
+    json!({"reactors": [plain("net", "sum", &["used"])]})
+}
+
+#[test]
+fn a_level_that_becomes_a_total_mends_its_readers_from_the_date_of_that() {
+    let today = NOW - 12 * HOUR;
+    for from_ms in [0, today] {
+        let mut site = of_a_dial();
+        site.reading("dial", 1000, today - DAY).reading("dial", 1100, today).reading("dial", 1107, NOW);
+        site.edit(to_the_register(), Some(from_ms)).reading("dial", 1110, NOW + 1);
+        assert_eq!(site.numbers(["so_far"]), [10.0]);
+        match from_ms {
+            0 => assert_eq!(json!([site.0.get("all"), site.0.get("close")["amount"]]), json!([110, 100])),
+            _ => assert!(site.0.error("all").contains("under another name")),
+        }
+        assert_eq!(site.0.wave(NOW + DAY).get("close")["amount"], 10);
+    }
+}
+
+#[test]
+fn but_not_those_that_have_taken_some_of_its_values() {
+    let mut site = of_a_dial();
+    site.write("dial", 1000).reading("dial", 1100, NOW + 1500).edit(to_the_register(), Some(0));
+    assert!(["all", "so_far"].iter().all(|name| site.0.error(name).contains("under another name")));
+}
+
+#[test]
+fn it_is_not_dated_back_under_a_reader_that_would_count_its_past_twice() {
+    let spare = plain("spare", "sum", &["dial"]);
+    for earlier in [None, Some(json!({"rewire": rewired("net", "used"), "remove": ["all"]}))] {
+        let mut site = of_a_dial();
+        site.put(std::slice::from_ref(&spare)).write("dial", 0).write("dial", 100);
+        earlier.into_iter().for_each(|edit| _ = site.edit(edit, None));
+        let refusal = site.try_edit(to_the_register(), Some(0)).err().expect("it is refused");
+        assert!(refusal.contains("it has added up the level \"net\""), "{refusal}");
+        site.edit(json!({"reactors": [plain("spare", "sum", &["used"])]}), Some(0));
+        assert_eq!(site.edit(to_the_register(), None).write("dial", 110).numbers(["so_far"]), [110.0]);
+    }
 }

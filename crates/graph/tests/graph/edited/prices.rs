@@ -160,3 +160,28 @@ fn a_back_dated_param_leaves_the_dates_of_the_others() {
     let params = Vec::from_iter(dated.iter().map(|(_, json)| serde_json::from_str::<Json>(json).unwrap()));
     assert_eq!(params, [json!({"offset": 1, "divisor": 2}), json!({"offset": 0, "divisor": 2})]);
 }
+
+fn to_floats() -> Json {
+    json!({"retune": [{"name": "flat", "params": {"price": 30.5}}]})
+}
+
+/// It has had 100 on the day before. Its `close` is replaced with the tariff.
+fn come_to_floats(from_ms: Option<u64>) -> Site {
+    let flat = reactor("flat", "tariff", &[], json!({"zone": "UTC", "price": 30}));
+    let days = reactor("days", "close", &["bill"], json!({"zone": "UTC", "period": "day"}));
+    let mut site = Site::new(&["meter"], &[flat, bill("flat"), days]);
+    site.reading("meter", 100, NOW - 24 * HOUR).edit(to_floats(), from_ms);
+    site
+}
+
+#[test]
+fn a_close_that_comes_to_floats_with_its_bill_gets_the_periods_since_its_own_date() {
+    assert_eq!(come_to_floats(Some(0)).0.get("days")["amount"], 3050.0);
+    assert_eq!(come_to_floats(None).connect("bill", "days", Some(0)).0.get("days")["amount"], 3000.0);
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_tariff_that_has_come_to_floats_is_dated_back() {
+    assert_eq!(come_to_floats(None).edit(to_floats(), Some(0)).numbers(["bill"]), [3050.0], "an open bug");
+}
