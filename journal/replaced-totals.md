@@ -36,3 +36,17 @@ A user's kind cannot be refused in the same way, since replacing it is how a qua
 
 The graph now records these totals. For those of 0.4.0 it does so once, at the upgrade, since later edits leave the same traces without the loss.
 An input that the former had and the successor lacks has no way to it. Version 5 refuses that. For a total with state, 0.4.0 did not even record which inputs those were, so such a replacement stays a removal for them.
+
+## What is still open
+
+These options were judged by reading the code, and none was built.
+
+| Bug | Option | Why not |
+|---|---|---|
+| The successor lacks an input of the total that 0.4.0 replaced | Give it that input at the upgrade, wired at no time | The upgrade keeps its cells, and a new dependency can make a cycle among them. For a total with state, any signal that some reactor has lost would be a candidate, and a wrong one changes what the successor keeps. |
+| | Let the lost input list the amount | It would call an amount set aside that it has counted, and `import` would report that as a failure. |
+| A tariff that went to floats is not dated back by a later edit | Let its readers' past prices name the successor, which already keeps the former's definition | It looks right. But the oracle takes the two for different signals, as the engine does, so both must change together, with a full sweep of seeds. |
+| A new meter's mapping reaches into the past of a removed signal | Record in each part whether an unmapped key has had amounts | It changes the saved state of groups, and version 4 left no such record. |
+
+A `close` whose bill comes to floats is replaced, and begins at the edit's date. Under 0.4.0 it was wired to the new bill for all times, so dating the bill's own wiring back also filled the `close`. Now the bill keeps its past, and it is the `close` whose wiring must be dated back.
+Test: `edited::prices::a_close_that_comes_to_floats_with_its_bill_gets_the_periods_since_its_own_date`.

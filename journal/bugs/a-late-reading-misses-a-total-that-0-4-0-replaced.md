@@ -8,4 +8,4 @@
 
 **Why it is open.** The old total's inputs and weights were not stored, so no right amount can be had. An error would need a guess that the new inputs were the old ones, and would be a false one wherever they were not.
 
-**Test.** `keys::late::a_late_reading_reaches_the_reader_of_a_total_that_version_4_has_replaced`, which is expected to fail.
+**Test.** `keys::lapsed::a_late_reading_reaches_the_reader_of_a_total_that_version_4_has_replaced`, which is expected to fail.

@@ -104,6 +104,17 @@ fn a_late_reading_is_not_lost_if_version_4_has_replaced_its_total_by_one_of_othe
     assert!(days(&rig, "days", None)[0] != 100 || rig.whole.set_aside_count() > 0, "an open bug");
 }
 
+#[test]
+#[should_panic = "an open bug"]
+fn a_late_reading_reaches_the_reader_of_a_total_that_version_4_has_replaced() {
+    let mut rig = meters_under(RuleSet::Four, &[invoice("net")]);
+    edit(&mut rig, json!({"reactors": [each("net", "linear", &["used"])]}), NOW + 1);
+    let mut rig = raised(rig);
+    rig.wave(NOW + 2).write("dial", 7, 1140, Some(THEN + DAY)).wave(NOW + 3);
+    let amount = days(&rig, "invoice", Some(7))[0].take();
+    assert!(amount == 70.0 || amount["error"].is_string(), "an open bug: {amount}");
+}
+
 /// Version 4 has taken a bill, and with it a sum, to floats.
 fn come_to_floats() -> KeyedRig {
     let flat = reactor("flat", "tariff", &[], json!({"zone": "UTC", "price": 30}));
