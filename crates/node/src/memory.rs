@@ -9,6 +9,8 @@ use std::{fs, io};
 use wavefront_core::{Input, Memory, MemoryUse, plan};
 
 const GAUGE_EVERY: Duration = Duration::from_millis(250);
+/// While memory is short. What is freed goes back only at a gauging, and an edit frees one cell after another.
+const GAUGE_SHORT_EVERY: Duration = Duration::from_millis(20);
 /// The leader hears of the use when it has changed by this part of the limit, and this often in case that was lost.
 const TOLD_PART: u64 = 128;
 const TELL_EVERY: Duration = Duration::from_secs(2);
@@ -68,7 +70,7 @@ pub fn watch(mailbox: &Arc<Mailbox>, limit: Option<u64>) -> io::Result<()> {
                 mailbox.send(Message::Input(Input::Memory(level)));
             }
             drop(mailbox);
-            std::thread::sleep(GAUGE_EVERY);
+            std::thread::sleep(if level == Memory::Ample { GAUGE_EVERY } else { GAUGE_SHORT_EVERY });
         }
     };
     process::named("memory").spawn(gauge).map(drop)
