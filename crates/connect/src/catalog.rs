@@ -29,6 +29,7 @@ impl Catalog {
     pub fn with(sources: &[(&str, &str, Merge)], graph: u64) -> Self {
         let signals = (0..).zip(sources).map(|(id, &(name, value_type, merge))| SignalInfo {
             is_mapping: Some(name == "plan"),
+            born_in: 0,
             per: None,
             id: SignalId(id),
             name: name.into(),

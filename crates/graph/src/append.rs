@@ -18,9 +18,8 @@ pub(crate) fn take_bytes<'de, D: Deserializer<'de>, B: From<bytes::Bytes>>(deser
 }
 
 /// For a field at the very end of a state, which is left out while it is empty, since version 4 had none.
-pub(crate) fn take_if_any<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
+#[doc(hidden)]
+pub fn take_if_any<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(deserializer: D) -> Result<T, D::Error> {
     Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 

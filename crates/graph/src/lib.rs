@@ -46,6 +46,7 @@ pub mod guard;
 mod keys;
 mod kinds;
 mod live;
+mod local_time;
 mod metering;
 mod paging;
 mod past;
@@ -68,6 +69,8 @@ mod zones;
 
 #[doc(hidden)]
 pub use append::append;
+#[doc(hidden)]
+pub use append::take_if_any;
 pub use aside::{Aside, Cause, SetAside};
 pub use author::builder::{Feeds, GraphBuilder, Signal, Space, WiresTo};
 pub use author::change::{Amount, Change};
@@ -121,6 +124,8 @@ pub use keys::{KeyDelta, KeyIndex, KeyMap, Run, Shape};
 pub use kinds::Kinds;
 #[doc(hidden)]
 pub use kinds::{Code, check_code};
+#[doc(hidden)]
+pub use local_time::offsets_of;
 #[doc(hidden)]
 pub use metering::prices::{BarMark, BarredKeys, PriceBar};
 #[doc(hidden)]

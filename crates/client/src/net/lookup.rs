@@ -28,6 +28,8 @@ pub struct SignalInfo {
     pub per: Option<String>,
     /// Whether it is a source that some reactor reads as a mapping. Nodes up to 0.4.0 do not tell.
     pub is_mapping: Option<bool>,
+    /// Of a source: it rises when an edit adds or replaces the source, which then has none of its name's earlier updates.
+    pub born_in: u64,
 }
 
 impl SignalInfo {
@@ -62,6 +64,7 @@ impl Client {
             id: SignalId(signal.number),
             is_source: signal.is_source,
             is_mapping: signal.is_mapping.or((!could_be_mapping(&signal)).then_some(false)),
+            born_in: signal.born_in,
             merge: signal.is_source.then(|| signal.merge().into()),
             name: signal.name,
             per: Some(signal.per).filter(|per| !per.is_empty()),

@@ -32,8 +32,10 @@ impl Apply {
         self.graph_id
     }
 
+    /// Edits on one base can lead to the same id with other dates, so the id alone does not tell.
     pub(crate) fn is_in_force(&self, program: &super::Program) -> bool {
-        self.graph_id == program.graph_id() && self.edits <= program.graph.edits()
+        let is_reached = self.graph_id == program.graph_id() && self.edits <= program.graph.edits();
+        is_reached && (self.base == program.edition() || !program.graph.is_made_by_another(&self.edit))
     }
 
     /// The edition that it leads to.

@@ -103,6 +103,21 @@ fn a_stored_program_keeps_its_rules_until_a_change_raises_them() {
 }
 
 #[test]
+fn of_two_edits_that_differ_only_in_their_dates_one_is_in_force() {
+    let spec = r#"{"sources": [{"name": "use"}], "reactors": [{"name": "used", "kind": "total", "inputs": ["use"]}]}"#;
+    let old =
+        Genesis::new(Graph::new(&GraphSpec::from_json(spec).unwrap(), &Kinds::standard()).unwrap(), 1).unwrap().program;
+    let edit =
+        serde_json::from_str(r#"{"sources": [{"name": "more"}], "rewire": [{"name": "used", "add": ["more"]}]}"#)
+            .unwrap();
+    let [made, other] = [None, Some(0)]
+        .map(|from_ms| Apply::new(old.graph_id(), &edit, &old.graph.edited_from(&edit, from_ms).unwrap(), vec![]));
+    let new = prepare(&old, Goal::Edit(made.clone())).packed.unpack(&Kinds::standard()).unwrap();
+    assert_eq!((made.is_in_force(&new), other.is_in_force(&new)), (true, false));
+    assert_eq!(["use", "more"].map(|name| new.graph.born_in(new.graph.find(name).unwrap())), [0, 1]);
+}
+
+#[test]
 fn a_cell_is_split_by_state_unless_one_signal_has_most_of_it() {
     let old = Genesis::new(generated(Shape::Halvard, 1.0), 2).unwrap().program;
     let split = |largest| prepare(&old, Goal::Split([(0, Sizes { total: 3 << 30, largest })].into(), 1 << 30));

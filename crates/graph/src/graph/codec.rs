@@ -1,6 +1,7 @@
 //! The two forms in which a graph travels: encoded, which anyone may send, and folded, which nodes trust.
 
 use super::assemble::Assembly;
+use super::births::Births;
 use super::dates::{Annals, Dates, Handovers, Unwired};
 use super::lineage::{Lineage, RuleSet};
 use super::packed::{NameReader, read_inputs};
@@ -48,6 +49,7 @@ pub struct Extras {
     spaces: Spaces,
     lineage: Lineage,
     remembering: Remembering,
+    births: Births,
     annals: Arc<Annals>,
     settlement: Option<Settlement>,
     past: Traces,
@@ -78,6 +80,8 @@ enum Extra {
     Unwired(Unwired),
     /// Follows the dates.
     NewlyWatched(std::collections::BTreeSet<SignalId>),
+    MadeBy(u64),
+    Births(Births),
 }
 
 impl Default for Extras {
@@ -93,6 +97,7 @@ impl Extras {
             spaces: Spaces::default(),
             lineage: Lineage::UNSTATED,
             remembering: Vec::new(),
+            births: Vec::new(),
             annals: Arc::default(),
             settlement: None,
             past: Traces::default(),
@@ -107,7 +112,7 @@ impl Extras {
 
     pub fn append_to(&self, out: &mut Vec<u8>) {
         let zones = (!self.zones.is_empty()).then(|| Extra::Zones(self.zones.clone()));
-        let Lineage { rule_set, edits, stopped_ms, upgraded_to } = self.lineage;
+        let Lineage { rule_set, edits, stopped_ms, upgraded_to, made_by } = self.lineage;
         let lineage = (self.lineage != Lineage::UNSTATED).then_some(Extra::Lineage(rule_set, edits));
         let tenures = (!self.past.tenures.is_empty()).then(|| Extra::Tenures(self.past.tenures.clone()));
         let formers = (!self.past.formers.is_empty()).then(|| Extra::Formers(self.past.formers.clone()));
@@ -137,9 +142,11 @@ impl Extras {
             formers,
             prices,
             remembering,
+            (!self.births.is_empty()).then(|| Extra::Births(self.births.clone())),
             untraced,
             stopped,
             upgraded,
+            made_by.map(Extra::MadeBy),
             lineage,
         ];
         for extra in all.iter().flatten() {
@@ -168,6 +175,8 @@ impl Extras {
                 Extra::NewlyWatched(all) => Arc::get_mut(&mut extras.annals).expect("they are new").newly_watched = all,
                 Extra::TypedByAmounts(setups) => extras.typed_by_amounts = setups,
                 Extra::UpgradedTo(rule_set) => extras.lineage.upgraded_to = Some(rule_set),
+                Extra::Births(births) => extras.births = births,
+                Extra::MadeBy(hash) => extras.lineage.made_by = Some(hash),
                 Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),
             }
         }
@@ -191,6 +200,7 @@ impl FoldedGraph {
         Ok(Graph {
             dates: Dates::new(self.extras.annals, self.extras.settlement),
             remembering: self.extras.remembering,
+            births: self.extras.births,
             spaces: self.extras.spaces,
             past: self.extras.past,
             ..graph
@@ -245,6 +255,7 @@ impl Graph {
                 annals: self.dates.annals.clone(),
                 settlement: self.settlement().cloned(),
                 remembering: self.remembering.clone(),
+                births: self.births.clone(),
                 past: self.past.clone(),
                 typed_by_amounts: self.typed_by_amounts(),
             },
@@ -321,7 +332,8 @@ impl Graph {
             return Err(damaged());
         }
         let (remembering, dates) = (extras.remembering, Dates::new(extras.annals, extras.settlement));
-        let graph = Graph { remembering, dates, ..assembly.finish()? }.with_lineage(extras.lineage);
+        let graph =
+            Graph { remembering, births: extras.births, dates, ..assembly.finish()? }.with_lineage(extras.lineage);
         let fits = graph.spaces == extras.spaces && graph.dates.annals.fits(&graph);
         if fits { Ok(graph.with_traces(extras.past)) } else { Err(damaged()) }
     }

@@ -95,7 +95,16 @@ impl Graph {
         let unpacked =
             unpacked.and_then(|((text, from_ms), rest)| Some((serde_json::from_str(text).ok()?, from_ms, rest)));
         let (edit, from_ms, rest) = unpacked.ok_or_else(|| GraphError::new("the edit is damaged"))?;
-        Draft::of(self, &edit)?.finish(Atlas::pinned(self.kinds.zones(), Extras::read(rest)?.zones), from_ms)
+        let atlas = Atlas::pinned(self.kinds.zones(), Extras::read(rest)?.zones);
+        let mut edited = Draft::of(self, &edit)?.finish(atlas, from_ms)?;
+        edited.graph.lineage.made_by = (self.rule_set() >= RuleSet::Five).then(|| xxhash_rust::xxh3::xxh3_64(bytes));
+        Ok(edited)
+    }
+
+    /// Whether it is known that another edit than this packed one has led to it.
+    #[doc(hidden)]
+    pub fn is_made_by_another(&self, packed: &[u8]) -> bool {
+        self.lineage.made_by.is_some_and(|hash| hash != xxhash_rust::xxh3::xxh3_64(packed))
     }
 }
 
@@ -360,7 +369,7 @@ impl<'a> Draft<'a> {
         let (dates, mends_from_ms) = (graph.edit_dates(None), graph.mends_from_ms());
         let plan = ChangePlan { dates, mends_from_ms, ..old.plan_by(&graph, &namesakes) };
         graph.lineage.edits = old.edits() + u64::from(!plan.is_empty());
-        let graph = graph.with_remembering_after(old, &namesakes);
+        let graph = graph.with_remembering_after(old, &namesakes).with_births_after(old, &namesakes, &plan);
         let is_listed = |id: SignalId| namesakes[id.index()].is_none_or(|was| self.entries.contains_key(&was.0));
         graph.check_keyed_prices(&unset)?;
         graph

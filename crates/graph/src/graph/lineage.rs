@@ -42,11 +42,14 @@ pub(crate) struct Lineage {
     pub stopped_ms: Option<u64>,
     /// The rules that followed past ones, unless that was rule set four.
     pub upgraded_to: Option<RuleSet>,
+    /// A hash of the packed edit that led to it. Version 4 recorded none.
+    pub made_by: Option<u64>,
 }
 
 impl Lineage {
     /// Of a graph that is stored without one.
-    pub const UNSTATED: Self = Self { rule_set: RuleSet::Two, edits: 0, stopped_ms: None, upgraded_to: None };
+    pub const UNSTATED: Self =
+        Self { rule_set: RuleSet::Two, edits: 0, stopped_ms: None, upgraded_to: None, made_by: None };
 }
 
 impl Graph {

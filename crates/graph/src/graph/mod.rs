@@ -2,6 +2,7 @@
 
 pub mod alarms;
 pub(crate) mod assemble;
+mod births;
 pub mod change;
 pub mod codec;
 mod concerns;
@@ -65,6 +66,7 @@ pub struct Graph {
     pub(crate) dates: dates::Dates,
     pub(crate) past: Traces,
     remembering: remembering::Remembering,
+    births: births::Births,
     spaces: Spaces,
     source_setups: Vec<SourceSetup>,
     has_only_int_sources: bool,
@@ -128,6 +130,7 @@ impl Graph {
             dates: Default::default(),
             past: Traces::default(),
             remembering: Vec::new(),
+            births: Vec::new(),
             spaces: Spaces::default(),
             source_setups,
             has_only_int_sources,

@@ -95,7 +95,8 @@ fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<Planned>
     program.graph().check_lasting(&edited).map_err(invalid)?;
     // Whatever is applied, it is the plan that is reported.
     let mut apply = Apply::new(program.graph_id(), &edit, &edited, drop_state);
-    apply.base = base.unwrap_or(apply.base);
+    // A repeat finds nothing left to change, and its base is gone.
+    apply.base = base.filter(|_| !edited.plan.is_empty()).unwrap_or(apply.base);
     let edit = (dry_run && graph.is_some()).then_some(edit);
     let report = ChangeReport { base: program.edition(), id: apply.edition(), plan: edited.plan, edit, wave: None };
     Ok((report, (!dry_run).then_some(Planned { apply, has_base: base.is_some(), graph: edited.graph })))

@@ -87,7 +87,8 @@ mod tests {
     #[test]
     fn a_total_by_key_grows_by_numbers() {
         let (id, name, value_type) = (wavefront_graph::SignalId(0), "used".into(), "keyed".into());
-        let signal = SignalInfo { id, name, value_type, is_source: false, merge: None, per: None, is_mapping: None };
+        let signal =
+            SignalInfo { id, name, value_type, is_source: false, merge: None, per: None, is_mapping: None, born_in: 0 };
         for (value, expected) in [(Value::Int(5), Type::Int), (Value::Float(0.5), Type::Float)] {
             let table = Table::of(&signal, false, &[SeriesRow { at_ms: 0, value, statement: None, details: None }]);
             assert!(table.columns[1] == ("value", expected));
