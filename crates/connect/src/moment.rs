@@ -1,10 +1,10 @@
 //! A time as a device writes it.
 
 use anyhow::{Context, Result, bail};
-use jiff::tz::{AmbiguousOffset, TimeZone};
+use jiff::tz::TimeZone;
 use jiff::{Timestamp, civil};
 use serde_json::Value as Json;
-use wavefront_graph::check_at_ms;
+use wavefront_graph::{check_at_ms, offsets_of};
 
 /// The two differ for a local time that the clocks showed twice.
 #[derive(Clone, Copy)]
@@ -14,7 +14,7 @@ pub struct Moment {
 }
 
 impl Moment {
-    pub fn parse(json: &Json, zone: Option<&TimeZone>) -> Result<Self> {
+    pub fn parse(json: &Json, zone: Option<&TimeZone>, is_end: bool) -> Result<Self> {
         let [first_ms, last_ms] = match json {
             // Between 2000 and 2200, the size of a Unix time tells its unit.
             Json::Number(number) => {
@@ -22,7 +22,7 @@ impl Moment {
                 let finer = [1, 1000, 1_000_000].map(|per_ms| whole.unwrap_or(real as u64) / per_ms);
                 [[(real * 1000.0).round() as u64].into_iter().chain(finer).find(|&ms| check_at_ms(ms).is_ok()); 2]
             }
-            Json::String(text) => spelled(text, zone)?.map(|time| time.as_millisecond().try_into().ok()),
+            Json::String(text) => spelled(text, zone, is_end)?.map(|time| time.as_millisecond().try_into().ok()),
             _ => bail!("it is not a time"),
         }
         .map(|ms| ms.filter(|&ms| check_at_ms(ms).is_ok()).context("it is before 2000 or after 2200"));
@@ -40,16 +40,14 @@ impl Moment {
     }
 }
 
-fn spelled(text: &str, zone: Option<&TimeZone>) -> Result<[Timestamp; 2]> {
+fn spelled(text: &str, zone: Option<&TimeZone>, is_end: bool) -> Result<[Timestamp; 2]> {
     if let Ok(time) = text.parse() {
         return Ok([time; 2]);
     }
     let local: civil::DateTime = text.parse().ok().context("it is not like 2027-01-05T14:30:00Z")?;
-    let shown = zone.context("it has no offset from UTC: set a `time_zone`")?.to_ambiguous_timestamp(local);
-    if matches!(shown.offset(), AmbiguousOffset::Gap { .. }) {
-        bail!("the clocks never showed that time");
-    }
-    Ok([shown.earlier()?, shown.later()?])
+    let zone = zone.context("it has no offset from UTC: set a `time_zone`")?;
+    let [first, last] = offsets_of(local, zone, is_end).context("the clocks never showed that time")?;
+    Ok([first.to_timestamp(local)?, last.to_timestamp(local)?])
 }
 
 pub fn now_ms() -> u64 {

@@ -45,9 +45,9 @@ pub struct Route {
 #[derive(Clone, Copy, Debug)]
 enum Hashing {
     Trimmed,
-    /// With the spaces around a name, as up to 0.4.0.
+    /// With the spaces around a name or within a number, as up to 0.4.0.
     Verbatim,
-    /// Only the user knows under which of those two keys a padded name's readings are.
+    /// Only the user knows under which of those two keys such a name's readings are.
     Undecided,
 }
 
@@ -218,8 +218,11 @@ impl Route {
     }
 
     fn date(&self, scope: &Scope, settle: impl FnOnce(Moment) -> Option<u64>) -> Result<Option<Date>> {
-        let parse = |field: &String| scope.parse(field, |json| Moment::parse(&unquoted(json), self.time_zone.as_ref()));
-        let (time, until) = (self.time.as_ref().map(parse).transpose()?, self.until.as_ref().map(parse).transpose()?);
+        let parse = |field: &Option<String>, is_end| {
+            let moment = |json: &Json| Moment::parse(&unquoted(json), self.time_zone.as_ref(), is_end);
+            field.as_ref().map(|field| scope.parse(field, moment)).transpose()
+        };
+        let (time, until) = (parse(&self.time, false)?, parse(&self.until, true)?);
         let start = match (time, until.zip(self.interval_ms)) {
             (Some(time), _) => time,
             (None, Some((until, interval_ms))) => until.earlier_by(interval_ms.get())?,
@@ -244,10 +247,11 @@ impl Route {
     /// Also tells whether it could as well be another.
     fn key(&self, json: &Json) -> Result<(u64, bool)> {
         let Some(name) = json.as_str().filter(|text| is_name(text)) else { return Ok((natural(json)?, false)) };
+        let imported = grouped(name.trim()).unwrap_or_else(|| key_of(name.trim()));
         match self.hash_keys.context("it is not a number: set `hash_keys = true` to make keys from names")? {
-            Hashing::Trimmed => Ok((key_of(name.trim()), false)),
+            Hashing::Trimmed => Ok((imported, false)),
             Hashing::Verbatim => Ok((key_of(name), false)),
-            Hashing::Undecided => Ok((key_of(name), name != name.trim())),
+            Hashing::Undecided => Ok((key_of(name), key_of(name) != imported)),
         }
     }
 }
@@ -323,6 +327,14 @@ fn is_name(text: &str) -> bool {
     let text = text.trim();
     let is_serial = text.chars().all(char::is_alphanumeric) && text.contains(char::is_alphabetic);
     is_serial || !text.is_empty() && text.parse::<f64>().is_err()
+}
+
+/// A number like 10 234 567, which `import` takes for that key.
+fn grouped(text: &str) -> Option<u64> {
+    let groups = Vec::from_iter(text.split([' ', '\u{a0}', '\u{202f}', '\'', '’', ',', '.']));
+    let (first, rest) = groups.split_first()?;
+    let is_grouped = (1..=3).contains(&first.len()) && !first.starts_with('0') && rest.iter().all(|it| it.len() == 3);
+    groups.concat().parse().ok().filter(|_| is_grouped && !rest.is_empty())
 }
 
 fn natural(json: &Json) -> Result<u64> {

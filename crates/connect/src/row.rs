@@ -36,7 +36,7 @@ pub struct Row {
     pub number: Option<usize>,
     pub source: String,
     pub key: u64,
-    /// Its meter's name has spaces around it, and nobody has said whether they are part of it.
+    /// `import` gives its meter's name another key than connectors did, and nobody has said which is meant.
     pub has_two_keys: bool,
     pub value: Untyped,
     pub date: Option<Date>,
@@ -134,7 +134,8 @@ impl Row {
         route.check_key_for(source)?;
         ensure!(
             !self.has_two_keys,
-            "its meter's name has spaces around it: set `hash_keys = \"trimmed\"` for the key that `import` gives it, \
+            "its meter's name has spaces around it, or is a number in groups of three: \
+             set `hash_keys = \"trimmed\"` for the key that `import` gives it, \
              or `hash_keys = \"verbatim\"` for the one that connectors up to 0.4.0 did"
         );
         let merge = source.merge.unwrap_or(Merge::Last);

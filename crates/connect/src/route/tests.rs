@@ -128,6 +128,23 @@ fn local_intervals_follow_each_other_through_the_hour_that_comes_twice() {
 }
 
 #[test]
+fn an_interval_may_end_by_the_clock_of_before_the_change() {
+    let autumn = ("2025-10-26", 1_761_426_000_000, vec![(0, 1), (1, 2), (2, 3), (3, 4), (3, 4), (4, 5)]);
+    for (day, first_ms, hours) in [autumn, ("2025-03-30", 1_743_289_200_000, vec![(1, 2), (2, 3), (4, 5)])] {
+        let row =
+            |&(from, to)| serde_json::json!({"v": 1, "t": [format!("{day} 0{from}:00"), format!("{day} 0{to}:00")]});
+        let payload = Json::from_iter(hours.iter().map(row)).to_string();
+        for start in ["time = 't.0'", "interval_ms = 3600000"] {
+            let updates =
+                read(&format!("value = 'v'\n{start}\nuntil = 't.1'\ntime_zone = 'Europe/Helsinki'"), "int", &payload);
+            let spans = Vec::from_iter(updates.into_iter().map(Result::unwrap).map(|it| [it.at_ms, it.until_ms]));
+            let hourly = (0..hours.len() as u64).map(|n| [n, n + 1].map(|n| Some(first_ms + n * 3_600_000)));
+            assert_eq!(spans, Vec::from_iter(hourly), "{day} with {start}");
+        }
+    }
+}
+
+#[test]
 fn null_withdraws_only_a_reading() {
     let payload = r#"{"v": null, "at": 1799236800}"#;
     assert_eq!(one("value = 'v'\ntime = 'at'", "int", payload).unwrap().value, None);
@@ -207,6 +224,17 @@ fn a_padded_name_gets_a_key_only_if_the_file_says_which() {
     for (how, name) in [("'trimmed'", "A17"), ("'verbatim'", " A17 ")] {
         assert_eq!(read(how).unwrap().key, key_of(name));
     }
+}
+
+#[test]
+fn so_does_a_number_in_groups_of_three() {
+    let read = |how, id| {
+        one(&format!("value = 'v'\nkey = 'id'\nhash_keys = {how}"), "int", &format!(r#"{{"id": "{id}", "v": 1}}"#))
+    };
+    assert!(read("true", "10 234 567").unwrap_err().contains("groups of three"));
+    assert_eq!(read("'trimmed'", "10 234 567").unwrap().key, 10_234_567);
+    assert_eq!(read("'verbatim'", "10 234 567").unwrap().key, key_of("10 234 567"));
+    assert_eq!(read("true", "4711 0815").unwrap().key, key_of("4711 0815"));
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use super::entry::RowKind;
 use super::marks::{hash, is_left, leave, shared, wide_hash, writer_of};
 use super::notes::{Notes, amend};
-use super::record::Record;
+use super::record::{Record, Records};
 use super::{Content, Import};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -94,7 +94,7 @@ pub async fn note_edition(import: &Import<'_>, notes: &mut Notes<'_>, own: &mut 
     };
     amend(client, &writer_of(name, &format!("path-{:016x}", edition.path)), join).await?;
     for writer in others {
-        amend(client, &writer, |others| tell(others, None)).await?;
+        amend(client, &writer, |Records(others)| tell(others, None)).await?;
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Finds the header row, and with it the separator and what each column holds.
 
-use super::input::{Head, Row, TITLE_ROWS_MAX};
+use super::input::{Head, Row, SEPARATORS, TITLE_ROWS_MAX};
 use super::options::{Options, matching};
 use super::{excerpt, simplified, times, titles, units};
 use anyhow::{Context, Result, bail, ensure};
@@ -64,9 +64,10 @@ impl Column {
         matches!(self, Self::Of(Role::Time | Role::Date | Role::Hour | Role::End | Role::AtMs))
     }
 
-    fn named(name: &str, options: &Options) -> Self {
-        let is_meant =
-            |told: &String| told == name || !simplified(name).is_empty() && simplified(told) == simplified(name);
+    fn named(name: &str, row: &Row, options: &Options) -> Self {
+        let is_like = |told: &str| !simplified(name).is_empty() && simplified(told) == simplified(name);
+        // "A-" does not mean "A+" as well.
+        let is_meant = |told: &String| told == name || is_like(told) && row.cells().all(|it| it != told);
         if options.ignore.iter().any(is_meant) {
             Self::Ignored
         } else if let Some((_, role)) = options.column.iter().find(|(told, _)| is_meant(told)) {
@@ -94,6 +95,8 @@ pub struct Readings {
     /// An earlier column has the same.
     pub has_clock_again: bool,
     pub unit: Option<String>,
+    /// One that stands elsewhere in its name, and that the sources do not take.
+    pub doubted_unit: Option<String>,
 }
 
 pub struct Header {
@@ -145,7 +148,7 @@ impl Header {
     }
 
     fn new(separator: u8, row: Row, options: &Options) -> Self {
-        let columns: Vec<_> = row.cells().map(|name| Column::named(name, options)).collect();
+        let columns: Vec<_> = row.cells().map(|name| Column::named(name, &row, options)).collect();
         let place = |&role| columns.iter().position(|&column| column == Column::Of(role));
         let places: Vec<_> = Role::value_variants().iter().map(place).collect();
         let has = |role: Role| places[role as usize].is_some();
@@ -172,6 +175,7 @@ impl Header {
                 clock,
                 has_clock_again,
                 unit: units::split(name).1.map(String::from),
+                doubted_unit: units::doubted(name, *column == Column::Other, &options.unit).map(String::from),
             });
         }
         Self { separator, row, readings, columns, places, unread }
@@ -233,6 +237,14 @@ impl Header {
 
     fn has_time_in(&self, row: &Row) -> bool {
         self.columns.iter().zip(row.cells()).any(|(column, cell)| column.is_time() && cell.contains(char::is_numeric))
+    }
+
+    /// Whether a row below it names a column, or has words for its times.
+    pub fn is_another_header(&self, row: &Row, options: &Options) -> bool {
+        let names_a_role = |cell| matches!(Column::named(cell, row, options), Column::Of(_));
+        let is_word = |(column, cell): (&Column, &str)| column.is_time() && cell.contains(char::is_alphabetic);
+        let mut words = row.cells().flat_map(|cell| cell.split(SEPARATORS.map(char::from)));
+        words.any(names_a_role) || self.columns.iter().zip(row.cells()).any(is_word) && !self.has_time_in(row)
     }
 
     fn has_readings_in(&self, row: &Row) -> bool {

@@ -3,7 +3,7 @@
 use super::input::{Stored, text_of_bytes};
 use super::numbers::Numbers;
 use super::options::{Hashing, Options, matching};
-use super::{excerpt, parsed};
+use super::{excerpt, parsed, units};
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::types::{ArrowPrimitiveType, Decimal256Type};
 use rustc_hash::FxHashMap;
@@ -28,6 +28,8 @@ pub struct Meters<'a> {
     by_lower_name: OnceCell<FxHashMap<String, &'a str>>,
     /// How the file stores their names.
     pub stored: Stored,
+    /// Their names may then end with a unit.
+    pub are_columns: bool,
     /// By source.
     owners: Vec<Owners>,
     count: u32,
@@ -56,6 +58,7 @@ impl<'a> Meters<'a> {
             signals,
             by_lower_name,
             stored: Stored::Text,
+            are_columns: false,
             owners,
             count: 0,
             labels,
@@ -206,8 +209,11 @@ impl<'a> Meters<'a> {
     /// Where 0.4.0 made another key, only the user knows under which of the two the meter's readings are.
     fn hashed(&self, name: &str, numbers: Numbers) -> Result<Option<u64>> {
         let Some(hashing) = self.options.hash_keys else { return Ok(None) };
-        let number = Some(name).filter(|name| !is_key_name(name)).and_then(|name| numbers.whole(name).ok());
-        let key = number.unwrap_or_else(|| key_of(name));
+        let bare = Some(units::split(name).0).filter(|bare| self.are_columns && !bare.is_empty()).unwrap_or(name);
+        // A space before its quote has made that part of the cell.
+        let bare = bare.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(bare);
+        let number = Some(bare).filter(|name| !is_key_name(name)).and_then(|name| numbers.whole(name).ok());
+        let key = number.unwrap_or_else(|| key_of(bare));
         let legacy = || key_of(legacy_name(name, self.stored).as_deref().unwrap_or(name));
         ensure!(
             hashing.is_some() || key == legacy(),

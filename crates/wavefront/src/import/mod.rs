@@ -5,6 +5,8 @@
 //! `pack`s that into batches, each with the new record.
 
 mod agenda;
+#[cfg(test)]
+mod ambiguity_tests;
 mod aside;
 mod dashes;
 mod doubts;
@@ -18,6 +20,7 @@ mod input;
 mod likeness;
 mod marks;
 mod meters;
+mod midnights;
 #[cfg(test)]
 mod misread_tests;
 mod nem12;

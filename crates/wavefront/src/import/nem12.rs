@@ -24,6 +24,8 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The market's clock has no summer time.
 const MARKET_TIME: Offset = tz::offset(10);
 const DAY_MINUTES: usize = 24 * 60;
+/// A record is compared with the first so many of its day, and with the one before it.
+const RIVALS_MAX: usize = 8;
 
 /// The separator, if this is such a file. Some distributors leave out the 100 record.
 pub fn separator(heads: &[Head]) -> Option<u8> {
@@ -63,17 +65,35 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head], separator: 
     let first_line = input.read(separator, reader.progress, |rows| file.read_records(rows, &mut draft))??;
     titles::check(heads, reader.signals, |line| line < first_line)?;
     file.stretches.withdraw_gaps(&mut draft)?;
-    let mut first = [0; 6];
-    file.days.finish()?.scan(|&day| {
-        let [.., line, minutes] = day;
-        first = if first[..4] == day[..4] { first } else { day };
-        if first[5] != minutes {
-            let problem =
-                "this day stands twice with intervals of different lengths, and neither replaces the other: remove one";
-            draft.problems.add(line, problem);
-        }
+    let mut rivals: Vec<Day> = Vec::new();
+    file.days.finish()?.scan(|day| {
+        rivals.retain(|rival| rival[..4] == day[..4]);
+        rivals.iter().find_map(|rival| conflict(rival, day)).into_iter().for_each(|it| draft.problems.add(day[4], it));
+        rivals.truncate(RIVALS_MAX);
+        rivals.push(*day);
     })?;
     Ok((meters, draft))
+}
+
+/// A record's source, key, midnight, rank, line and length of intervals. Then its revision, its device's serial number,
+/// a hash of its values, and the intervals from its first value to behind its last.
+type Day = [u64; 11];
+
+/// Of two records for one day, of which neither outranks the other.
+fn conflict(one: &Day, other: &Day) -> Option<&'static str> {
+    let [.., minutes, revision, serial, values, from, to] = *one;
+    let [.., other_minutes, other_revision, other_serial, other_values, other_from, other_to] = *other;
+    let is_exchange = revision == other_revision && serial != other_serial && values != other_values;
+    if minutes != other_minutes {
+        Some("this day stands twice with intervals of different lengths, and neither replaces the other: remove one")
+    } else if is_exchange && from.max(other_from) < to.min(other_to) {
+        Some(
+            "two serial numbers have values for the same intervals of this day, and one would replace the other's: \
+             give the quality N to the intervals in which a device was not in use",
+        )
+    } else {
+        None
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -90,8 +110,7 @@ struct Nem12<'a, 'b> {
     /// The revision of days that do not say when they were updated.
     created: Option<u64>,
     channel: Option<Channel<'b>>,
-    /// The source, key, midnight, revision and line of each day, and the length of its intervals.
-    days: Sorter<[u64; 6]>,
+    days: Sorter<Day>,
     stretches: Stretches<'b>,
     /// How many of the joined files have ended.
     part: u64,
@@ -209,9 +228,25 @@ impl Nem12<'_, '_> {
         )?;
         // Without their ends, intervals of different lengths never replace each other.
         let rank = if self.options.no_spans || meter.source.merge == Some(Merge::Sum) { 0 } else { revision };
-        self.days.push([source, key, reading_ms(midnight)?, rank, record.line, minutes as u64]);
+        let replaces = |quality: &Quality| *quality != Quality::Gap && meter.source.merge != Some(Merge::Sum);
+        let from = qualities.iter().position(replaces).unwrap_or(0) as u64;
+        let to = qualities.iter().rposition(replaces).map_or(0, |last| last + 1) as u64;
+        let (midnight_ms, values) = (reading_ms(midnight)?, xxh3_64(cells[..count].join(",").as_bytes()));
+        self.days.push([
+            source,
+            key,
+            midnight_ms,
+            rank,
+            record.line,
+            minutes as u64,
+            revision,
+            serial,
+            values,
+            from,
+            to,
+        ]);
         if withdraws_gaps {
-            let (midnight_ms, interval_ms) = (reading_ms(midnight)?, minutes as u64 * 60_000);
+            let interval_ms = minutes as u64 * 60_000;
             let (part, line) = (self.part, record.line);
             let day = Stretch { midnight_ms, part, line, interval_ms, revision, serial, ..Stretch::default() };
             self.stretches.add_day(meter, day, &qualities);

@@ -6,7 +6,7 @@
 
 use super::Sheet;
 use super::marks::{claim, hash, shared, writer_of};
-use super::record::Record;
+use super::record::{Record, Records};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use serde::de::DeserializeOwned;
@@ -47,11 +47,11 @@ impl<'a> Notes<'a> {
         let (own_seq, holder) = Holder::load(client, &own, process).await?;
         let mut writers = writers(name, sheet);
         writers.extend(holder.writer.clone().filter(|it| !writers.contains(it)));
-        let notes = try_join_all(writers.iter().map(|writer| read::<Vec<Record>>(client, writer))).await?;
-        let (next_seq, stored) = (notes[0].0, notes[0].1.as_ref().map_or(0, Vec::len));
+        let notes = try_join_all(writers.iter().map(|writer| read::<Records>(client, writer))).await?;
+        let (next_seq, stored) = (notes[0].0, notes[0].1.as_ref().map_or(0, |records| records.0.len()));
         // A record that has moved has left its older state behind.
         let mut origins = HashSet::new();
-        let mut records = Vec::from_iter(notes.into_iter().flat_map(|(_, records)| records).flatten());
+        let mut records = Vec::from_iter(notes.into_iter().flat_map(|(_, records)| records).flat_map(|it| it.0));
         records.retain(|record| !record.is_needed() || origins.insert(record.origin));
         let (writer, stored) = (writers.swap_remove(0), stored.min(records.len()));
         Ok(Self { client, process, holder, own: (own, own_seq), writer, next_seq, records, stored })
@@ -83,7 +83,7 @@ impl<'a> Notes<'a> {
                 return Ok(None);
             }
         }
-        let records = Vec::from_iter([record].into_iter().chain(&self.records));
+        let records = Records([record].into_iter().chain(&self.records).cloned().collect());
         let batch = noted(batch, &records).with_process(self.process);
         let receipt = claim(self.client, &self.writer, self.next_seq, batch).await?;
         self.next_seq += 1;

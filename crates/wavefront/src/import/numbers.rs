@@ -5,6 +5,8 @@ use std::borrow::Cow;
 
 /// These part thousands in every language that uses them.
 const SPACERS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
+/// From here on a float lacks some whole numbers.
+const FLOAT_EXACT_MAX: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 const SIGNS: [char; 3] = ['-', '−', '+'];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -84,7 +86,7 @@ impl Numbers {
         let (digits, exponent) = scientific(&plain)?;
         let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
         ensure!(
-            exponent <= fraction.len() as i32,
+            exponent <= fraction.len() as i32 && (exponent <= 0 || plain.parse::<f64>()?.abs() < FLOAT_EXACT_MAX),
             "may have been rounded by a spreadsheet or as a float: \
              format the column as a number without decimals, and save it again"
         );

@@ -5,11 +5,13 @@ use super::entry::RowKind;
 use super::marks::wide_hash;
 use super::progress::{Extent, Progress, Unsent};
 use super::record::Record;
+use super::sheet::signal;
 use super::{Answers, Sheet};
 use anyhow::{Result, bail, ensure};
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use wavefront_graph::SignalId;
 
 const FINAL_KINDS: [RowKind; 2] = [RowKind::Undated, RowKind::Event];
 
@@ -83,6 +85,7 @@ impl<'a> Planner<'a> {
                 None => self.start_over(&mut record, kind)?,
             }
         }
+        self.check_sources(&mut record, &unsent)?;
         let mut is_holder = FINAL_KINDS.into_iter().any(|kind| !unsent[kind as usize].is_empty());
         if !record.is_needed() {
             record.origin = (wide_hash(&(self.holder, self.writer)) as u64).max(1);
@@ -91,6 +94,31 @@ impl<'a> Planner<'a> {
         record.holders.extend(is_holder.then_some(self.holder));
         record.selection = self.selection();
         Ok(Agenda { unsent, record, waived_through: self.answers.imported_through })
+    }
+
+    /// Refuses to skip a row whose source has lost it.
+    fn check_sources(&self, record: &mut Record, unsent: &[Unsent; 3]) -> Result<()> {
+        let Self { sheet, name, .. } = *self;
+        let (newest, mut lost) = (sheet.signals.iter().map(|it| it.born_in).max().unwrap_or(0), None);
+        let has_rows = RowKind::ALL.into_iter().any(|kind| record.rows(kind) > 0);
+        if newest > record.born_by && has_rows && self.answers.imported_through.is_none() {
+            sheet.rows.scan(|row| {
+                let source = signal(sheet.signals, SignalId(row.source));
+                if source.born_in > record.born_by && unsent[row.kind as usize].round(row).is_none() {
+                    lost = Some(&source.name);
+                }
+            })?;
+        }
+        if let Some(source) = lost {
+            bail!(
+                "an edit has replaced the source {source:?} since rows were imported into it as {name:?}, \
+                 so nothing was imported now.\n\
+                 To give it those rows again, use another --name, with --only if other sources still have theirs.\n\
+                 To go on without them, give the file's last old line as --imported-through LINE."
+            );
+        }
+        record.born_by = record.born_by.max(newest);
+        Ok(())
     }
 
     fn start_over(&self, record: &mut Record, kind: RowKind) -> Result<()> {
@@ -161,6 +189,7 @@ mod tests {
     use crate::import::notes::{decode, encode};
     use crate::import::pack::{Packer, Packing};
     use crate::import::progress::Round;
+    use crate::import::record::Records;
     use crate::import::sheet::standing;
     use crate::import::tests::{sheet, signals};
     use futures_util::FutureExt;
@@ -232,6 +261,27 @@ mod tests {
             sent.sort();
             assert_eq!(sent, lines, "seed {seed}");
         }
+    }
+
+    #[test]
+    fn no_row_is_skipped_that_its_source_has_lost() {
+        let import = |rows: &str, reborn: &str, note: &[u8]| -> Result<Vec<u8>> {
+            let mut signals = signals();
+            signals.iter_mut().filter(|it| it.name == reborn).for_each(|it| it.born_in = 3);
+            let sheet = &sheet(&format!("source,value,time\n{rows}"), "", false, &signals)?;
+            let record = decode::<Records>(note)?.0.remove(0);
+            let mut agenda = Planner::new(sheet, "a", Answers::default(), 1, "w").plan(record)?;
+            let all = agenda.after(Round::Gained);
+            agenda.record.aim_at(all);
+            agenda.record.advance(all);
+            Ok(encode(&Records(vec![agenda.record])))
+        };
+        let (first, grown) = ("live,1,1700000000\n", "live,1,1700000000\nevents,1,1700000001\n");
+        let of_0_4_0 = encode(&vec![Record::default()]);
+        let note = import(first, "", &of_0_4_0).unwrap();
+        assert!(import(first, "live", &note).unwrap_err().to_string().contains("has replaced the source \"live\""));
+        let note = import(grown, "events", &note).unwrap();
+        assert_eq!(decode::<Records>(&import(grown, "events", &note).unwrap()).unwrap().0[0].born_by, 3);
     }
 
     #[test]

@@ -29,6 +29,34 @@ pub struct Record {
     pub owed: Owed,
     /// Rows that are saved, and of which no run has yet learnt whether they count.
     pub unchecked: Option<Unchecked>,
+    /// No source that it has written to was [born](wavefront_client::SignalInfo::born_in) in a later edit.
+    #[serde(skip)]
+    pub born_by: u64,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
+pub struct Records(pub Vec<Record>);
+
+/// The notes of 0.4.0 end after the records.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    records: Vec<Record>,
+    #[serde(deserialize_with = "wavefront_graph::take_if_any")]
+    born_by: Vec<u64>,
+}
+
+impl From<Stored> for Records {
+    fn from(Stored { mut records, born_by }: Stored) -> Self {
+        records.iter_mut().zip(born_by).for_each(|(record, born_by)| record.born_by = born_by);
+        Self(records)
+    }
+}
+
+impl From<Records> for Stored {
+    fn from(Records(records): Records) -> Self {
+        Self { born_by: records.iter().map(|record| record.born_by).collect(), records }
+    }
 }
 
 impl Record {

@@ -1,7 +1,7 @@
 //! The ends of intervals. What an end does not say itself, its date or its zone, it takes from its start.
 
 use super::times::{self, Spelled, Stamp, Times, reading_ms};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 
 const MINUTE_MS: u64 = 60_000;
@@ -42,6 +42,9 @@ impl End {
     }
 
     fn spelled(times: &mut Times, stamp: Stamp, start: &str, text: &str) -> Result<Self> {
+        let has_half_day =
+            |text: &str| ["am", "pm"].iter().any(|it| text.to_lowercase().split(' ').any(|word| word == *it));
+        let lacks_half_day = has_half_day(start) && !has_half_day(text);
         let start = times.spelled(start).ok();
         let has_no_date = text.bytes().take(3).any(|byte| byte == b':');
         let text = match has_no_date {
@@ -56,7 +59,11 @@ impl End {
             Ok(Self { is_offset_borrowed: lender.is_some_and(is_fixed), ..Self::at(times.moments(time, true)?.0)? })
         };
         match end(time)? {
+            same_day if has_no_date && same_day.later == stamp.earlier && !same_day.is_offset_borrowed => {
+                bail!("could be the same moment or a day later: give it its date")
+            }
             same_day if !has_no_date || same_day.is_from(stamp.earlier) => Ok(same_day),
+            _ if lacks_half_day && (1..=12).contains(&time.local.hour()) => bail!("needs AM or PM, as its start has"),
             _ => end(Spelled { local: time.local.tomorrow()?, ..time }),
         }
     }

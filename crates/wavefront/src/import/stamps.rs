@@ -37,6 +37,8 @@ pub struct Stamps<'a> {
     bounds: (BTreeSet<i32>, BTreeSet<i32>),
     rows_with_clock: u64,
     of_rows: Midnights,
+    /// Whether times of day like 15 and like 115 have been met.
+    short_clocks: (bool, bool),
 }
 
 /// What the rows have left no doubt about.
@@ -73,6 +75,7 @@ impl<'a> Stamps<'a> {
             bounds: Default::default(),
             rows_with_clock: 0,
             of_rows: Midnights::default(),
+            short_clocks: (false, false),
         })
     }
 
@@ -107,6 +110,12 @@ impl<'a> Stamps<'a> {
         let role = header.clock().filter(|role| matches!(role, Role::Hour | Role::Time));
         let clock = role.and_then(|role| times::time_of_day(header.cell(row, role)));
         self.of_rows = self.of_rows.with(clock);
+        let digits = header.clock().filter(|_| header.has(Role::Date)).map_or("", |role| header.cell(row, role));
+        match (digits.len(), digits.parse::<u16>()) {
+            (..3, Ok(1..)) => self.short_clocks.0 = true,
+            (3 | 4, Ok(_)) => self.short_clocks.1 = true,
+            _ => {}
+        }
         if self.known.len() >= STAMPS_KNOWN_MAX {
             self.known.clear();
             self.spellings.clear();
@@ -142,6 +151,10 @@ impl<'a> Stamps<'a> {
 
     /// Days that run from 1 to 24 are stamped at the ends of their hours, and would be read an hour late.
     pub fn check_hours(&self) -> Result<()> {
+        ensure!(
+            self.short_clocks != (true, true),
+            "some times of day have minutes, like 115, so one like 15 could be 00:15 or 15:00: write them like 0015 or 00:15"
+        );
         // A single time is no series of intervals.
         let is_series = self.header.clock() == Some(Role::Hour) || self.rows_with_clock > 1;
         let of_columns = self.header.readings.iter().map(|column| times::time_of_day(column.clock.as_ref()?));

@@ -4,6 +4,7 @@ use super::draft::{Draft, Said};
 use super::header::{Header, Readings, Role};
 use super::input::{Head, Row, STRAY_QUOTE, Stored};
 use super::meters::Meters;
+use super::midnights::Days;
 use super::numbers::{Decimal, Numbers};
 use super::options::matching;
 use super::stamps::{Shown, Stamps};
@@ -28,9 +29,21 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
         let stamps = Stamps::new(header, options, spelled(numbers, stored, header.place(Role::AtMs)), spelling.1)?;
         let meter_place = header.place(Role::Key).or(header.place(Role::Source));
         meters.stored = *meter_place.and_then(|place| stored.get(place)).unwrap_or(&Stored::Text);
-        let (qualities, shifts, filled, titles) = Default::default();
-        let mut table =
-            Table { header, stored, options, meters: &mut meters, numbers, stamps, qualities, shifts, filled, titles };
+        meters.are_columns = header.readings[0].meter.is_some();
+        let (qualities, shifts, filled, titles, days) = Default::default();
+        let mut table = Table {
+            header,
+            stored,
+            options,
+            meters: &mut meters,
+            numbers,
+            stamps,
+            days,
+            qualities,
+            shifts,
+            filled,
+            titles,
+        };
         let shown = input.read(header.separator, reader.progress, |rows| table.read_rows(rows, &mut draft))?;
         if std::mem::replace(&mut spelling, shown) == shown {
             titles::check(heads, reader.signals, |line| table.titles.iter().any(|title| title.line == line))?;
@@ -79,6 +92,7 @@ struct Table<'a, 'b> {
     meters: &'a mut Meters<'b>,
     numbers: Numbers,
     stamps: Stamps<'a>,
+    days: Days,
     qualities: Vec<(String, Quality)>,
     shifts: Vec<(String, i32)>,
     /// The times of day for which this row has a value.
@@ -201,12 +215,16 @@ impl Table<'_, '_> {
         for (reading, column) in header.readings.iter().enumerate() {
             let (name, key) = self.meter(row, column);
             if ![name.trim(), key].iter().any(|meter| self.options.wants(meter)) {
+                self.check_unwanted(row, column)?;
                 draft.unwanted += 1;
                 continue;
             }
             self.check_named(name)?;
             let meter = self.meters.find(name, key, keys)?;
             let stamp = self.stamps.of(row, reading)?;
+            if let Some(stamp) = stamp.filter(|_| header.has(Role::Date) && !column.has_clock_again) {
+                self.days.check((name, key), header.cell(row, Role::Date), stamp.earlier)?;
+            }
             let cell = row.cell(column.place);
             // A row that stops short may have been cut off.
             let may_be_empty = stamp.is_some() && (row.raw(column.place).is_some() || header.readings.len() > 1);
@@ -236,6 +254,24 @@ impl Table<'_, '_> {
             }
             draft.push(meter, Said { line: row.line, stamp, revision, value, quality })?;
         }
+        Ok(())
+    }
+
+    /// `--only` leaves out other meters, and no row that bears on the wanted ones.
+    fn check_unwanted(&self, row: &Row, column: &Readings) -> Result<()> {
+        let (header, (name, key)) = (self.header, self.meter(row, column));
+        if column.meter.is_some() || !header.has(Role::Source) && !header.has(Role::Key) {
+            return Ok(());
+        }
+        ensure!(
+            titles::is_number(row.cell(column.place)) || !header.is_another_header(row, self.options),
+            "this looks like the header of another file: import the files one by one"
+        );
+        let needs_key = || name.trim().is_empty() || self.meters.source(name).is_ok_and(|it| it.per.is_some());
+        ensure!(
+            !key.is_empty() || !needs_key(),
+            "the meter is empty, so --only cannot tell whose row it is: fill it in"
+        );
         Ok(())
     }
 
@@ -271,7 +307,14 @@ impl Table<'_, '_> {
             None if self.header.has(Role::Unit) && values::is_number(value_type) && !wanted.is_empty() => {
                 bail!("the unit is empty: fill it in")
             }
-            None => Ok(0),
+            None => match column.doubted_unit.as_ref().filter(|_| !self.is_named_as_source(column)) {
+                Some(unit) => bail!(
+                    "the column {} may be in {unit}: end its name with the unit, as in \"value ({unit})\", \
+                     or add --unit {unit} to take its values as they are",
+                    excerpt(self.header.row.cell(column.place))
+                ),
+                None => Ok(0),
+            },
         }
     }
 

@@ -28,6 +28,7 @@ pub(super) fn signals() -> Vec<SignalInfo> {
     ];
     let describe = |(id, (name, value_type)): (u32, (&str, &str))| SignalInfo {
         is_mapping: Some(name == "plan"),
+        born_in: 0,
         per: matches!(name, "dial" | "plan").then(|| "meter".into()),
         id: SignalId(id),
         name: name.into(),
@@ -459,9 +460,9 @@ fn a_date_alone_is_the_start_of_its_day_where_the_clocks_change_at_midnight() {
 }
 
 /// The length of each update's interval in minutes, or 0.
-pub(super) fn lengths(file: &str, flags: &str) -> Vec<u64> {
-    let signals = signals();
-    let sheet = sheet(file, flags, false, &signals).unwrap_or_else(|error| panic!("{file}: {error:#}"));
+pub(super) fn lengths(file: &(impl AsRef<[u8]> + ?Sized), flags: &str) -> Vec<u64> {
+    let (signals, shown) = (signals(), String::from_utf8_lossy(file.as_ref()));
+    let sheet = sheet(file, flags, false, &signals).unwrap_or_else(|error| panic!("{shown}: {error:#}"));
     sheet
         .updates()
         .unwrap()

@@ -9,7 +9,7 @@ use jiff::fmt::strtime;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
 use jiff::{SignedDuration, Span, Timestamp};
 use std::borrow::Cow;
-use wavefront_graph::check_at_ms;
+use wavefront_graph::{check_at_ms, offsets_of};
 
 const DATES: [&str; 10] = [
     "%Y-%m-%d",
@@ -306,17 +306,11 @@ impl Times {
 }
 
 fn in_zone(local: DateTime, zone: &TimeZone, is_end: bool) -> Result<Moments> {
-    let offsets = |local| match zone.to_ambiguous_timestamp(local).offset() {
-        AmbiguousOffset::Unambiguous { offset } => [Some(offset); 2],
-        AmbiguousOffset::Fold { before, after } => [Some(before), Some(after)],
-        AmbiguousOffset::Gap { .. } => [None; 2],
-    };
-    // An interval that ends as the clocks change may be stamped by the clock of before the change.
-    let just_before = is_end.then(|| offsets(local.saturating_sub(SignedDuration::from_nanos(1))));
-    let clock = if offsets(local)[0].is_some() { Clock::Showed } else { Clock::Left };
-    let offsets = || offsets(local).into_iter().chain(just_before.into_iter().flatten()).flatten();
-    Ok(match offsets().max().zip(offsets().min()) {
-        Some((first, last)) => ([first.to_timestamp(local)?, last.to_timestamp(local)?], clock),
+    let is_left = matches!(zone.to_ambiguous_timestamp(local).offset(), AmbiguousOffset::Gap { .. });
+    Ok(match offsets_of(local, zone, is_end) {
+        Some([first, last]) => {
+            ([first.to_timestamp(local)?, last.to_timestamp(local)?], if is_left { Clock::Left } else { Clock::Showed })
+        }
         None => ([zone.to_timestamp(local)?; 2], Clock::Skipped),
     })
 }

@@ -41,6 +41,16 @@ pub fn split(name: &str) -> (&str, Option<&str>) {
     if is_unit { (rest.trim_end(), Some(unit)) } else { (name, None) }
 }
 
+/// A unit anywhere in a column's name that is none of those `wanted`. In "Energy/kWh" it is the values', but not in "EUR/kWh".
+/// So may any word in brackets be, unless the column is a meter's.
+pub fn doubted<'a>(name: &'a str, is_meter: bool, wanted: &[String]) -> Option<&'a str> {
+    let is_other = |word: &&str| scale(word).is_some() && wanted.iter().all(|it| scale(it) != scale(word));
+    let mut words = name.split(|c: char| !c.is_alphanumeric()).filter(|word| word.len() > 1 && !word.ends_with('3'));
+    let bracketed = name.strip_suffix([')', ']']).and_then(|rest| Some(rest.rsplit_once(['(', '['])?.1.trim()));
+    let is_unknown = |word: &&str| !is_meter && scale(word).is_none() && wanted.iter().all(|it| it != word);
+    words.find(is_other).or(bracketed.filter(is_unknown)).filter(|_| !wanted.is_empty())
+}
+
 /// The power of ten that takes a number from the unit `stated` to the one among `wanted` that measures the same.
 pub fn shift(stated: &str, wanted: &[String]) -> Result<i32> {
     ensure!(

@@ -23,12 +23,15 @@ use std::path::Path;
 use xxhash_rust::xxh3::Xxh3;
 use zip::ZipArchive;
 
-const SEPARATORS: [u8; 4] = *b",;\t|";
+pub const SEPARATORS: [u8; 4] = *b",;\t|";
 pub const TITLE_ROWS_MAX: usize = 100;
 pub const STRAY_QUOTE: &str = "a quote is not closed in this line, so the rows that follow would be part of one cell";
 const PIECE_BYTES: u64 = 256 << 10;
 const NOT_ONE_TABLE: &str = "this is a workbook, or an archive that does not hold just one file: \
                              save the sheet as CSV, or unpack the archive";
+
+const JOINED: &str =
+    "this file is several that were joined, which only text and gzip files can be: import them one by one";
 
 /// The bytes that a file had when it was opened. What it gains later is for the next run.
 pub struct Content {
@@ -45,6 +48,7 @@ impl Content {
         ensure!(start != b"\xd0\xcf\x11\xe0", NOT_ONE_TABLE);
         if start == b"PK\x03\x04" {
             let mut archive = ZipArchive::new(io::BufReader::new(content.file)).context(NOT_ONE_TABLE)?;
+            ensure!(archive.offset() == 0, JOINED);
             ensure!(archive.len() == 1, NOT_ONE_TABLE);
             return Ok((Self::copy_of(archive.by_index(0)?)?, false));
         }
@@ -80,6 +84,15 @@ impl Content {
 
     fn pieces(&self, from: u64) -> impl Iterator<Item = Result<Vec<u8>>> {
         (from..self.length).step_by(PIECE_BYTES as usize).map(|from| self.bytes(from, PIECE_BYTES))
+    }
+
+    fn contains(&self, from: u64, sought: &[u8]) -> Result<bool> {
+        for from in (from..self.length).step_by(PIECE_BYTES as usize) {
+            if self.bytes(from, PIECE_BYTES + sought.len() as u64)?.windows(sought.len()).any(|it| it == sought) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub fn hash(&self) -> Result<u64> {
@@ -129,7 +142,7 @@ impl Stored {
 impl Input {
     pub fn new(content: Content, encoding: &'static Encoding) -> Result<Self> {
         Ok(match content.bytes(0, 4)? == parquet::MAGIC {
-            true => Self::Parquet(parquet::Table::open(content.file)?),
+            true => Self::Parquet(parquet::Table::open(content)?),
             false => Self::Text(Text::decode(content, encoding)?),
         })
     }

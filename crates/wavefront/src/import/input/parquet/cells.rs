@@ -8,7 +8,8 @@ use arrow_array::{Array, ArrayAccessor, downcast_integer_array, downcast_tempora
 use arrow_schema::{DataType, TimeUnit};
 use jiff::Timestamp;
 use jiff::civil::Time;
-use jiff::tz::Offset;
+use jiff::fmt::temporal::DateTimeParser;
+use jiff::tz::{Offset, TimeZoneDatabase};
 use std::borrow::Cow;
 use std::fmt::{Display, LowerExp, Write};
 
@@ -90,6 +91,13 @@ fn print_uuid(bytes: &[u8], cell: &mut String) {
     cell.push_str(&[0..4, 4..6, 6..8, 8..10, 10..16].map(|part| hex::encode(&bytes[part])).join("-"));
 }
 
+/// `None` for UTC, and for a zone that is unknown.
+fn with_offset(ns: i128, zone: &str) -> Option<(Timestamp, Offset)> {
+    let zone = Some(zone).filter(|&zone| zone != "UTC")?;
+    let zone = DateTimeParser::new().parse_time_zone_with(&TimeZoneDatabase::bundled(), zone).ok()?;
+    Timestamp::from_nanosecond(ns).ok().map(|moment| (moment, zone.to_offset(moment)))
+}
+
 fn print_time(count: i128, time_type: &DataType, cell: &mut String) {
     let unit_ns = match time_type {
         DataType::Timestamp(unit, _) | DataType::Time32(unit) | DataType::Time64(unit) => match unit {
@@ -103,7 +111,11 @@ fn print_time(count: i128, time_type: &DataType, cell: &mut String) {
     };
     let ns = count * unit_ns;
     match (time_type, Timestamp::from_nanosecond(ns).map(|moment| Offset::UTC.to_datetime(moment))) {
-        (DataType::Timestamp(_, Some(_)), Ok(time)) => show(format_args!("{time}Z"), cell),
+        // An end beside it may borrow its offset.
+        (DataType::Timestamp(_, Some(zone)), Ok(time)) => match with_offset(ns, zone) {
+            Some((moment, offset)) => show(moment.display_with_offset(offset), cell),
+            None => show(format_args!("{time}Z"), cell),
+        },
         (DataType::Date32 | DataType::Date64, Ok(time)) if time.time() == Time::MIN => show(time.date(), cell),
         (DataType::Timestamp(_, None) | DataType::Date64, Ok(time)) => show(time, cell),
         (_, Ok(time)) if (0..DAY_NS).contains(&ns) => show(time.time(), cell),

@@ -3,17 +3,19 @@
 //! The names are line 0, and so a row's line is its number.
 
 mod cells;
+mod index;
 mod pages;
 #[cfg(test)]
 mod tests;
 
 pub use cells::text_of_bytes;
 
-use super::Stored;
 use super::rows::RowWriter;
+use super::{Content, JOINED, Stored};
 use anyhow::{Context, Result, ensure};
 use arrow_array::StructArray;
 use arrow_schema::{DataType, Field, Fields, TimeUnit};
+use index::RangeIndex;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::arrow::{
     ARROW_SCHEMA_META_KEY, FieldLevels, ProjectionMask, parquet_to_arrow_field_levels, parquet_to_arrow_schema,
@@ -35,12 +37,18 @@ pub struct Table {
     file: SerializedFileReader<File>,
     /// Of the columns that can be read.
     levels: FieldLevels,
+    /// Its column comes last.
+    index: Option<RangeIndex>,
     pub columns: Vec<Stored>,
 }
 
 impl Table {
-    pub fn open(file: File) -> Result<Self> {
-        let file = SerializedFileReader::new(file).context(DAMAGED)?;
+    pub fn open(content: Content) -> Result<Self> {
+        let file = SerializedFileReader::new(content.file.try_clone()?).context(DAMAGED)?;
+        // The last file's footer can fit the rows of the first.
+        let chunks = file.metadata().row_groups().iter().flat_map(|group| group.columns());
+        let starts = chunks.map(|chunk| chunk.data_page_offset().try_into().unwrap_or(0));
+        ensure!(!content.contains(starts.max().unwrap_or(0), &MAGIC.repeat(2))?, JOINED);
         let (about, mut types) = (file.metadata().file_metadata(), Vec::new());
         let schema = about.schema_descr();
         let fields = parquet_to_arrow_schema(schema, about.key_value_metadata()).context(DAMAGED)?.fields;
@@ -50,11 +58,13 @@ impl Table {
             0 => types.next().map(|field| stored(column, field, about)),
             _ => Some(Stored::Unreadable("lists")),
         });
-        let columns: Vec<_> = columns.collect::<Option<_>>().context(DAMAGED)?;
+        let mut columns: Vec<_> = columns.collect::<Option<_>>().context(DAMAGED)?;
         let readable = (0..columns.len()).filter(|&place| columns[place].is_readable());
         let schema = &SchemaDescriptor::new(with_text_as_bytes(&schema.root_schema_ptr()).context(DAMAGED)?);
         let levels = parquet_to_arrow_field_levels(schema, ProjectionMask::leaves(schema, readable), Some(&hints));
-        Ok(Self { levels: levels.context(DAMAGED)?, file, columns })
+        let index = RangeIndex::of(about)?;
+        columns.extend(index.as_ref().map(|_| Stored::Exact));
+        Ok(Self { levels: levels.context(DAMAGED)?, file, index, columns })
     }
 
     pub fn has_local_int96(&self) -> bool {
@@ -66,28 +76,31 @@ impl Table {
         for column in self.file.metadata().file_metadata().schema_descr().columns() {
             out.push_cell(column.path().parts().join(".").as_bytes());
         }
+        self.index.iter().for_each(|index| out.push_cell(index.name.as_bytes()));
         out.end_row(0)?;
         self.print_rows(out).context(DAMAGED)
     }
 
     fn print_rows(&self, out: &mut RowWriter) -> Result<()> {
         let (all, mut line, mut cell) = (self.file.metadata().file_metadata().num_rows(), 0, String::new());
+        let stored = &self.columns[..self.columns.len() - usize::from(self.index.is_some())];
         for (place, about) in self.file.metadata().row_groups().iter().enumerate() {
             let (group, lines_before) = (pages::Group::open(&self.file, place)?, line);
             for batch in ParquetRecordBatchReader::try_new_with_row_groups(&self.levels, &group, ROWS_AT_ONCE, None)? {
                 let batch = batch?;
                 let (count, batch) = (batch.num_rows(), StructArray::from(batch));
-                let mut readable = self.columns.iter().filter(|column| column.is_readable());
+                let mut readable = stored.iter().filter(|column| column.is_readable());
                 let printers = cells::printers(&batch, &mut readable)?;
                 for row in 0..count {
                     let mut printers = printers.iter();
-                    for column in &self.columns {
+                    for column in stored {
                         cell.clear();
                         if column.is_readable() {
                             printers.next().context("a column is missing")?(row, &mut cell);
                         }
                         out.push_cell(cell.as_bytes());
                     }
+                    self.index.iter().for_each(|index| out.push_cell(index.at(line).to_string().as_bytes()));
                     line += 1;
                     out.share = line as f64 / all as f64;
                     out.end_row(line)?;

@@ -1,6 +1,6 @@
 //! The types that only Arrow's schema, a writer's habits or a checksum tell apart.
 
-use crate::import::tests::understood;
+use crate::import::tests::{lengths, understood};
 use arrow_array::types::Int8Type;
 use arrow_array::*;
 use arrow_schema::{DataType, Field, Schema, TimeUnit};
@@ -8,6 +8,7 @@ use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::arrow::{ARROW_SCHEMA_META_KEY, ArrowWriter, encode_arrow_schema};
 use parquet::data_type::{Int96, Int96Type};
 use parquet::file::metadata::KeyValue;
+use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use parquet::schema::types::SchemaDescriptor;
@@ -240,4 +241,44 @@ fn damage_to_arrows_schema_or_to_any_type_causes_no_panic() {
         understood(&damaged, "--source dial --ignore p.a").is_err()
     };
     assert!((1..3000).contains(&(0..3000).filter(is_refused).count()));
+}
+
+#[test]
+fn an_index_that_pandas_keeps_in_its_metadata_is_a_column() {
+    let file = |name: &str, stop| {
+        let index = format!(
+            r#"{{"index_columns": [{{"kind": "range", "name": {name}, "start": 9, "stop": {stop}, "step": -2}}]}}"#
+        );
+        let properties =
+            WriterProperties::builder().set_key_value_metadata(Some(vec![KeyValue::new("pandas".into(), index)]));
+        let columns = [
+            column("at_ms", Int64Array::from(vec![MIDNIGHT_S * 1000; 2])),
+            column("value", Int8Array::from(vec![3, 4])),
+        ];
+        written(&columns, ArrowWriterOptions::new().with_properties(properties.build()))
+    };
+    let read = understood(&file("\"meter\"", 5), "--source tx").unwrap();
+    assert_eq!(
+        read,
+        understood("meter,time,value\n9,2027-01-05T00:00Z,3\n7,2027-01-05T00:00Z,4", "--source tx").unwrap()
+    );
+    assert_eq!(understood(&file("null", 5), "--source events").unwrap().len(), 2);
+    is_refused(&file("\"meter\"", 3), "--source tx", "does not fit the rows");
+}
+
+#[test]
+fn joined_files_are_refused() {
+    let file = |value| of_arrow(&[column("value", Int64Array::from(vec![value]))]);
+    is_refused(&[file(1), file(2)].concat(), FLAGS, "several that were joined");
+}
+
+#[test]
+fn an_end_without_a_zone_takes_that_of_its_start() {
+    for (zone, end) in [("Europe/Oslo", "01:30"), ("America/New_York", "19:30"), ("+05:30", "06:00"), ("UTC", "00:30")]
+    {
+        let start = column("start", TimestampSecondArray::from(vec![MIDNIGHT_S]).with_timezone(zone));
+        let file =
+            of_arrow(&[start, column("end", StringArray::from(vec![end])), column("value", Int8Array::from(vec![1]))]);
+        assert_eq!(lengths(&file, "--source live"), [30], "{zone}");
+    }
 }

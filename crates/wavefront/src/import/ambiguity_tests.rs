@@ -1,0 +1,115 @@
+//! Files whose times, units or meters can be read in two ways. Each is refused, and its plain twin is read.
+
+use super::tests::{UTC, is_refused, lengths, means, understood};
+use wavefront_client::key_of;
+
+#[test]
+fn times_behind_midnight_are_not_dated_a_day_early() {
+    let flags = "--source live --time-zone UTC";
+    for first in 0..24 {
+        let clocks = Vec::from_iter((0..24).map(|hour| format!("{:02}:00", (first + hour) % 24)));
+        let wide = format!("date,{}\n2027-01-05{}", clocks.join(","), ",1".repeat(24));
+        let rows =
+            String::from_iter(clocks.iter().map(|clock| format!("2027-01-05,{clock},1,5\n2027-01-05,{clock},2,6\n")));
+        for (file, count) in [(wide, 24), (format!("date,time,key,value\n{rows}"), 48)] {
+            match first {
+                0 => assert_eq!(understood(&file, flags).unwrap().len(), count),
+                _ => is_refused(&file, flags, "go on past midnight"),
+            }
+        }
+    }
+    let newest_first = "date,23:00,22:00,21:00,20:00,19:00\n2027-01-05,1,1,1,1,1";
+    assert_eq!(understood(newest_first, flags).unwrap().len(), 5);
+}
+
+#[test]
+fn a_clock_that_has_lost_its_zeros_is_no_hour() {
+    let flags = "--source live --time-zone UTC";
+    is_refused("date,time,value\n2027-01-05,15,1\n2027-01-05,115,2", flags, "could be 00:15 or 15:00");
+    let read = ["live 0 1 2027-01-05 00:00", "live 0 2 2027-01-05 01:00"];
+    means("date,time,value\n2027-01-05,0,1\n2027-01-05,100,2", flags, &read);
+}
+
+#[test]
+fn an_end_without_its_half_of_the_day_is_not_put_off_to_the_next() {
+    let file = |start, end| format!("source,date,start,end,value\nlive,2027-01-05,{start},{end},1");
+    is_refused(&file("1:00 PM", "1:30"), UTC, "needs AM or PM");
+    is_refused(&file("06:00", "06:00"), UTC, "the same moment or a day later");
+    for (start, end) in [("1:00 PM", "1:30 PM"), ("11:30 PM", "12:00 AM"), ("1:00 AM", "1:30")] {
+        assert_eq!(lengths(&file(start, end), UTC), [30]);
+    }
+}
+
+#[test]
+fn only_hides_no_header_and_no_row_without_a_meter() {
+    let (first, flags) =
+        ("meter,time,value (kWh)\n1,1799190000,1\n2,1799190000,2\n", "--source dial --only 1 --unit Wh");
+    means(first, flags, &["dial 1 1000 2027-01-05 23:00", "1 unwanted"]);
+    for second in
+        ["meter,time,value (Wh)\n1,1799193600,700", "Nr,Zeit,Wert\n1,1799193600,7", "meter;time;value\n1;1799193600;7"]
+    {
+        is_refused(&format!("{first}{second}"), flags, "the header of another file");
+    }
+    is_refused(&format!("{first}1,1799193600,1\n,1799197200,1"), flags, "the meter is empty");
+}
+
+#[test]
+fn a_unit_within_a_name_is_not_overlooked() {
+    for name in ["Energy(kWh)import", "kWh_used", "Energy/kWh", "[kWh]*"] {
+        let (file, flags) = (format!("source,{name}\nlive,2"), format!("--column {name}=value"));
+        is_refused(&file, &format!("{flags} --unit Wh"), "may be in kWh");
+        means(&file, &format!("{flags} --unit kWh"), &["live 0 2"]);
+    }
+}
+
+#[test]
+fn nor_is_one_that_cannot_be_converted() {
+    is_refused("source,Gas(therm)\nlive,2", "--column Gas(therm)=value --unit Wh", "may be in therm");
+    means("source,Gas(therm)\nlive,2", "--column Gas(therm)=value --unit therm", &["live 0 2"]);
+}
+
+#[test]
+fn a_flag_that_names_a_column_exactly_means_no_other() {
+    means("source,A+,A-\nlive,1,2", "--column A+=value --ignore A-", &["live 0 1"]);
+    let flags = "--source dial --key 11-1=5 --ignore 1-11";
+    means("time,1-11,11-1\n1799190000,1,2", flags, &["dial 5 2 2027-01-05 23:00"]);
+}
+
+#[test]
+fn a_unit_is_no_part_of_a_meters_key() {
+    let (file, flags) = ("time,north (kWh)\n1799190000,2", "--source dial --unit Wh --hash-keys");
+    is_refused(file, flags, "--hash-keys=names");
+    for (how, name) in [("names", "north"), ("legacy", "north (kWh)")] {
+        means(file, &format!("{flags}={how}"), &[&format!("dial {} 2000 2027-01-05 23:00", key_of(name))]);
+    }
+}
+
+#[test]
+fn nor_are_quotes_behind_a_space() {
+    let (file, flags) = ("time, value, meter\n1799190000, 2, \"north\"", "--source dial --hash-keys");
+    is_refused(file, flags, "--hash-keys=names");
+    means(file, &format!("{flags}=names"), &[&format!("dial {} 2 2027-01-05 23:00", key_of("north"))]);
+}
+
+#[test]
+fn a_key_that_was_saved_as_a_float_is_not_taken_for_exact() {
+    is_refused("source,key,value\ntx,1.2345678901234568e+16,1", "", "may have been rounded");
+    means("source,key,value\ntx,1.234567890123456e+15,1", "", &["tx 1234567890123456 1"]);
+}
+
+#[test]
+fn one_device_does_not_replace_the_values_of_another() {
+    let file = |second_serial, padding| {
+        let device = |serial, values, [first, second]: [&str; 2]| {
+            format!(
+                "200,N,E1,1,E1,N1,{serial},Wh,720,\n300,20270105,{values},V,,,,\n400,1,1,{first},,\n400,2,2,{second},,\n"
+            )
+        };
+        let days = device("OLD", "1,0", ["A", padding]) + &device(second_serial, "0,1", [padding, "A"]);
+        format!("100,NEM12,202701070900\n{days}900\n")
+    };
+    let flags = "--source live --key N/E1=0 --unit Wh";
+    is_refused(&file("NEW", "A"), flags, "two serial numbers");
+    means(&file("NEW", "N"), flags, &["live 0 1 2027-01-04 14:00", "live 0 1 2027-01-05 02:00", "2 gaps"]);
+    means(&file("OLD", "A"), flags, &["live 0 0 2027-01-04 14:00", "live 0 1 2027-01-05 02:00", "2 superseded"]);
+}
