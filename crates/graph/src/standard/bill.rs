@@ -140,6 +140,7 @@ impl<N: Number, P: Fallback<N>> Bill<N, P> {
         };
         audit(account, price, &pull);
         account.settle(&pull, pricing);
+        account.restate_barred(meters.pieces(), pricing);
         self.legacy.take_if(|legacy| legacy.is_spent());
     }
 }

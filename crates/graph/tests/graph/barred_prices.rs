@@ -230,6 +230,26 @@ fn a_bill_is_right_or_names_its_barred_price_and_a_new_price_mends_it() {
 }
 
 #[test]
+fn a_plain_reader_that_is_edited_for_barred_times_gets_what_was_billed() {
+    for_each_seed(|rng| {
+        let mut twins = Twins::new(&json!({}));
+        let scaled = |weight: i64| reactor("scaled", "linear", &["plain"], json!({"weights": [weight]}));
+        let month = reactor("plain_today", "so_far", &["scaled"], json!({"zone": "UTC", "period": "month"}));
+        twins.run(rng, 6, 0);
+        twins.bar(BarMark::None);
+        twins.run(rng, 3, POISON);
+        twins.edit(&[month, scaled(2)], Some(0));
+        twins.run(rng, 2, POISON);
+        twins.edit(&prices("max"), Some(slot(rng.random_range(0..SLOTS))));
+        twins.wave();
+        twins.edit(&[scaled(3)], Some(slot(rng.random_range(0..SLOTS))));
+        twins.run(rng, 2, POISON);
+        twins.edit(&prices("mended"), Some(0));
+        twins.run(rng, 2, 0);
+    });
+}
+
+#[test]
 fn a_price_that_fails_again_leaves_no_wrong_bill() {
     for_each_seed(|rng| {
         let mut twins = Twins::new(&json!({}));

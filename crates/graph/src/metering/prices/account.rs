@@ -1,5 +1,6 @@
 //! What one bill owes. It keeps no amount that it can read again, so its state is a few words.
 
+use super::held::billed;
 use super::price::UnitCost;
 use super::quarterly::Quarterly;
 use super::{Holding, Price, Stamp, Version, When};
@@ -92,10 +93,14 @@ pub(crate) fn parts<const COUNT: usize>(
 /// What an amount costs at the present prices, part by part, or else the times of a part that has no price.
 pub(crate) fn priced(piece: &Piece, price: Price, is_exact: bool) -> impl Iterator<Item = Result<Piece, Range<u64>>> {
     parts(piece, price, [Version::Present]).filter_map(move |(part, [cost])| match cost {
-        UnitCost::Known(price) => Some(Ok(part.times(if is_exact { price } else { Scalar::Float(price.to_float()) }))),
+        UnitCost::Known(price) => Some(Ok(part.times(as_factor(price, is_exact)))),
         _ if if is_exact { is_nothing::<i64>(&part) } else { is_nothing::<f64>(&part) } => None,
         _ => Some(Err(part.window())),
     })
+}
+
+fn as_factor(price: Scalar, is_exact: bool) -> Scalar {
+    if is_exact { price } else { Scalar::Float(price.to_float()) }
 }
 
 impl Account<i64> {
@@ -214,6 +219,29 @@ impl<N: Number> Account<N> {
         }
     }
 
+    /// Follows that, with the wave's amounts. What stays billed at a barred price is a part of what the bill restates,
+    /// so the price runs once more on the facts that it has run on before.
+    pub fn restate_barred(&mut self, amounts: &[Piece], pricing: &mut Pricing<N>) {
+        let price = pricing.price;
+        let Some(from_ms) = pricing.restated_ms.filter(|_| price.has_bars()) else { return };
+        let earlier = |it: &Piece| it.wired_in(from_ms..u64::MAX).filter(|it| it.arrival != Some(price.arrival));
+        let all = amounts.iter().filter(|it| it.phase == Phase::Restated && !it.is_unknown());
+        let held = self.unpriced.as_ref().map(|it| it.priceless.since(0)).unwrap_or_default();
+        for piece in billed::<N>(all.filter_map(earlier), held.iter().filter_map(earlier), price) {
+            for (part, [cost]) in parts(&piece, price.rerunning(), [Version::Former]) {
+                match cost {
+                    UnitCost::Known(price) => {
+                        let cost = part.times(as_factor(price, N::IS_EXACT));
+                        (pricing.emit)(cost.clone().undone().in_phase(Phase::Former));
+                        (pricing.emit)(cost.in_phase(Phase::Restated));
+                    }
+                    UnitCost::Awaited => {}
+                    UnitCost::Barred | UnitCost::Forgotten => self.make_unknown(part.from_ms),
+                }
+            }
+        }
+    }
+
     fn note_pull(&mut self, times: Range<u64>, lost: &Lost, pricing: &Pricing<N>) {
         if pricing.price.has_bars() {
             self.unpriced.get_or_insert_default().holding.note_pull(times, lost);
@@ -279,7 +307,7 @@ impl<N: Number> Account<N> {
         let edited_ms = pricing.price.edited_ms(part.arrival.is_some()).filter(|_| version == Version::Edited);
         for own in phased(&part, edited_ms) {
             let is_before = own.phase == Phase::Now;
-            // It stays billed, at a cost that a new reader cannot be told.
+            // It stays billed, at a cost that only another run of the price can tell.
             if is_before && part.phase == Phase::Restated {
                 (pricing.emit)(Piece::unknown(own.window()));
             }
@@ -296,8 +324,7 @@ impl<N: Number> Account<N> {
         }
         let price = match (cost, pricing.fallback) {
             _ if is_nothing::<N>(&part) => return,
-            (UnitCost::Known(price), _) if N::IS_EXACT => price,
-            (UnitCost::Known(price), _) => Scalar::Float(price.to_float()),
+            (UnitCost::Known(price), _) => as_factor(price, N::IS_EXACT),
             (UnitCost::Forgotten, Some(fallback)) => fallback.into(),
             (UnitCost::Forgotten, None) => return self.keep_priceless(part),
             (UnitCost::Awaited, _) => return self.keep_waiting(part),

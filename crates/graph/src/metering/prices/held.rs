@@ -99,6 +99,20 @@ impl Settled {
     }
 }
 
+/// Those of all the amounts that stay billed at a barred price.
+pub(super) fn billed<N: Number>(
+    all: impl Iterator<Item = Piece>,
+    held: impl Iterator<Item = Piece>,
+    price: Price,
+) -> Vec<Piece> {
+    let mut barred = Vec::new();
+    for piece in all.chain(held.map(Piece::undone)) {
+        let own = parts(&piece, price, [Version::Present]).filter(|(_, [cost])| *cost == UnitCost::Barred);
+        barred.extend(own.map(|(part, _)| part));
+    }
+    net::<N>(barred)
+}
+
 /// What is left once all that undo each other are gone, however they were cut.
 fn net<N: Number>(pieces: Vec<Piece>) -> Vec<Piece> {
     let cut = |piece: &Piece, time_ms| (piece.at_ms, piece.until_ms, time_ms);
