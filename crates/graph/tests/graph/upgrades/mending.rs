@@ -156,7 +156,7 @@ fn mended_invoices_keep_a_removed_dial_and_spread_the_rises_of_the_others() {
 
 #[test]
 fn invoices_that_went_by_the_values_of_a_sum_are_mended_after_an_old_edit() {
-    for way in [&["tax"][..], &["spot", "double", "sum"], &["sum", "tariff"], &["double", "total"]] {
+    for way in [&["tax"][..], &["spot", "double", "sum"], &["sum", "tariff"], &["sum", "spot"], &["double", "total"]] {
         assert!(mends_as_without_an_upgrade(way, false), "{way:?}");
     }
 }

@@ -19,14 +19,15 @@ impl Graph {
     /// cannot be told from the errors of earlier releases: they booked a `linear`'s growth when it came, and took the
     /// values of a sum for amounts.
     pub(crate) fn unproven_until_ms(&self, reactor: SignalId) -> u64 {
-        let traits = |id| (!self.is_source(id)).then(|| self.setup(id).kind.traits);
-        let is_of = |id, sort| traits(id).is_some_and(|it| it.sort == sort);
-        let went_by_values = |id| {
-            traits(id).is_some_and(|it| it.weights.is_some())
-                || (is_of(id, Sort::Adding) && self.meters(id).any(|it| is_of(it, Sort::Relaying)))
-        };
+        let went_by_values = |id| self.setup(id).kind.traits.weights.is_some() || self.adds_up_a_sum(id);
         let is_told = self.notes_misplaced() && !self.has_on_the_way(reactor, went_by_values);
         self.untraced_meters_ms().filter(|_| is_told).unwrap_or(0)
+    }
+
+    /// Earlier releases then took the sum's values for its amounts.
+    pub(crate) fn adds_up_a_sum(&self, reactor: SignalId) -> bool {
+        let is_of = |id, sort| !self.is_source(id) && self.setup(id).kind.traits.sort == sort;
+        is_of(reactor, Sort::Adding) && self.meters(reactor).any(|it| is_of(it, Sort::Relaying))
     }
 
     /// Whether the latest edit tells which inputs a sum or a period had at such a time.

@@ -122,7 +122,9 @@ impl OldAmounts {
                 old.pieces.insert(place, piece);
             }
         }
-        let untold_ms = if price.can_shift() { untold_until_ms(price.facts.graph()) } else { 0 };
+        let graph = price.facts.graph();
+        let has_amounts = price.can_shift() && !graph.adds_up_a_sum(price.facts.reactor());
+        let untold_ms = if has_amounts { untold_until_ms(graph) } else { 0 };
         old.forgotten = forgotten.filter(|it| !old.pieces.is_empty() || it.start < untold_ms);
         if old.pieces.is_empty() {
             old.until_ms = [0; 2];

@@ -1,0 +1,32 @@
+"""A mending edit states the periods of 0.2.0 again. It silently skips those of a bill of a `sum` of registers, which are mended
+after 0.3.0. --control begins on 0.3.0.
+"""
+
+from lib import *
+
+GRAPH = {
+    "sources": [{"name": "dial"}, {"name": "price", "initial": 2}],
+    "reactors": [
+        reactor("used", "register", ["dial"]),
+        reactor("all", "sum", ["used"]),
+        reactor("bill", "bill", ["price", "all"]),
+        reactor("daily", "close", ["bill"], zone="UTC", period="day"),
+    ],
+}
+
+
+def test(program: str, control: bool) -> tuple[bool, object, object]:
+    cluster = Cluster(third_release() if control else second_release(), 1).found(GRAPH)
+    start = now_ms() // DAY * DAY - 5 * DAY
+    for seq, hour in enumerate((0, 12, 36, 60), 1):
+        cluster.write("w", seq, reading("dial", 0, start + hour * HOUR, 100_000 + 10 * hour))
+    upgrade(cluster, program)
+    print(cluster.command("edit", "--from", "10 days ago"))
+    cluster.write("w", 5, reading("dial", 0, start + 12 * HOUR, 100_060))
+    time.sleep(1)
+    _, answer = cluster.ask("GET", f"/v1/series?signal=daily&from_ms={start}&to_ms={start + 3 * DAY}")
+    got = [row["amount"] for row in answer["rows"]]
+    return got != [420, 540, 240] and "error" not in str(got), [420, 540, 240], got
+
+
+judged(test)
