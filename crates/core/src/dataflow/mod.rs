@@ -7,6 +7,7 @@ mod clerk;
 mod costs;
 pub mod deduplicator;
 pub mod extracts;
+mod former;
 mod frozen;
 pub mod inlet;
 pub mod outlet;
@@ -47,10 +48,13 @@ use crate::types::roster::Roster;
 use crate::types::timeout::OVERDUE;
 use crate::types::{Invariant, Micros, NodeId, Outlook, Usage, Wave, holds};
 use deduplicator::Answers;
+use former::Former;
+use outlet::Outlet;
 
 use run::Ran;
 use runner::CellRunner;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::replace;
 use std::sync::Arc;
 use twins::Votes;
 use wavefront_graph::{NewPage, SignalId};
@@ -71,6 +75,7 @@ pub struct Cells {
     /// These are kept until all cells have their seeds.
     spare: BTreeMap<(u64, CellId), spare::Spare>,
     pub succession: succession::Succession,
+    former: Option<Former>,
     /// The runners of each program share one.
     outlook: Arc<Outlook>,
     pub transfers: transfers::Transfers,
@@ -96,6 +101,12 @@ impl Cells {
         self.computed.retain(|&(epoch, _), _| generation(epoch) + 1 >= new.program.generation());
         let is_new_program = old.is_none_or(|old| old.view.epoch != new.view.epoch);
         let mut dropped: Vec<_> = self.runners.extract_if(.., |_, _| is_new_program).collect();
+        let outdated = self.former.take_if(|former| !former.cluster_state.view.precedes(&new.view));
+        outdated.into_iter().for_each(|former| discard(cx, former));
+        if let Some(old) = old.filter(|old| old.view.precedes(&new.view)) {
+            let outlets = dropped.iter_mut().map(|(cell, it)| (*cell, replace(&mut it.outlet, Outlet::new(0, false))));
+            self.former = Some(Former::new(cx, old.clone(), outlets.collect()));
+        }
         if is_new_program {
             self.outlook = Arc::default();
         }
@@ -145,6 +156,11 @@ impl Cells {
         *self.outlook.graphs() = present.map(|it| [it.program.graph().clone(), next.graph().clone()]);
         let runs_here = |cell| self.runners.get(&cell).is_some_and(|it| generation(it.epoch) + 1 == next.generation());
         self.succession.prepare(cx, next, runs_here)
+    }
+
+    /// The cluster as it was before an edit, while the frames of that time are kept.
+    pub fn former(&self) -> Option<&ClusterState> {
+        self.former.as_ref().map(|former| &former.cluster_state)
     }
 
     /// Must be called before any runner is dropped.
@@ -222,7 +238,8 @@ impl Cells {
         stream: Stream,
         pull: Pull,
     ) {
-        if self.parked.len() < PARKED_MAX {
+        let is_served = self.former.as_mut().is_some_and(|former| former.on_pull(cx, from, stream, &pull));
+        if !is_served && self.parked.len() < PARKED_MAX {
             self.offer(cx, cluster_state, (cx.mono_us(), from, stream, pull));
         }
     }
@@ -406,6 +423,7 @@ impl Cells {
 
     pub fn tick(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         self.extracts.tick(cx);
+        self.former.take_if(|former| former.has_expired(cx)).into_iter().for_each(|former| discard(cx, former));
         self.votes.retain(|_, votes| {
             *votes = votes.split_off(&(cluster_state.marks.checkpoint + 1));
             !votes.is_empty()
@@ -462,6 +480,7 @@ impl Cells {
             is_turn_taken |= self.is_memory_tight && runner.restores_much(cx);
             runner.orders.hand_over(cx, runner.outlet.last(), &mut self.extracts);
         }
+        self.former.iter_mut().for_each(|former| former.flush(cx));
         self.extracts.flush(cx);
     }
 
@@ -475,6 +494,7 @@ impl Cells {
 
     pub fn add_usage(&self, usage: &mut Usage) {
         self.warming.add_usage(usage);
+        usage.history_bytes += self.former.as_ref().map_or(0, Former::bytes);
         for runner in self.runners.values() {
             usage.history_bytes += runner.outlet.bytes();
             usage.queued_bytes += runner.queued_bytes();

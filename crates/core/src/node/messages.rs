@@ -179,13 +179,14 @@ impl Node {
             Message::Pull(stream, pull) => self.on_pull(from, stream, pull),
             Message::Stop(stream) => self.cells.on_stop(from, stream),
             Message::Flow(stream, flow) => match stream.consumer {
+                // It checks the course itself, which may be that before an edit and an election.
+                Consumer::Watch(token) => self.sinks.on_flow(cx, from, token, stream, flow),
                 _ if self
                     .follower
                     .cluster_state
                     .as_ref()
                     .is_none_or(|cluster_state| cluster_state.view.term != stream.course.term) => {}
                 Consumer::Cell(cell) => self.cells.on_flow(cx, from, cell, stream, flow),
-                Consumer::Watch(token) => self.sinks.on_flow(cx, from, token, stream, flow),
             },
         }
     }

@@ -435,7 +435,12 @@ impl Node {
             act(
                 &mut self.sinks,
                 &mut self.inquiries,
-                &mut Surroundings { cx: &mut self.cx, cluster_state, gateway: &mut self.gateway },
+                &mut Surroundings {
+                    cx: &mut self.cx,
+                    cluster_state,
+                    former: self.cells.former(),
+                    gateway: &mut self.gateway,
+                },
             );
         }
     }

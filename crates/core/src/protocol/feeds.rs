@@ -24,7 +24,7 @@ pub type FeedId = u64;
 pub struct FromHub(pub(crate) FeedId, pub(crate) FeedRequest);
 
 pub enum FeedRequest {
-    /// Frames from the runners, for as long as the selection's program is in force.
+    /// Frames from the runners, up to the last wave of the selection's program.
     Watch {
         selection: Selection,
         cells: ByCell,
@@ -96,6 +96,8 @@ pub enum End {
     Done,
     /// No runner has the next wave. They have at least those after this one.
     Behind { kept_after: Wave },
+    /// The next wave is of this earlier program, whose runners still have it.
+    Earlier(Arc<Program>),
     /// `history` is the oldest wave after which any signal may still be had.
     Refused { refusal: Refusal, history: Wave },
 }

@@ -117,6 +117,16 @@ impl View {
         }
     }
 
+    /// Whether the other has the next program, and the frames of this course still stand: its leader made that edit,
+    /// and no wave before the edit has been run again since.
+    pub fn precedes(&self, next: &Self) -> bool {
+        let own = self.course();
+        let mut later_rewinds = next.quarantines.iter().filter(|it| it.rewinds()).skip(own.rewinds as usize);
+        next.course().generation == own.generation + 1
+            && next.lineage.origin(next.since + 1) == Some(own.term)
+            && later_rewinds.all(|quarantine| quarantine.from > next.since)
+    }
+
     /// Whether it has every quarantine of the waves that the marks call saved. No wave may be served without them.
     pub fn covers(&self, marks: &Marks) -> bool {
         self.quarantines.len() >= marks.quarantines
@@ -299,6 +309,20 @@ mod tests {
         let warnings = Warnings { sinks_without_history: vec![("slow".into(), 7)], ..Warnings::default() };
         assert_eq!(warnings.sinks(7), (vec!["slow".into()], vec![]));
         assert_eq!(warnings.sinks(8), (vec![], vec!["slow".into()]));
+    }
+
+    #[test]
+    fn old_frames_stand_only_if_their_own_leader_made_the_edit() {
+        let (first, second) = (Term::default(), Term::default().next(7));
+        let old = View { term: first, ..View::default() };
+        let edited_after = |since| {
+            let mut next = View { term: second, epoch: 1 << 32, since, ..View::default() };
+            next.lineage.extend(1, first);
+            next.lineage.extend(10, second);
+            next
+        };
+        assert_eq!([8, 9].map(|since| old.precedes(&edited_after(since))), [true, false]);
+        assert!(!old.precedes(&View { epoch: 0, ..edited_after(8) }));
     }
 
     #[test]

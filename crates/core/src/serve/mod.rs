@@ -45,6 +45,8 @@ enum Source {
 pub struct Surroundings<'a> {
     pub cx: &'a mut Context,
     pub cluster_state: &'a ClusterState,
+    /// The same before an edit, while the runners keep that program's frames.
+    pub former: Option<&'a ClusterState>,
     pub gateway: &'a mut Gateway,
 }
 
@@ -116,11 +118,11 @@ impl Feeds {
             }
         };
         let source = match request {
-            FeedRequest::Watch { selection, .. } if selection.program != around.cluster_state.program => {
-                return tell(around.cx, id, FeedReply::Ended(End::Done));
-            }
             FeedRequest::Watch { selection, cells, wish } => {
-                Source::Watch(Watch::new(around, (token, id), selection, cells, wish).into())
+                match Watch::new(around, (token, id), selection, cells, wish) {
+                    Ok(watch) => Source::Watch(watch.into()),
+                    Err(end) => return tell(around.cx, id, FeedReply::Ended(end)),
+                }
             }
             FeedRequest::Replay { selection, goal, lanes } => {
                 Source::Rerun(Rerun::new(around, (token, id), selection, goal, lanes).into())

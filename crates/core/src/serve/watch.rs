@@ -38,6 +38,8 @@ pub struct Watch {
     /// The last wave before the selection's program, and before the next program if that has taken over already.
     since: Wave,
     until: Option<Wave>,
+    /// The course in force when it began, if that was of the next program already.
+    began_in: Option<Course>,
     at_hub_bytes: usize,
     withheld: Withheld,
     moved_us: Micros,
@@ -45,16 +47,33 @@ pub struct Watch {
     front: (Option<Wave>, Micros),
 }
 
+fn behind(cluster_state: &ClusterState) -> End {
+    End::Behind { kept_after: cluster_state.marks.checkpoint.max(cluster_state.view.since) }
+}
+
 impl Watch {
-    /// The selection is of the program in force.
+    /// The selection must be of the program that its first wave has, or else of the one in force.
     pub fn new(
         around: &mut Surroundings,
         (token, id): (u64, FeedId),
         selection: Selection,
         cells: ByCell,
         wish: Wish,
-    ) -> Self {
+    ) -> Result<Self, End> {
         let after = if let Wish::Follow(after) = wish { after } else { None };
+        let present = around.cluster_state;
+        let has_first =
+            |it: &&ClusterState| after.is_some_and(|wave| (it.view.since..present.view.since).contains(&wave));
+        let has_a_runner = |former: &ClusterState, cell| {
+            former.view.producers(&Producer::Cell(cell)).iter().any(|&node| present.view.is_up(node))
+        };
+        let cluster_state = match around.former.filter(has_first) {
+            Some(former) if selection.program != former.program => return Err(End::Earlier(former.program.clone())),
+            Some(former) if cells.iter().all(|(cell, _)| has_a_runner(former, *cell)) => former,
+            Some(_) => return Err(behind(present)),
+            None if selection.program == present.program => present,
+            None => return Err(End::Done),
+        };
         if after.is_none() {
             around.ask(token, Question::Fresh { sink: None });
         }
@@ -68,15 +87,17 @@ impl Watch {
             is_read: wish == Wish::Read,
             position: after.map(|wave| wave + Wave::from(planted!(around.cx, ResumeSkipsWave))),
             fresh: planted!(around.cx, StaleSnapshot).then_some(0),
-            since: around.cluster_state.view.since,
+            since: cluster_state.view.since,
             until: None,
+            began_in: (cluster_state.program != present.program).then(|| present.view.course()),
             at_hub_bytes: 0,
             withheld: Withheld::default(),
             moved_us: around.cx.mono_us(),
             front: (None, 0),
         };
-        watch.connect(around.cluster_state);
-        watch
+        watch.connect(cluster_state);
+        watch.until = watch.began_in.and(Some(present.view.since));
+        Ok(watch)
     }
 
     fn connect(&mut self, cluster_state: &ClusterState) {
@@ -102,7 +123,7 @@ impl Watch {
 
     pub fn follow(&mut self, cluster_state: &ClusterState) -> Step {
         let (own, view) = (self.inlets[0].stream.course, &cluster_state.view);
-        let is_next = view.course() == Course { generation: own.generation + 1, ..own };
+        let is_next = view.course() == self.began_in.unwrap_or(Course { generation: own.generation + 1, ..own });
         if own == view.course() {
             self.inlets.iter_mut().for_each(|inlet| inlet.follow(cluster_state, None));
         } else if is_next && self.position.is_some_and(|position| position < view.since) {
@@ -186,24 +207,23 @@ impl Watch {
         if is_held {
             self.moved_us = around.cx.mono_us();
         }
-        // An old program's last frames are on their way when the next takes over. Those that are late are computed again.
-        if self.until.is_some_and(|until| self.position >= Some(until) || around.cx.is_past(self.moved_us, RETRY)) {
+        // An old program's last frames are on their way when the next takes over. If they are late, a new watch asks
+        // for them once more, and then they are computed again.
+        let is_late = self.until.is_some() && around.cx.is_past(self.moved_us, RETRY);
+        if self.until.is_some_and(|until| self.position >= Some(until)) || (is_late && self.began_in.is_none()) {
             self.reconnect(cluster_state)?;
         }
         // A runner that has yet to get there may never, while its twin has gone on from a later checkpoint.
         let is_stuck = self.position.is_some() && around.cx.is_past(self.moved_us, OVERDUE);
         let is_gone = |inlet: &Inlet| inlet.is_gone() || (is_stuck && inlet.is_gone_somewhere());
         let is_stranded = |inlet: &Inlet| is_gone(inlet) && (inlet.len() == 0 || self.position.is_none());
-        // No runner has the frames of an earlier program, so asking would only cost a round trip.
-        let is_too_old = self.position.is_some_and(|position| position < self.since);
+        // No runner has the frames before its program, so asking would only cost a round trip.
+        let is_too_old = self.position.is_some_and(|position| position < self.since) || is_late;
         let is_overrun = is_held && self.queued_bytes() > QUEUED_BYTES_MAX;
         match (is_too_old || is_overrun || self.inlets.iter().any(is_stranded), self.position) {
             (false, _) => Inlet::flush_among(around.cx, &mut self.inlets, all_inlets),
             (true, None) => self.reconnect(cluster_state)?,
-            (true, Some(_)) => {
-                let kept_after = cluster_state.marks.checkpoint.max(cluster_state.view.since);
-                return Err(Some(End::Behind { kept_after }));
-            }
+            (true, Some(_)) => return Err(Some(behind(cluster_state))),
         }
         Ok(())
     }

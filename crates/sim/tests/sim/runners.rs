@@ -21,3 +21,24 @@ fn a_new_leader_drops_no_live_runner() {
         assert!(!before.cells.is_empty() && before.cells.iter().all(|cell| after.cells.contains(cell)), "{after:?}");
     }
 }
+
+/// Beside a user's kind, sinks lack the last waves before an edit until that is saved.
+#[test]
+fn a_sink_that_loses_its_node_or_its_leader_at_an_edit_needs_no_replay() {
+    for victim in ["nodes = 'follower'", "nodes = 'leader', after = 0.007"] {
+        let kill = |at| format!("{{ at = {at}, on = 'graph_changed', do = 'kill', {victim}, for = 1 }},");
+        let scenario = format!(
+            "seconds = 7
+            graph = {{ shape = 'accounts', reactors = 12, panicking = 1, changes = [{{ at = 2 }}, {{ at = 5 }}] }}
+            traffic = {{ updates_per_s = 200, batch = 2 }}
+            clients = {{ sinks = 8, visits_per_s = 0, at_leader = 0 }}
+            links.delay_ms = [5, 5]
+            fault = [{}]",
+            [2, 5].map(kill).concat()
+        );
+        let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(&scenario).unwrap());
+        let reached = simulation.check(0..6).reached;
+        assert_eq!(reached["struck_on_graph_changed"].times, 12);
+        assert_eq!(reached.get("replay").map(|it| it.times), None, "{victim}");
+    }
+}

@@ -62,8 +62,6 @@ fn nodes_that_go_back_just_as_the_version_is_raised_are_refused() {
     }
 }
 
-const LATE_SEED: u64 = 1;
-
 fn with_rolls(seed: u64) -> Scenario {
     let mut scenario = Simulation::new(Kinds::standard()).scenario_for(seed);
     let (nodes, fifth_s) = (scenario.nodes, scenario.seconds / 5.0);
@@ -75,20 +73,13 @@ fn with_rolls(seed: u64) -> Scenario {
     scenario
 }
 
-/// An open bug.
-#[test]
-#[should_panic = "([Violation { promise: Timely"]
-fn no_sink_is_late_when_drawn_faults_pile_on_an_upgrade() {
-    run(with_rolls(LATE_SEED), LATE_SEED);
-}
-
 /// `SEEDS=a..b` plays others.
 #[test]
 fn drawn_faults_strike_while_nodes_go_forwards_and_back_and_are_raised() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let (seeds, mut finished) = (first.parse().unwrap()..end.parse().unwrap(), 0);
-    for seed in seeds.clone().filter(|&seed| seed != LATE_SEED) {
+    for seed in seeds.clone() {
         finished += u64::from(run(with_rolls(seed), seed).counters.get("upgrade_finished") > 0);
     }
     assert!(4 * finished >= seeds.end - seeds.start, "only {finished} were raised");

@@ -386,6 +386,7 @@ impl Hub {
                 self.paused.push(id);
             }
             FeedReply::Late(cells) => return self.on_late(id, cells),
+            FeedReply::Ended(End::Earlier(program)) => return self.watch_earlier(id, &program),
             FeedReply::Ended(end) => return self.on_ended(id, end),
             FeedReply::Position(_) => unreachable!("the node answers in kind"),
         }
@@ -399,6 +400,15 @@ impl Hub {
         }
     }
 
+    /// The feed begins again in that program, and ends with it.
+    fn watch_earlier(&mut self, id: FeedId, program: &Arc<Program>) {
+        let Some(mut feed) = self.feeds.remove(&id) else { return };
+        feed.selection = feed.selection.replayed_on(program);
+        let (selection, wish) = (feed.selection.clone(), Wish::Follow(feed.position));
+        let id = self.request(FeedRequest::Watch { cells: selection.by_cell(), selection, wish });
+        self.feeds.insert(id, feed);
+    }
+
     /// Finds the next feed for each reader, or refuses it.
     fn on_ended(&mut self, id: FeedId, end: End) {
         let Some(feed) = self.remove(id) else { return };
@@ -408,7 +418,7 @@ impl Hub {
         let is_alone = feed.plan.alone.is_some() && !feed.has_begun;
         for mut group in feed.into_groups() {
             match &end {
-                End::Done => {}
+                End::Done | End::Earlier(_) => {}
                 &End::Behind { kept_after } => {
                     let behind = group.split_off(|after| after == position || after < Some(kept_after));
                     self.place_in_the_past(behind, kept_after, is_alone);
