@@ -42,3 +42,14 @@ fn a_sink_that_loses_its_node_or_its_leader_at_an_edit_needs_no_replay() {
         assert_eq!(reached.get("replay").map(|it| it.times), None, "{victim}");
     }
 }
+
+#[test]
+fn a_lone_member_needs_no_learner_to_confirm_its_outputs() {
+    let scenario = "nodes = 1
+        seconds = 9
+        graph = { shape = 'accounts', reactors = 12, panicking = 1 }
+        links.delay_ms = [5, 5]
+        fault = [{ at = 2, do = 'join' }, { at = 2, on = 'node_readmitted', do = 'kill', nodes = 'n1', for = 5 }]";
+    let sweep = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap()).check(0..20);
+    assert_eq!(sweep.reached["struck_on_node_readmitted"].seeds, 20);
+}

@@ -80,6 +80,11 @@ impl Membership {
         members.filter(|member| member.role != Role::Leaving && !member.draining).count().max(1)
     }
 
+    /// Whether one member saves waves by itself, so that the cluster is to serve without all the others.
+    pub fn rests_on_one(&self) -> bool {
+        self.roster.members.iter().filter(|member| member.role != Role::Learner).count() == 1
+    }
+
     /// The floor that would complete every change, if one waits.
     pub fn wanted_floor(&self) -> Wave {
         let latest = self.roster.members.iter().map(|member| member.since).fold(self.sides_since, Wave::max);

@@ -134,7 +134,7 @@ impl Seeding {
 
     /// It goes by the cluster alone, since an edit may bring the first compared cell.
     fn has_room_for_pairs(cx: &Context, overview: &Overview) -> bool {
-        cx.settings.runners > 1 && overview.membership.cluster_size() > 1
+        cx.settings.runners > 1 && overview.membership.cluster_size() > 1 && !overview.membership.rests_on_one()
     }
 
     /// A runner that was alone goes on so until its twin is level, since that may take long to start.
