@@ -4,6 +4,7 @@ use super::record::Record;
 use crate::program::cell_state::{Changes, Freezer, Opened, Sizes};
 use crate::program::codec::{self, News};
 use crate::program::plan::CellId;
+use crate::program::starts::Start;
 use crate::program::{Contents, Program, batch};
 use crate::protocol::quarantine::strike;
 use crate::protocol::stream::Slice;
@@ -14,8 +15,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use wavefront_graph::{
-    Blueprint, Engine, Extract, Forerunner, FrozenKeys, KeyMap, SeriesQuery, SetAside, SignalId, SignalState, Slot,
-    Unsaved, Value,
+    Blueprint, Engine, Extract, Forerunner, FrozenKeys, KeyMap, PriceBar, SeriesQuery, SetAside, SignalId, SignalState,
+    Slot, Unsaved, Value,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -36,6 +37,8 @@ pub struct Cell {
     parts: Vec<Vec<u8>>,
     /// Signals that a change of the graph brought. The next wave reports them, changed or not.
     fresh: Vec<SignalId>,
+    /// The next wave repeats them, unless it quarantines their reactors.
+    starts: Vec<Start>,
     /// Whether it runs any code that did not come with Wavefront.
     pub has_own_kinds: bool,
     /// Whether nothing in its graph needs a watchdog.
@@ -72,16 +75,16 @@ impl CellBlueprint {
         Self { program: program.clone(), id, engine, routes, exports, has_own_kinds }
     }
 
-    pub fn restore(self, Opened { states, fresh, .. }: Opened) -> Result<Cell, String> {
+    pub fn restore(self, Opened { states, fresh, starts, .. }: Opened) -> Result<Cell, String> {
         let (sizes, mut states) = (Sizes::of_states(self.program.graph(), &states), FxHashMap::from_iter(states));
-        self.start(&mut |signal| states.remove(&signal), None, fresh, sizes)
+        self.start(&mut |signal| states.remove(&signal), None, (fresh, starts), sizes)
     }
 
     pub fn start(
         self,
         saved: &mut dyn FnMut(SignalId) -> Option<SignalState>,
         forerunner: Option<Forerunner>,
-        fresh: Vec<SignalId>,
+        (fresh, starts): (Vec<SignalId>, Vec<Start>),
         sizes: Sizes,
     ) -> Result<Cell, String> {
         let Self { program, id, engine, routes, exports, has_own_kinds } = self;
@@ -101,6 +104,7 @@ impl CellBlueprint {
             exports,
             parts: vec![vec![]; part.downstream.len() + 3],
             fresh,
+            starts,
             has_own_kinds,
             is_harmless: !has_own_kinds && !program.graph().has_authors_code(),
             program,
@@ -191,6 +195,7 @@ impl Cell {
             unreachable!("there are three at least")
         };
         progress.wave.store(wave, Relaxed);
+        let disputed = std::mem::take(&mut self.starts).iter().find(|it| it.differs_here(graph)).map(|it| it.reactor);
         self.engine.run(&mut |signal, value| {
             if graph.is_source(signal) {
                 return codec::put_change(sources, signal, value);
@@ -223,14 +228,16 @@ impl Cell {
         if share.checkpoint {
             self.readings_set_aside = self.engine.set_aside_count();
         }
-        Record::of_parts(share.time, &mut self.parts)
+        Record { disputed, ..Record::of_parts(share.time, &mut self.parts) }
     }
 
     fn take_share(&mut self, share: &[u8]) {
         for run in batch::runs(share) {
             let Some(slots) = self.routes.get(&run.route) else {
                 let (reactors, key, cause) = super::shares::read_quarantine(run.updates);
-                reactors.to_vec().into_iter().for_each(|reactor| strike(&mut self.engine, reactor, key, cause));
+                let reactors = reactors.to_vec();
+                self.starts.retain(|it| !reactors.contains(&it.reactor) || PriceBar::blamed_by(cause).is_some());
+                reactors.into_iter().for_each(|reactor| strike(&mut self.engine, reactor, key, cause));
                 continue;
             };
             write_run(&mut self.engine, run.updates, |place| Some(slots[place]));

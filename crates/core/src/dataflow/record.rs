@@ -1,8 +1,9 @@
 //! What a producer made in one wave, in one buffer with a part for each consumer.
 
+use crate::program::codec;
 use crate::protocol::stream::Slice;
 use bytes::Bytes;
-use wavefront_graph::WaveTime;
+use wavefront_graph::{SignalId, Value, WaveTime};
 
 pub struct Record {
     pub time: WaveTime,
@@ -10,6 +11,8 @@ pub struct Record {
     pub bytes: Bytes,
     /// Where each part ends. Empty if all parts are.
     pub ends: Box<[u32]>,
+    /// The first reactor whose [start](crate::program::starts) was another here than on the leader.
+    pub disputed: Option<SignalId>,
 }
 
 impl Record {
@@ -22,7 +25,7 @@ impl Record {
         };
         let ends =
             if parts.iter().all(Vec::is_empty) { [].into() } else { parts.iter_mut().map(&mut append).collect() };
-        Self { time, checkpoint: false, bytes: bytes.into(), ends }
+        Self { time, checkpoint: false, bytes: bytes.into(), ends, disputed: None }
     }
 
     pub fn part(&self, index: usize) -> Bytes {
@@ -42,6 +45,14 @@ impl Record {
     /// What twins compare: hashes of the reactors' dated changes, and their changes.
     pub fn outputs(&self) -> Bytes {
         self.bytes.slice(self.end(4)..self.end(2))
+    }
+
+    /// What a runner with these outputs votes for. No copy has a reactor's value twice, so none agrees with a dispute.
+    pub fn vote(&self, outputs: &Bytes) -> Bytes {
+        let Some(reactor) = self.disputed else { return outputs.clone() };
+        let mut vote = outputs.to_vec();
+        codec::put_change(&mut vote, reactor, &Value::Error("it starts otherwise".into()));
+        vote.into()
     }
 
     fn end(&self, from_last: usize) -> usize {

@@ -54,7 +54,7 @@ fn sort<'a>(parts: usize, time: WaveTime, runs: impl Iterator<Item = (&'a [CellI
         total += cells.len() * run.len();
     }
     if total == 0 {
-        return Record { time, checkpoint: false, bytes: Default::default(), ends: [].into() };
+        return Record { time, checkpoint: false, bytes: Default::default(), ends: [].into(), disputed: None };
     }
     let mut bytes = Vec::with_capacity(total);
     let append = |runs: Vec<&[u8]>| {
@@ -62,7 +62,7 @@ fn sort<'a>(parts: usize, time: WaveTime, runs: impl Iterator<Item = (&'a [CellI
         bytes.len() as u32
     };
     let ends = by_cell.into_iter().map(append).collect();
-    Record { time, checkpoint: false, bytes: bytes.into(), ends }
+    Record { time, checkpoint: false, bytes: bytes.into(), ends, disputed: None }
 }
 
 /// A quarantine travels as a run on a route that does not exist, so every runner meets it in the same wave.

@@ -142,7 +142,7 @@ impl Retired {
     ) -> Result<Option<(Cell, Basis, StateSaver)>, String> {
         let is_own = |state: &&CellState| state.head(found).is_ok_and(|it| it.root == self.saved.root);
         let Some(state) = stored.inherited.first().filter(is_own) else { return Ok(None) };
-        let Opened { states, fresh, .. } = stored.open_additions(found)?;
+        let Opened { states, fresh, starts, .. } = stored.open_additions(found)?;
         let (added, predecessors) = (FxHashMap::from_iter(states), stored.renumbering.reversed());
         let was = |signal| predecessors.heir(signal).filter(|_| !added.contains_key(&signal));
         let mut listed = FxHashMap::from_iter(cell_state::listed(&self.saved.root)?);
@@ -152,7 +152,7 @@ impl Retired {
         };
         let Sizes { total, largest } = cell_state::sizes(&self.saved.root);
         let sizes = Sizes { total, largest: stored.renumbered(largest).collect() };
-        let cell = blueprint().start(&mut saved, Some(self.cell.as_forerunner(&was)), fresh, sizes)?;
+        let cell = blueprint().start(&mut saved, Some(self.cell.as_forerunner(&was)), (fresh, starts), sizes)?;
         let basis =
             Basis { saved: SavedState::clone(&self.saved), entries: state.entries(found)?, state: state.clone() };
         Ok(Some((cell, basis, std::mem::take(&mut self.saver).renumbered())))

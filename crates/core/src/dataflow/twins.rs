@@ -153,10 +153,16 @@ impl Twins {
         if self.is_compared {
             let Computed { record, .. } = &computed;
             outputs = if self.has_keys { with_keys_hashed(&record.outputs()) } else { record.outputs() };
-            let vote = votes.entry(self.computed() + 1).or_insert_with(|| Bytes::clone(&outputs));
+            let vote = votes.entry(self.computed() + 1).or_insert_with(|| record.vote(&outputs));
             ballot = Ballot { process: cx.incarnation, jury: self.jury_number, outputs: vote }.write();
             let ends = [ballot.len() as u32].into();
-            self.outlet.push(Record { time: record.time, checkpoint: false, bytes: ballot.clone(), ends });
+            self.outlet.push(Record {
+                time: record.time,
+                checkpoint: false,
+                bytes: ballot.clone(),
+                ends,
+                disputed: None,
+            });
         }
         self.held.push_back(Held { computed, hash: fingerprint(&outputs), outputs, ballot });
     }

@@ -165,4 +165,14 @@ mod tests {
         };
         assert_eq!((listed("same"), listed("max")), (vec!["price".into()], vec![]));
     }
+
+    #[test]
+    fn so_is_one_that_version_4_has_barred_by_its_kind() {
+        let spec = serde_json::json!({"sources": [{"name": "spot"}, {"name": "use", "merge": "sum"}], "reactors": [
+            {"name": "price", "kind": "same", "inputs": ["spot"]}, {"name": "other", "kind": "same", "inputs": ["spot"]},
+            {"name": "bill", "kind": "bill", "inputs": ["price", "use"]}]});
+        let graph = Graph::new(&serde_json::from_value(spec).unwrap(), &Kinds::standard().kind::<Same>("same"));
+        let old = Quarantine::new("bill".into(), 5, 9, "the price kind \"same\" hung".into(), false);
+        assert_eq!(Vec::from_iter(barred_prices(&[old], &graph.unwrap()).iter().map(|it| it.subject())), ["price"]);
+    }
 }

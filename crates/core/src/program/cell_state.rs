@@ -7,6 +7,7 @@ mod freezer;
 mod packs;
 mod saver;
 
+use super::starts::Start;
 use crate::types::encode;
 use bytes::Bytes;
 pub use freezer::{Changes, Freezer};
@@ -29,6 +30,8 @@ enum Tail {
     Packed(saver::Layout),
     /// As `Flat`, in a transfer or a patch.
     Handing(Vec<usize>, Handed),
+    /// As `Flat`, in a patch of version 5.
+    Starting(Vec<usize>, Vec<Start>),
 }
 
 pub struct Opened {
@@ -39,6 +42,8 @@ pub struct Opened {
     /// It goes on from this state.
     pub saver: StateSaver,
     pub handed: Handed,
+    /// Those of the fresh signals that the runners compare.
+    pub starts: Vec<Start>,
 }
 
 impl Opened {
@@ -90,15 +95,15 @@ impl Sizes {
 
 /// A state that lists its signals' chunks as they are.
 pub fn flat(states: &[(SignalId, SignalState)], fresh: &[SignalId]) -> SavedState {
-    handing(states, fresh, vec![])
+    patch(states, fresh, vec![])
 }
 
-pub fn handing(states: &[(SignalId, SignalState)], fresh: &[SignalId], handed: Handed) -> SavedState {
+pub fn patch(states: &[(SignalId, SignalState)], fresh: &[SignalId], starts: Vec<Start>) -> SavedState {
     let chunks: Vec<_> = states.iter().flat_map(|(_, state)| &state.chunks).cloned().collect();
     let mut root = encode(&(states, fresh));
     let counts = || states.iter().map(|(_, state)| state.chunks.len()).collect();
-    if !handed.is_empty() {
-        root.extend(encode(&Tail::Handing(counts(), handed)));
+    if !starts.is_empty() {
+        root.extend(encode(&Tail::Starting(counts(), starts)));
     } else if !chunks.is_empty() {
         root.extend(encode(&Tail::Flat(counts())));
     }
@@ -109,9 +114,10 @@ pub fn open(saved: &SavedState) -> Result<Opened, String> {
     let (mut states, fresh, mut tail) = read_root(&saved.root)?;
     let mut saver = StateSaver::default();
     let handed = if let Some(Tail::Handing(_, handed)) = &mut tail { std::mem::take(handed) } else { vec![] };
+    let starts = if let Some(Tail::Starting(_, starts)) = &mut tail { std::mem::take(starts) } else { vec![] };
     match tail {
         None => {}
-        Some(Tail::Flat(counts) | Tail::Handing(counts, _)) => {
+        Some(Tail::Flat(counts) | Tail::Handing(counts, _) | Tail::Starting(counts, _)) => {
             let mut chunks = &saved.chunks[..];
             for ((_, state), count) in states.iter_mut().zip(counts) {
                 state.chunks = chunks.split_off(..count).ok_or_else(|| unreadable("it lacks chunks"))?.to_vec();
@@ -122,7 +128,7 @@ pub fn open(saved: &SavedState) -> Result<Opened, String> {
                 StateSaver::open(layout, &saved.chunks).ok_or_else(|| unreadable("its packs do not fit"))?;
         }
     }
-    Ok(Opened { states, fresh, saver, handed })
+    Ok(Opened { states, fresh, saver, handed, starts })
 }
 
 /// The states that a [`StateSaver`] has put in the root itself.

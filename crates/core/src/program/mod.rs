@@ -13,6 +13,7 @@ mod packed;
 pub mod plan;
 pub mod prepare;
 pub mod regions;
+pub mod starts;
 #[cfg(test)]
 pub mod tests;
 #[cfg(test)]

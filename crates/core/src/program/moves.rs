@@ -5,6 +5,7 @@
 
 use super::change::Bridge;
 use super::plan::CellId;
+use super::starts::Start;
 use super::{Program, cell_state};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -90,6 +91,10 @@ fn answers<T: Serialize>(states: &[(SignalId, SignalState)], ask: impl Fn(Signal
     SavedState { root: crate::types::encode(&answers).into(), chunks: vec![] }
 }
 
+pub(super) fn is_plain(graph: &Graph, id: SignalId) -> bool {
+    id.index() < graph.len() && graph.space(id).is_none()
+}
+
 /// Calls `each` for all that the cell holds, with what it does with them. A signal may come several times.
 fn each_use(program: &Program, cell: CellId, mut each: impl FnMut(SignalId, Use)) {
     let graph = &program.graph;
@@ -119,7 +124,7 @@ impl Moves {
                 *wanted.entry((old.cell_of(was), purpose)).or_default().entry(was).or_default() |= is_whole;
             }
         };
-        let is_plain = |&id: &SignalId| id.index() < new.graph.len() && new.graph.space(id).is_none();
+        let is_plain = |&id: &SignalId| is_plain(&new.graph, id);
         for &signal in &bridge.started {
             order(signal, true, Purpose::Starting);
             new.graph
@@ -277,7 +282,8 @@ impl Bridge {
             taken.extend(states.into_iter().filter_map(|(was, state)| Some((self.heirs[was.index()]?, state))));
         }
         *work_ns += WORK_NS_PER_SIGNAL * (known.len() + for_starting.len() + self.started.len()) as u64;
-        known.extend(self.start(for_starting, records)?);
+        let engine = self.start(for_starting, records)?;
+        known.extend(engine.save().into_iter().filter(|&(signal, _)| self.starts(signal)));
 
         let patch = |(cell, lacks): (CellId, &Vec<(SignalId, bool)>)| {
             let (graph, mut states, mut transfers) = (&self.new.graph, vec![], BTreeSet::new());
@@ -299,7 +305,9 @@ impl Bridge {
             let shown =
                 fresh.filter(|&id| graph.part(id).is_none_or(|part| !part.is_partial)).map(|id| graph.visible(id));
             let fresh = Vec::from_iter(BTreeSet::from_iter(shown));
-            Ok(Patch { saved: cell_state::flat(&states, &fresh), transfers })
+            let added = fresh.iter().filter(|&&id| self.predecessors[id.index()].is_none() && is_plain(graph, id));
+            let starts = added.filter_map(|&id| Start::of(&engine, id)).collect();
+            Ok(Patch { saved: cell_state::patch(&states, &fresh, starts), transfers })
         };
         (0..).zip(&self.moves.lacking).map(patch).collect()
     }
@@ -310,12 +318,12 @@ impl Bridge {
         was.filter(|&was| self.new.graph.converts(signal, &self.old.graph, was))
     }
 
-    /// The first states of the new and the migrated signals.
+    /// An engine with the first states of the new and the migrated signals.
     fn start(
         &self,
         mut given: BTreeMap<SignalId, SignalState>,
         records: Vec<(SignalId, SignalState)>,
-    ) -> Result<Vec<(SignalId, SignalState)>, String> {
+    ) -> Result<Engine, String> {
         let graph = &self.new.graph;
         for (&signal, state) in &mut given {
             if let Some(was) = self.converts(signal) {
@@ -326,9 +334,6 @@ impl Bridge {
         self.doubted.check(graph, &given).map_err(|error| error.to_string())?;
         given.extend(records);
         let mut saved = |signal| given.get(&signal).cloned();
-        let engine = Engine::new(graph.clone(), &self.started, &mut saved);
-        let mut states = engine.map_err(|error| error.to_string())?.save();
-        states.retain(|&(signal, _)| self.starts(signal));
-        Ok(states)
+        Engine::new(graph.clone(), &self.started, &mut saved).map_err(|error| error.to_string())
     }
 }

@@ -49,12 +49,13 @@ impl StoredCell {
         if self.inherited.is_empty() {
             return opened.taken_over();
         }
-        let (Opened { states: later, fresh, handed, .. }, mut states) = (self.open_additions(found)?, Vec::new());
+        let (Opened { states: later, fresh, handed, starts, .. }, mut states) =
+            (self.open_additions(found)?, Vec::new());
         let is_kept = |(signal, _): &(SignalId, _)| later.binary_search_by_key(signal, |&(other, _)| other).is_err();
         states.extend(self.renumbered(opened.states).filter(is_kept));
         states.extend(later);
         states.sort_by_key(|&(signal, _)| signal);
-        Opened { states, fresh, saver: opened.saver.renumbered(), handed }.taken_over()
+        Opened { states, fresh, saver: opened.saver.renumbered(), handed, starts }.taken_over()
     }
 
     /// What a cell that inherits has beside its basis: the transfers and the patch.

@@ -133,8 +133,18 @@ impl Quarantine {
     }
 
     /// Its bars on prices that go on in this graph, and only do not run for earlier times.
-    pub fn running_prices(&self, graph: &Graph) -> impl Iterator<Item = &PriceBar> {
-        self.bars().filter(|bar| self.faulty_price().is_some() && has_price(graph, bar))
+    pub fn running_prices(&self, graph: &Graph) -> Vec<PriceBar> {
+        let mut bars = match self.faulty_price() {
+            None => vec![],
+            // Version 4 names only a kind, and its reader gives up all of that.
+            Some(PriceBar { price: None, kind, .. }) => {
+                let reader = graph.find(&self.reactor).filter(|_| !self.is_lifted());
+                reader.into_iter().flat_map(|it| graph.prices_run_by(it)).filter(|bar| bar.kind == kind).collect()
+            }
+            Some(_) => self.bars().cloned().collect(),
+        };
+        bars.retain(|bar| has_price(graph, bar));
+        bars
     }
 
     pub fn strikes_in(&self, graph: &Graph, wave: Wave) -> bool {
