@@ -443,9 +443,13 @@ impl Seeding {
         };
         let twins =
             overview.assignments[cell as usize].iter().filter(|&&node| overview.peers.verdict(node) == Verdict::Up);
-        let runners = Vec::from_iter(twins.filter_map(|&node| overview.peers.runner(node, cell)));
-        !matches!(runners[..], [only] if self.needs_second_hang(overview, cell, only.wave + 1))
-            && runners.iter().any(|it| is_suspicious(it) && !self.has_longer(overview, it))
+        let runners = twins.filter_map(|&node| overview.peers.runner(node, cell));
+        match Vec::from_iter(runners.filter(|it| is_suspicious(it) && !self.has_longer(overview, it)))[..] {
+            [] => false,
+            // The verdict then waits for the new runner.
+            [only] => !self.needs_second_hang(overview, cell, only.stuck.as_ref().map_or(only.wave + 1, |it| it.wave)),
+            _ => true,
+        }
     }
 
     /// Whether only the log shows the wave to be unseen. One runner's time-out may then be the fault of its machine.
