@@ -45,7 +45,7 @@ pub(crate) trait Body: Send {
     fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome;
     fn save(&self, out: &mut Vec<u8>) -> Result<()>;
     fn set_aside(&self) -> Option<&SetAside>;
-    fn statements(&self, clock_ms: u64, site: crate::keys::Site) -> Vec<SeriesRow>;
+    fn statements(&self, asked: crate::rows::Asked, site: crate::keys::Site) -> Vec<SeriesRow>;
     fn history(&mut self) -> Option<&mut History>;
     fn note_no_amounts(&mut self);
     fn revocable_from_ms(&self) -> u64;
@@ -274,8 +274,8 @@ impl<R: Reactor> Body for Typed<R> {
         self.codec.call(Activity::Run, || Ok(self.state.set_aside())).ok()?
     }
 
-    fn statements(&self, clock_ms: u64, site: crate::keys::Site) -> Vec<SeriesRow> {
-        self.state.statements(self.params.get(), clock_ms, site)
+    fn statements(&self, asked: crate::rows::Asked, site: crate::keys::Site) -> Vec<SeriesRow> {
+        self.state.statements(self.params.get(), asked, site)
     }
 
     fn history(&mut self) -> Option<&mut History> {
@@ -500,9 +500,9 @@ impl Runner {
         self.body.as_ref().ok()?.set_aside()
     }
 
-    pub fn statements(&self, clock_ms: u64, site: crate::keys::Site) -> Result<Vec<SeriesRow>> {
+    pub fn statements(&self, asked: crate::rows::Asked, site: crate::keys::Site) -> Result<Vec<SeriesRow>> {
         let body = self.body.as_ref().map_err(|_| Error::new("a reactor in quarantine has no statements"))?;
-        Ok(body.statements(clock_ms, site))
+        Ok(body.statements(asked, site))
     }
 
     /// One in quarantine has nothing to tell.

@@ -53,7 +53,7 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
 
     /// The current statement of each period that a standard kind has closed, or that is due.
     #[doc(hidden)]
-    fn statements(&self, _params: &Self::Params, _clock_ms: u64, _: crate::keys::Site) -> Vec<crate::SeriesRow> {
+    fn statements(&self, _params: &Self::Params, _: crate::rows::Asked, _: crate::keys::Site) -> Vec<crate::SeriesRow> {
         Vec::new()
     }
 

@@ -52,7 +52,8 @@ impl Circuit {
             }
             None => {
                 let runner = self.runner(holder).expect("its owner is asked");
-                let mut rows = runner.statements(self.held.time.clock_ms(), crate::keys::Site { graph, id: holder })?;
+                let mut rows = runner
+                    .statements(query.asked(self.held.time.clock_ms()), crate::keys::Site { graph, id: holder })?;
                 for row in &mut rows {
                     if let Some(Err(error)) = row.statement.map(|(end_ms, _)| facts.check_period(&(row.at_ms..end_ms)))
                     {

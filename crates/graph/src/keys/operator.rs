@@ -2,6 +2,7 @@
 
 use super::{Amounts, KeyMap, KeyedWave, Ledger, PartView};
 use crate::append::append;
+use crate::rows::Asked;
 use crate::time::BY_CLOCKS;
 use crate::{Change, Error, Graph, Result, SeriesRow, SetAside, SignalId, Value};
 use bytes::Bytes;
@@ -59,7 +60,7 @@ pub(crate) trait Operator: Send + 'static {
     }
 
     /// Of a kind that closes periods: the current statement of each of a key's periods.
-    fn statements(&self, _: &Self::State, _key: u64, _clock_ms: u64, _name: &str) -> Vec<SeriesRow> {
+    fn statements(&self, _: &Self::State, _key: u64, _: Asked, _name: &str) -> Vec<SeriesRow> {
         Vec::new()
     }
 
@@ -133,7 +134,7 @@ pub(super) trait AnyOperator: Send {
     fn run(&mut self, state: &mut AnyState, part: PartView, out: &mut Output);
     fn has_moved(&self, part: PartView, key: u64) -> bool;
     fn finish(&mut self, wave: KeyedWave) -> Option<Bytes>;
-    fn statements(&self, state: &AnyState, key: u64, clock_ms: u64, name: &str) -> Vec<SeriesRow>;
+    fn statements(&self, state: &AnyState, key: u64, asked: Asked, name: &str) -> Vec<SeriesRow>;
     fn create(&self) -> AnyState;
     fn is_outdated(&self, state: &AnyState) -> bool;
     fn restore(&self, other_kind: Option<u32>, state: &[u8]) -> Result<AnyState>;
@@ -164,8 +165,8 @@ impl<O: Operator> AnyOperator for O {
         Operator::finish(self, wave)
     }
 
-    fn statements(&self, state: &AnyState, key: u64, clock_ms: u64, name: &str) -> Vec<SeriesRow> {
-        Operator::statements(self, state.downcast_ref().expect(OWN), key, clock_ms, name)
+    fn statements(&self, state: &AnyState, key: u64, asked: Asked, name: &str) -> Vec<SeriesRow> {
+        Operator::statements(self, state.downcast_ref().expect(OWN), key, asked, name)
     }
 
     fn create(&self) -> AnyState {

@@ -80,7 +80,12 @@ impl KeyedCircuit {
                 }
                 (Role::Reactor(reactor), Body::Reactor(running)) if sheet.query.step_ms.is_none() => {
                     let name = facts.graph().name(part.signal);
-                    let rows = reactor.operator.statements(&running.state, key, facts.arrival().clock_ms(), name);
+                    let rows = reactor.operator.statements(
+                        &running.state,
+                        key,
+                        sheet.query.asked(facts.arrival().clock_ms()),
+                        name,
+                    );
                     sheet.push_statements(key, rows, own.values.get(key), name);
                 }
                 (_, Body::Reactor(running)) => barring(&running.quarantine.price_kinds, || match part.is_partial {

@@ -9,6 +9,6 @@ mod sheet;
 mod steps;
 
 pub use extract::{Extract, PagePlace};
-pub use query::{Holders, SeriesQuery};
+pub use query::{Asked, Holders, SeriesQuery};
 pub(crate) use sheet::{FORGOTTEN, Sheet, UNPRICED};
 pub use sheet::{Gathering, RowPage, SeriesRow};

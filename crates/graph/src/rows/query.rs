@@ -20,6 +20,14 @@ pub struct SeriesQuery {
     pub is_scattered: bool,
 }
 
+/// Which statements a query is for.
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub(crate) clock_ms: u64,
+    /// Their periods begin from the first time on, and before the second.
+    pub(crate) starts_ms: [u64; 2],
+}
+
 /// The engines that have what a query needs.
 pub enum Holders {
     /// The owners of these signals or parts.
@@ -68,6 +76,10 @@ impl SeriesQuery {
                 })
             }
         }
+    }
+
+    pub(crate) fn asked(&self, clock_ms: u64) -> Asked {
+        Asked { clock_ms, starts_ms: [self.times.start.min(u64::MAX - 1), self.times.end] }
     }
 
     pub(super) fn ruler(&self) -> Ruler {

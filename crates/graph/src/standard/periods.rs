@@ -8,6 +8,7 @@ use crate::metering::long_spans::LongSpans;
 use crate::metering::periods::{Calendar, Periods, RecentPeriods, Stated, Statements};
 use crate::metering::piece::{Phase, Piece};
 use crate::past::standard::periods::Opening;
+use crate::rows::Asked;
 use crate::traits::{Sort, Traits};
 use crate::{
     Custom, Data, Dated, Error, ExactSum, Feeds, Input, Number, Reactor, Result, SeriesRow, SetAside, View, Wave,
@@ -143,9 +144,13 @@ impl<N: Number> Follower<N> {
         periods.begin(calendar, wave.clock_ms())?;
         let first_ms = self.opening.as_mut().map_or(0, |opening| opening.set_aside(input.pieces(), wave));
         let pieces = || input.pieces().iter().chain(step.iter().flatten()).filter_map(|it| it.clip(first_ms..u64::MAX));
+        let is_long = |piece: &Piece| LongSpans::is_long(&piece.window(), wave.rule_set());
+        let mut has_new_periods = false;
         if facts.is_edit_wave() {
             let former = calendar_of(facts, facts.graph().dated_before(), wave.params())?;
-            pieces().filter(|piece| piece.phase == Phase::Former).try_for_each(|piece| periods.add(&piece, &former))?;
+            has_new_periods = calendar.differs_from(&former).is_some();
+            let mut taken_back = pieces().filter(|it| it.phase == Phase::Former && (has_new_periods || !is_long(it)));
+            taken_back.try_for_each(|piece| periods.add(&piece, &former))?;
             if let Some(from_ms) = calendar.differs_from(&former) {
                 long.take()
                     .into_iter()
@@ -154,10 +159,9 @@ impl<N: Number> Follower<N> {
                 periods.start_anew(from_ms, calendar)?;
             }
         }
-        for piece in pieces().filter(|piece| piece.phase != Phase::Former) {
+        for piece in pieces().filter(|it| it.phase != Phase::Former || (!has_new_periods && is_long(it))) {
             let is_short = |period: Range<u64>| period.end - period.start <= SHORT_PERIOD_MS_MAX;
-            let is_slow =
-                LongSpans::is_long(&piece.window(), wave.rule_set()) && is_short(calendar.around(piece.from_ms)?);
+            let is_slow = is_long(&piece) && is_short(calendar.around(piece.from_ms)?);
             match long.as_mut().filter(|_| is_slow) {
                 Some(long) => long.push(0, piece),
                 None => periods.add(&piece, calendar)?,
@@ -308,9 +312,8 @@ where
         Ok(Closing { start_ms, end_ms, amount, revision: Some(revision) })
     }
 
-    fn statements(&self, params: &P, clock_ms: u64, Site { graph, id }: Site) -> Vec<SeriesRow> {
-        let stated =
-            self.statements.current(clock_ms.saturating_sub(params.settle_after_ms()), std::iter::empty()).into_iter();
+    fn statements(&self, params: &P, asked: Asked, Site { graph, id }: Site) -> Vec<SeriesRow> {
+        let stated = self.statements.current(asked, params.settle_after_ms(), std::iter::empty()).into_iter();
         let waiting_ms = self.backlog.long.until_ms();
         let row = |(end_ms, Stated { start_ms, amount, revision })| {
             let amount = self.follower.amount_of(start_ms..end_ms, &amount).and_then(Data::into_value);

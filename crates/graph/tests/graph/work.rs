@@ -168,6 +168,86 @@ fn a_rise_of_many_years_is_booked_over_many_waves() {
     }
 }
 
+/// The steps that something takes with an hourly `close` or `invoice`, whose dial has risen over 6 and over 18 years.
+fn check_after_a_wrong_year(kind: &str, work: impl Fn(&mut KeyedRig)) {
+    let [few, many] = [6, 18].map(|years| {
+        let lines =
+            if kind == "invoice" { json!({"lines": [{"name": "use", "of": "net", "price": 1}]}) } else { json!({}) };
+        let signals = [
+            source("dial", "last"),
+            reactor("used", "register", &["dial"], json!({})),
+            reactor("net", "linear", &["used"], json!({"weights": [1]})),
+            reactor("it", kind, &["net"], with(json!({"zone": "UTC", "period": "hour"}), &lines)),
+        ];
+        let mut rig = rig(&signals, (None, RuleSet::NEWEST));
+        rig.series("dial", 7, NOW - years * 366 * DAY, years * 366 * DAY, &[0, 1_000_000]);
+        (0..250).for_each(|nth| _ = rig.wave(NOW + nth * 200));
+        steps_of(|| work(&mut rig))
+    });
+    assert!(few > 0 && many < 2 * few, "{few} and {many} steps");
+}
+
+#[test]
+fn the_series_of_a_day_takes_no_longer_after_a_wrong_year() {
+    for kind in ["close", "invoice"] {
+        check_after_a_wrong_year(kind, |rig| {
+            let query = wavefront_graph::SeriesQuery::new(rig.whole.graph(), rig.id("it"), None, NOW - DAY..NOW, None);
+            assert_eq!(rig.whole.extract(&query.unwrap()).page(Default::default()).unwrap().0.row_count(), 24);
+        });
+    }
+}
+
+fn retune_for_all_times(rig: &mut KeyedRig, name: &str, params: Json) {
+    rig.edit(json!({"retune": [{"name": name, "params": params}]}), Some(0), NOW + 60_000).unwrap().wave(NOW + 60_000);
+}
+
+#[test]
+fn a_back_dated_weight_reaches_the_periods_of_many_years_over_many_waves() {
+    check_after_a_wrong_year("close", |rig| retune_for_all_times(rig, "net", json!({"weights": [2]})));
+}
+
+#[test]
+fn a_back_dated_weight_states_each_of_those_periods_once_and_whole() {
+    // Early on, most of the rise is yet to be booked. Another calendar books the rest at once.
+    for (waves, period) in itertools::iproduct!([3, 200], ["hour", "day"]) {
+        let signals = [
+            source("dial", "last"),
+            reactor("used", "register", &["dial"], json!({})),
+            reactor("net", "linear", &["used"], json!({"weights": [1]})),
+            reactor("it", "close", &["net"], json!({"zone": "UTC", "period": "hour"})),
+        ];
+        let (mut rig, start_ms) = (rig(&signals, (None, RuleSet::NEWEST)), NOW / DAY * DAY - 6 * 366 * DAY);
+        rig.series("dial", 7, start_ms, 6 * 366 * DAY, &[0, 30]);
+        (0..waves).for_each(|nth| _ = rig.wave(NOW + nth * 200));
+        retune_for_all_times(&mut rig, "net", json!({"weights": [7]}));
+        let (mut stated, mut time_ms) = (Vec::new(), NOW + 60_000);
+        for nth in 0..300 {
+            time_ms += 200;
+            if (nth, period) == (5, "day") {
+                rig.edit(json!({"retune": [{"name": "it", "params": {"period": period}}]}), Some(0), time_ms).unwrap();
+            }
+            stated.push(rig.wave(time_ms).json("it"));
+        }
+        let query = wavefront_graph::SeriesQuery::new(rig.whole.graph(), rig.id("it"), None, 0..NOW, None).unwrap();
+        let rows = rig.whole.extract(&query).page(Default::default()).unwrap().0.keys.remove(0).1;
+        let amounts = rows
+            .iter()
+            .map(|row| (row.statement.unwrap().0, <i64 as wavefront_graph::Data>::from_value(&row.value).unwrap()));
+        let amounts = std::collections::BTreeMap::from_iter(amounts);
+        assert_eq!(Vec::from_iter(amounts.values().copied().filter(|&it| it != 0)), [7; 30]);
+        for it in stated.iter().filter(|it| period == "hour" && Some(it) != stated.first().as_ref()) {
+            assert_eq!(it["amount"], amounts[&it["end_ms"].as_u64().unwrap()], "none is issued in part");
+        }
+    }
+}
+
+/// An open bug.
+#[test]
+#[should_panic = "steps"]
+fn a_back_dated_period_cuts_many_years_anew_over_many_waves() {
+    check_after_a_wrong_year("close", |rig| retune_for_all_times(rig, "it", json!({"period": "half_hour"})));
+}
+
 /// Each layer adds a share of its subtotal. The last is `it`.
 fn surcharges(layers: usize, first: Json, share: &Json) -> Vec<Json> {
     let name = |nth| if nth == layers { "it".into() } else { format!("sub{nth}") };

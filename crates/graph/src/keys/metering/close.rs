@@ -3,6 +3,7 @@
 use super::grain::as_int;
 use super::periods::{Doubts, Now, PeriodKind, Settled};
 use crate::metering::periods::{Booked, PackedStatements, Periods, Stated, StatedPeriods, Statements};
+use crate::rows::Asked;
 use crate::standard::{Closing, Statement};
 use crate::{Custom, Data, Error, ExactSum, Number, Result, RuleSet, SeriesRow, Value};
 use std::collections::BTreeMap;
@@ -112,7 +113,7 @@ where
         &self,
         statements: &Self::Periods,
         doubts: Option<&Doubts>,
-        clock_ms: u64,
+        asked: Asked,
         name: &str,
     ) -> Vec<SeriesRow> {
         let row = |(end_ms, Stated { start_ms, amount, revision }): (u64, Stated<N::Sum>)| {
@@ -122,6 +123,6 @@ where
             SeriesRow { at_ms: start_ms, value, statement: Some((end_ms, revision)), details: None }
         };
         let stale = doubts.into_iter().flat_map(Doubts::unshown);
-        statements.current(clock_ms.saturating_sub(self.settle_after_ms), stale).into_iter().map(row).collect()
+        statements.current(asked, self.settle_after_ms, stale).into_iter().map(row).collect()
     }
 }

@@ -10,6 +10,7 @@ use crate::engine::widen;
 use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Site};
 use crate::metering::invoices::{Book, Input, Past, Readings, Terms};
 use crate::metering::periods::PackedStatements;
+use crate::rows::Asked;
 use crate::standard::Invoice;
 use crate::store::Lost;
 use crate::{Custom, Data, Error, Graph, Number, Result, RuleSet, SeriesRow, SignalId, Value};
@@ -218,8 +219,8 @@ where
         books.is_outdated(self.graph.rule_set())
     }
 
-    fn statements(&self, books: &Books, key: u64, clock_ms: u64, name: &str) -> Vec<SeriesRow> {
-        let rows = |(row, terms): (&Row, _)| row.open().rows(terms, clock_ms, self.settle_after_ms, 0, name);
+    fn statements(&self, books: &Books, key: u64, asked: Asked, name: &str) -> Vec<SeriesRow> {
+        let rows = |(row, terms): (&Row, _)| row.open().rows(terms, asked, self.settle_after_ms, 0, name);
         books.rows.get(key).zip(self.terms().ok()).map(rows).unwrap_or_default()
     }
 

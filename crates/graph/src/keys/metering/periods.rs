@@ -10,6 +10,7 @@ use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Operators, Output, PartV
 use crate::metering::periods::{Booked, Calendar, Periods, Stated, book};
 use crate::metering::piece::Phase;
 use crate::metering::prices::Version;
+use crate::rows::Asked;
 use crate::source::expiry::expired_until_ms;
 use crate::store::Lost;
 use crate::{Error, ExactSum, IntSum, Number, Result, RuleSet, SeriesRow, Value};
@@ -41,7 +42,7 @@ pub(crate) trait PeriodKind<N: Number>: Send + 'static {
     fn keep(_: &mut Self::Periods, _end_ms: u64, _: Stated<N::Sum>) {}
 
     /// All that it has closed or that are due, each with its amount.
-    fn statements(&self, _: &Self::Periods, _: Option<&Doubts>, _clock_ms: u64, _name: &str) -> Vec<SeriesRow> {
+    fn statements(&self, _: &Self::Periods, _: Option<&Doubts>, _: Asked, _name: &str) -> Vec<SeriesRow> {
         Vec::new()
     }
 }
@@ -251,8 +252,8 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
         Reach::None
     }
 
-    fn statements(&self, rows: &Rows, key: u64, clock_ms: u64, name: &str) -> Vec<SeriesRow> {
-        let all = |row: &Row| self.kind.statements(&row.unpack::<N, K>(), rows.doubts.get(key), clock_ms, name);
+    fn statements(&self, rows: &Rows, key: u64, asked: Asked, name: &str) -> Vec<SeriesRow> {
+        let all = |row: &Row| self.kind.statements(&row.unpack::<N, K>(), rows.doubts.get(key), asked, name);
         rows.all.get(key).map(all).unwrap_or_default()
     }
 

@@ -10,6 +10,7 @@ use crate::metering::QUARTER_HOUR_MS;
 use crate::metering::amounts::Amounts;
 use crate::metering::long_spans::LongSpans;
 use crate::metering::periods::{Stated, StatedPeriods};
+use crate::rows::Asked;
 use crate::standard::{Invoice, Line};
 use crate::{Error, Number, Result, RuleSet, SeriesRow, SignalId};
 use itertools::Itertools;
@@ -412,7 +413,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
     pub fn rows(
         &self,
         terms: &Terms<N>,
-        clock_ms: u64,
+        Asked { clock_ms, starts_ms }: Asked,
         settle_after_ms: u64,
         waiting_ms: u64,
         name: &str,
@@ -421,13 +422,14 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
             page.issued.is_some() || (!page.is_void() && end_ms.saturating_add(settle_after_ms) <= clock_ms)
         };
         let row = |(end_ms, stated)| {
+            crate::work::step();
             let Current { statement, stated, .. } = self.current(end_ms, stated, terms);
             let statement = if end_ms <= waiting_ms { Err(LongSpans::error()) } else { statement };
             let details = statement.as_ref().ok().map(details);
             let value = statement.and_then(|it| it.amount.into_value()).unwrap_or_else(|error| error.into_value(name));
             SeriesRow { at_ms: stated.start_ms, value, statement: Some((end_ms, stated.revision)), details }
         };
-        self.pages.all().filter(is_due).map(row).collect()
+        self.pages.touching(starts_ms).filter(is_due).map(row).collect()
     }
 }
 

@@ -17,6 +17,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+/// No period is longer. Those of a former calendar may overlap the present ones, so their starts are in no order.
+const PERIOD_MS_MAX: u64 = 368 * 86_400_000;
+
 /// What lies in a period. It is kept under the period's end.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Booked<S> {

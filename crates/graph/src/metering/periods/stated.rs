@@ -1,6 +1,6 @@
 //! Where the latest statements of a `close` are kept: in a table, or packed for each of many keys.
 
-use super::Stated;
+use super::{PERIOD_MS_MAX, Stated};
 use crate::Table;
 use crate::append::{append, put_bytes, take_bytes};
 use crate::metering::QUARTER_HOUR_MS;
@@ -21,6 +21,14 @@ pub(crate) trait StatedPeriods<S>: Default + Serialize + DeserializeOwned {
     /// In any order.
     fn all(&self) -> impl Iterator<Item = (u64, Stated<S>)> {
         self.after(0)
+    }
+
+    /// Those that end after the first time and begin before the second, in any order.
+    fn touching(&self, [from_ms, to_ms]: [u64; 2]) -> impl Iterator<Item = (u64, Stated<S>)> {
+        let rising = std::iter::successors(self.at_or_after(from_ms + 1), |(end_ms, _)| self.at_or_after(end_ms + 1));
+        rising
+            .take_while(move |(end_ms, _)| end_ms.saturating_sub(PERIOD_MS_MAX) < to_ms)
+            .filter(move |(_, it)| it.start_ms < to_ms)
     }
 
     fn get(&self, end_ms: u64) -> Option<Stated<S>> {

@@ -1,7 +1,8 @@
 //! Closes periods when they are due, and again whenever they change.
 
-use super::{Booked, Calendar, Periods, StatedPeriods, book};
+use super::{Booked, Calendar, PERIOD_MS_MAX, Periods, StatedPeriods, book};
 use crate::metering::piece::Piece;
+use crate::rows::Asked;
 use crate::{ExactSum, Number, Result, Table};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -134,16 +135,25 @@ impl<N: Number, L: StatedPeriods<N::Sum>> Statements<N, L> {
 
     /// Each period that has closed or is due, as its next statement would have it, by its end. Only one closes in a
     /// wave, so what has been stated may lag behind the facts. The `stale` ones close again even if they have not grown.
-    pub fn current(&self, settled_ms: u64, stale: impl Iterator<Item = Range<u64>>) -> BTreeMap<u64, Stated<N::Sum>> {
-        let mut current = BTreeMap::from_iter(self.stated.all());
+    pub fn current(
+        &self,
+        asked: Asked,
+        settle_after_ms: u64,
+        stale: impl Iterator<Item = Range<u64>>,
+    ) -> BTreeMap<u64, Stated<N::Sum>> {
+        let (settled_ms, [from_ms, to_ms]) = (asked.clock_ms.saturating_sub(settle_after_ms), asked.starts_ms);
+        let mut current = BTreeMap::from_iter(self.stated.touching(asked.starts_ms));
         let has_changed = |end_ms: u64, growth: &Booked<N::Sum>| {
             growth.amount != N::Sum::default()
                 || self.stated.get(end_ms).is_some_and(|it| it.start_ms != growth.start_ms)
         };
         let mut waiting =
             BTreeMap::from_iter(stale.map(|it| (it.end, Booked { start_ms: it.start, ..Booked::default() })));
+        let grown = self.unstated.range(from_ms + 1..to_ms.saturating_add(PERIOD_MS_MAX));
         waiting.extend(
-            self.unstated.iter().filter(|&(&end_ms, it)| has_changed(end_ms, it)).map(|(&at, it)| (at, it.clone())),
+            grown
+                .filter(|&(&end_ms, it)| it.start_ms < to_ms && has_changed(end_ms, it))
+                .map(|(&at, it)| (at, it.clone())),
         );
         for (end_ms, growth) in waiting.into_iter().filter(|&(it, _)| it <= settled_ms || self.stated.get(it).is_some())
         {
@@ -178,6 +188,7 @@ impl<N: Number, L: StatedPeriods<N::Sum>> Statements<N, L> {
     }
 
     fn next_statement(&self, end_ms: u64, Booked { start_ms, mut amount }: Booked<N::Sum>) -> Stated<N::Sum> {
+        crate::work::step();
         let before = self.stated.get(end_ms).inspect(|before| amount.add_sum(&before.amount));
         Stated { start_ms, amount, revision: before.map_or(0, |it| it.revision + 1) }
     }

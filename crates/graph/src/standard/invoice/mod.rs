@@ -12,6 +12,7 @@ use crate::metering::invoices::{Book, Input, Page, Past, Readings, Terms, by_qua
 use crate::metering::long_spans::LongSpans;
 use crate::metering::periods::Stated;
 use crate::metering::piece::Piece;
+use crate::rows::Asked;
 use crate::traits::{Named, Sort, Traits};
 use crate::{
     Custom, Error, ExactSum, Inputs, Number, Reactor, Result, RuleSet, SeriesRow, SignalId, Table, View, Wave,
@@ -167,11 +168,11 @@ where
         graph.read_params::<InvoiceParams<N>>(params).map(|params| params.named()).unwrap_or_default()
     }
 
-    fn statements(&self, params: &Self::Params, clock_ms: u64, Site { graph, id }: Site) -> Vec<SeriesRow> {
+    fn statements(&self, params: &Self::Params, asked: Asked, Site { graph, id }: Site) -> Vec<SeriesRow> {
         let rows = |terms: Terms<N>| {
             self.book.rows(
                 &terms,
-                clock_ms,
+                asked,
                 params.settle_after_ms,
                 self.long.last_end_ms(&terms.calendar),
                 graph.name(id),
