@@ -2,7 +2,7 @@
 
 use super::recency::{Recency, update_ms};
 use crate::metering::piece::Piece;
-use crate::{Error, ExactSum, Number, Reactor, Result, Sort, Tally, TimeSeries, Traits, View, Wave};
+use crate::{Error, ExactSum, Number, Reactor, Result, RuleSet, Sort, Tally, TimeSeries, Traits, View, Wave};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
@@ -25,14 +25,50 @@ pub struct Window<N: Number = i64, P = WindowParams> {
     doubted_ms: u64,
     /// The latest such time that was corrected. Until it leaves, nobody knows whether the correction counts.
     unknown_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Stepping::is_unknown", deserialize_with = "crate::append::take_if_any")]
+    stepping: Stepping,
     #[serde(skip)]
     params: PhantomData<fn(P)>,
 }
 
 impl<N: Number, P> Default for Window<N, P> {
     fn default() -> Self {
-        let (total, undated, dated, left_by_ms, doubted_ms, unknown_ms, params) = Default::default();
-        Self { total, undated, dated, left_by_ms, doubted_ms, unknown_ms, params }
+        let (total, undated, dated, left_by_ms, doubted_ms, unknown_ms, stepping, params) = Default::default();
+        Self { total, undated, dated, left_by_ms, doubted_ms, unknown_ms, stepping, params }
+    }
+}
+
+/// Which step each time has. One that may have had an update keeps its step, so that a correction finds the same sum.
+#[derive(Default, Serialize, Deserialize)]
+struct Stepping {
+    /// 0 under version 4, which kept none of this.
+    step_ms: u64,
+    /// All readings so far lie before this time.
+    dated_until_ms: u64,
+    /// Oldest first, each with the times before which it holds for undated updates and for readings.
+    former: Vec<(u64, [u64; 2])>,
+}
+
+impl Stepping {
+    fn is_unknown(&self) -> bool {
+        self.step_ms == 0
+    }
+
+    fn follow(&mut self, step_ms: u64, time_ms: u64) {
+        if !self.is_unknown() && self.step_ms != step_ms {
+            self.former.push((self.step_ms, [time_ms, self.dated_until_ms]));
+        }
+        self.step_ms = step_ms;
+    }
+
+    /// The time by which the piece expires.
+    fn place(&mut self, piece: &Piece, step_ms: u64) -> u64 {
+        let (ms, is_dated) = piece.arrival.map_or((update_ms(piece), true), |arrival| (arrival.time_ms, false));
+        if is_dated {
+            self.dated_until_ms = self.dated_until_ms.max(ms.saturating_add(1));
+        }
+        let former = self.former.iter().find(|(_, until_ms)| ms < until_ms[usize::from(is_dated)]);
+        end_of_step(ms, former.map_or(step_ms, |&(step_ms, _)| step_ms))
     }
 }
 
@@ -85,11 +121,18 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<P>) -> Result<N> {
         let (extent, recency) = (wave.params(), Recency::new(wave.params().ms(), wave));
+        if wave.rule_set() >= RuleSet::Five {
+            if self.stepping.is_unknown() {
+                let newest_ms = self.dated.newest().map_or(0, |ms| ms.saturating_add(1));
+                self.stepping.dated_until_ms = newest_ms.max(self.revocable_from_ms());
+            }
+            self.stepping.follow(extent.step_ms(), wave.time_ms());
+        }
         let sum = inputs.take::<N>(|piece| self.take(piece, extent, recency));
         let Self { total, undated, dated, left_by_ms, unknown_ms, .. } = self;
         unknown_ms.take_if(|at_ms| *at_ms < recency.dated_from_ms());
         if sum != N::Sum::default() {
-            undated.update(end_of_step(wave.time_ms(), extent), |earlier| earlier.add_sum(&sum));
+            undated.update(end_of_step(wave.time_ms(), extent.step_ms()), |earlier| earlier.add_sum(&sum));
             total.add_sum(&sum);
         }
         if dated.oldest().is_some_and(|at_ms| at_ms < recency.dated_from_ms()) {
@@ -107,6 +150,10 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
         if unknown_ms.is_some() { Err(Error::new(DOUBTED)) } else { total.get() }
     }
 
+    fn is_outdated(&self, rule_set: RuleSet) -> bool {
+        rule_set >= RuleSet::Five && self.stepping.is_unknown()
+    }
+
     fn revocable_from_ms(&self) -> u64 {
         self.dated.forgotten_before().max(self.doubted_ms)
     }
@@ -117,13 +164,13 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
     }
 }
 
-fn end_of_step(time_ms: u64, extent: &impl Extent) -> u64 {
-    (time_ms - time_ms % extent.step_ms()).saturating_add(extent.step_ms() - 1)
+fn end_of_step(time_ms: u64, step_ms: u64) -> u64 {
+    (time_ms - time_ms % step_ms).saturating_add(step_ms - 1)
 }
 
 impl<N: Number, P: Extent> Window<N, P> {
     fn take(&mut self, piece: &Piece, extent: &P, recency: Recency) {
-        let at_ms = end_of_step(piece.arrival.map_or(update_ms(piece), |arrival| arrival.time_ms), extent);
+        let at_ms = self.stepping.place(piece, extent.step_ms());
         if piece.arrival.is_none() {
             self.follow_clocks(extent, recency);
         }

@@ -17,16 +17,22 @@ pub struct Recent {
     kind: Summary,
     ms: u64,
     step_ms: u64,
+    /// Each with the times before which it holds on either axis.
+    former_steps: Vec<(u64, [u64; 2])>,
+    /// All readings so far lie before this time.
+    dated_until_ms: u64,
     /// The undated updates, which age by wave time, and the dated ones, which age by the clocks.
     axes: [Axis; 2],
-    /// Until then by the clocks, it may lack updates that had expired.
+    /// Until then by the clocks, a `peak` may lack updates that had expired.
     open_until_ms: u64,
-    /// Until then it may say that it is unknown, since the clocks were set back.
-    set_back_until_ms: u64,
+    clock_ms: u64,
+    /// What lay before this had expired when the clocks last fell. Until it has again, a `window` may say that it is unknown.
+    fell_from_ms: u64,
     /// The new values that were no updates to it, each with its wave's time.
     jumps: Vec<(u64, Number)>,
 }
 
+#[derive(Clone, Copy)]
 enum Summary {
     Sum,
     Count,
@@ -41,6 +47,10 @@ struct Axis {
     by_value: BTreeMap<(I256, u64), (Number, i64)>,
     /// What lay before the first had expired in the last wave, and what lay before the second in some wave.
     from_ms: (u64, u64),
+    /// What the second of those was when the window was last made longer.
+    lengthened_ms: u64,
+    /// The sums that have expired, by time. They never come back.
+    gone: BTreeMap<u64, Number>,
 }
 
 fn rank(value: Number) -> I256 {
@@ -90,32 +100,49 @@ impl Recent {
             _ => Summary::Greatest { empty: Number::of_json(&params["empty"]).unwrap_or_default() },
         };
         let (ms, step_ms) = (params["ms"].as_u64().unwrap_or(NEVER), params["step_ms"].as_u64().unwrap_or(1));
-        Self { kind, ms, step_ms, axes: Default::default(), open_until_ms: 0, set_back_until_ms: 0, jumps: Vec::new() }
+        let (former_steps, dated_until_ms, axes, clock_ms, fell_from_ms, open_until_ms, jumps) = Default::default();
+        Self { kind, ms, step_ms, former_steps, dated_until_ms, axes, clock_ms, fell_from_ms, open_until_ms, jumps }
     }
 
-    pub fn inherit(&mut self, earlier: Self, now: Moment) {
-        // A reading that has come ahead of its time keeps the step in which it was counted, too.
-        let stepped_ms = earlier.axes[1].by_time.keys().next_back().filter(|_| self.step_ms != earlier.step_ms);
-        let refilled_ms = (now.time_ms.max(now.date_ms))
-            .max(stepped_ms.copied().unwrap_or(0))
-            .saturating_add(self.ms.max(earlier.ms))
-            .saturating_add(self.step_ms + earlier.step_ms);
-        let may_lack = self.ms > earlier.ms || self.step_ms != earlier.step_ms;
-        self.open_until_ms = earlier.open_until_ms.max(if may_lack { refilled_ms } else { 0 });
-        (self.axes, self.set_back_until_ms, self.jumps) = (earlier.axes, earlier.set_back_until_ms, earlier.jumps);
+    pub fn inherit(&mut self, mut earlier: Self, now: Moment) {
+        if self.step_ms != earlier.step_ms {
+            earlier.former_steps.push((earlier.step_ms, [now.time_ms, earlier.dated_until_ms]));
+        }
+        if self.ms > earlier.ms {
+            match self.kind {
+                Summary::Sum => earlier.axes.iter_mut().for_each(|axis| axis.lengthened_ms = axis.from_ms.1),
+                _ => {
+                    earlier.open_until_ms =
+                        earlier.open_until_ms.max(now.time_ms.max(now.date_ms).saturating_add(self.ms))
+                }
+            }
+        }
+        *self = Self { kind: self.kind, ms: self.ms, step_ms: self.step_ms, ..earlier };
+    }
+
+    /// An update expires with the last millisecond of its step.
+    fn place(&self, ms: u64, axis: usize) -> u64 {
+        let step_ms = self.former_steps.iter().find(|it| ms < it.1[axis]).map_or(self.step_ms, |it| it.0);
+        (ms / step_ms + 1) * step_ms - 1
+    }
+
+    /// A window that was made longer may lack the oldest of what its former length left out.
+    fn sum(&self, shown: Option<Number>) -> Number {
+        let [undated, dated] = &self.axes;
+        let mut all = undated.totals().flat_map(|one| dated.totals().map(move |other| one + other));
+        all.find(|sum| shown.is_none_or(|shown| sum.agrees_with(shown))).unwrap_or(undated.total + dated.total)
     }
 
     pub fn judge(&mut self, view: &View, scope: Scope) -> Verdict {
-        let from_ms = [view.now.time_ms, view.now.date_ms]
-            .map(|ms| (ms + 1).saturating_sub(self.ms) / self.step_ms * self.step_ms);
-        // What has expired does not return when the clocks are set back, so it is then no function of the facts.
-        let returned = from_ms[1]..self.axes[1].from_ms.1;
-        if !returned.is_empty() {
-            self.set_back_until_ms = returned.end.saturating_add(self.ms);
+        let from_ms = [view.now.time_ms, view.now.date_ms].map(|ms| (ms + 1).saturating_sub(self.ms));
+        if std::mem::replace(&mut self.clock_ms, view.now.date_ms) > view.now.date_ms {
+            self.fell_from_ms = self.axes[1].from_ms.1;
         }
+        // What has expired does not return when the clocks are set back, so a `peak` is then no function of the facts.
+        let returned = from_ms[1]..self.axes[1].from_ms.1;
         for (axis, from_ms) in self.axes.iter_mut().zip(from_ms) {
             if scope == Scope::All {
-                *axis = Axis { from_ms: axis.from_ms, ..Axis::default() };
+                axis.clear(from_ms);
             } else if from_ms < axis.from_ms.0 {
                 axis.by_value.retain(|&(_, ms), _| ms >= axis.from_ms.0);
             }
@@ -125,19 +152,21 @@ impl Recent {
         if !view.is_start {
             facts.whole_updates(view.id, scope, &mut |update, is_gone| {
                 let ms = if update.is_rise { update.end_ms() } else { update.at.time_ms };
-                if update.at.is_dated() && returned.contains(&ms) && (is_gone || scope == Scope::All) {
-                    self.open_until_ms = self.open_until_ms.max(returned.end.saturating_add(self.ms));
+                let (axis, is_peak) =
+                    (usize::from(update.at.is_dated()), matches!(self.kind, Summary::Greatest { .. }));
+                if update.at.is_dated() {
+                    self.dated_until_ms = self.dated_until_ms.max(ms + 1);
+                    if is_peak && returned.contains(&ms) && (is_gone || scope == Scope::All) {
+                        self.open_until_ms = self.open_until_ms.max(returned.end.saturating_add(self.ms));
+                    }
                 }
-                self.axes[usize::from(update.at.is_dated())].take(
-                    &self.kind,
-                    ms,
-                    update.value.to_float_if(is_float),
-                    is_gone,
-                );
+                let ms = self.place(ms, axis);
+                self.axes[axis].take(&self.kind, ms, update.value.to_float_if(is_float), is_gone);
             });
             let first = if scope == Scope::All { 0 } else { self.jumps.len() };
             if !matches!(self.kind, Summary::Greatest { .. }) {
-                self.jumps.extend(jumps(view).into_iter().map(|value| (view.now.time_ms, value)));
+                let ms = self.place(view.now.time_ms, 0);
+                self.jumps.extend(jumps(view).into_iter().map(|value| (ms, value)));
             }
             for &(ms, value) in &self.jumps[first..] {
                 self.axes[0].take(&self.kind, ms, value.to_float_if(is_float), true);
@@ -146,10 +175,10 @@ impl Recent {
         self.axes.iter_mut().for_each(Axis::expire);
         let is_doubted = view.witnessed.is_some_and(|shown| says(shown, "before the clocks were set back"));
         match self.kind {
-            Summary::Sum if is_doubted && view.now.date_ms < self.set_back_until_ms => Verdict::Open,
+            Summary::Sum if is_doubted && from_ms[1] < self.fell_from_ms => Verdict::Open,
             _ if view.now.date_ms.min(view.now.time_ms) < self.open_until_ms => Verdict::Open,
             Summary::Count => Verdict::Comes(self.axes[0].total + self.axes[1].total),
-            Summary::Sum => view.unless_failed(0, self.axes[0].total + self.axes[1].total),
+            Summary::Sum => view.unless_failed(0, self.sum(view.witnessed.and_then(Number::of))),
             Summary::Greatest { empty } => {
                 let tops = self.axes.iter().filter_map(|axis| axis.by_value.last_key_value());
                 view.unless_failed(0, tops.max_by_key(|(place, _)| **place).map_or(empty, |(_, (value, _))| *value))
@@ -159,6 +188,23 @@ impl Recent {
 }
 
 impl Axis {
+    /// Before it takes all updates again.
+    fn clear(&mut self, from_ms: u64) {
+        self.gone = self.gone.split_off(&from_ms);
+        self.by_time = self.gone.iter().map(|(&ms, &sum)| (ms, -sum)).collect();
+        self.total = self.by_time.values().copied().sum();
+        self.by_value.clear();
+    }
+
+    /// With ever fewer of the times that a shorter length has left out.
+    fn totals(&self) -> impl Iterator<Item = Number> {
+        let left_out = self.by_time.range(..self.lengthened_ms).scan(self.total, |total, (_, &sum)| {
+            *total += -sum;
+            Some(*total)
+        });
+        std::iter::once(self.total).chain(left_out)
+    }
+
     #[inline]
     fn take(&mut self, kind: &Summary, ms: u64, value: Number, is_gone: bool) {
         let signed = |number: Number| if is_gone { -number } else { number };
@@ -177,7 +223,9 @@ impl Axis {
 
     fn expire(&mut self) {
         while let Some(oldest) = self.by_time.first_entry().filter(|oldest| *oldest.key() < self.from_ms.0) {
-            self.total += -oldest.remove();
+            let (ms, sum) = oldest.remove_entry();
+            *self.gone.entry(ms).or_default() += sum;
+            self.total += -sum;
         }
         while let Some(top) = self.by_value.last_entry().filter(|top| top.get().1 <= 0 || top.key().1 < self.from_ms.0)
         {

@@ -148,3 +148,21 @@ fn a_peak_for_ever_that_is_given_a_limit_knows_its_latest_updates() {
     site.write("load", 500).edit(json!({"retune": [{"name": "peak", "params": {"ms": 5000}}]}), None);
     assert_eq!(site.numbers(["peak"]), [500.0]);
 }
+
+#[test]
+fn a_correction_expires_with_its_reading_after_a_window_has_got_another_step() {
+    use crate::rig::{reactor, source};
+    for (space, steps) in itertools::iproduct!([None, Some("meter")], [[1000, 1], [1, 1000], [1000, 300]]) {
+        let own = |signal| crate::mended_invoices::with(signal, &json!({"per": space}));
+        let [before, after] =
+            steps.map(|ms| own(reactor("it", "window", &["load"], json!({"ms": 2000, "step_ms": ms}))));
+        let mut rig = crate::keys::rig::KeyedRig::new(&[own(source("load", "last")), before]);
+        rig.write("load", 7, 900, Some(NOW)).wave(NOW);
+        rig.edit(json!({"reactors": [after]}), None, NOW + 1).unwrap().wave(NOW + 1);
+        rig.write("load", 7, 9, Some(NOW)).wave(NOW + 2);
+        for (ms, right) in [(1998 + steps[0], 9), (1999 + steps[0], 0)] {
+            let shown = rig.wave(NOW + ms).json("it");
+            assert_eq!(shown.get("7").unwrap_or(&shown), right, "{space:?} {steps:?}");
+        }
+    }
+}
