@@ -11,8 +11,8 @@ Several checks had been made to pass by excusing what they found. Each excuse go
 | After one late price or removed signal, any key may be unknown, and owes no statement | passes, as do 700 keyed seeds | gone. What is left of those bugs will fail a seed that reaches it |
 | A reader shows a former input's error | passes | only if its own amounts lack a price, or rest on what the oracle does not follow |
 | Series under wrong clocks | a bug, in 4 of 8 seeds of a scenario made for it | gone, and so is the bug: `scenarios/regressions/series-while-the-clocks-are-back.toml` |
-| Ages under wrong clocks | the oracle had no rule | judged, but for an edit after the clocks were set back |
-| Any refusal of an edit as too early | | only after wrong clocks, or for a removed source with dated readings |
+| Ages under wrong clocks | the oracle had no rule | judged, also [across edits](bugs/an-added-fresh-took-dates-for-wave-times.md) |
+| Any refusal of an edit as too early | | only for a removed source with dated readings, or after wrong clocks under version 4 or for an edit that removes what live readings need |
 | 5 s for pages, for sinks and writers | seed 363 | none, since jobs read ahead |
 | Eleven time-outs of a hang, from any fault | one regression takes over eleven | from a fault of a node on which it hung |
 
@@ -26,7 +26,6 @@ The brief allows neither of the last two rows. Each is an open bug, with a test 
 - **Hangs.** A new runner cannot tell a slow replay from a hang, so it waits anew.
 
 The brief is silent on these, and the manual describes them: an edit that is refused as too early (for at most 60 s after the last fault), a `window` that lacks expired updates after it is lengthened, and the operator who doubles a disk that lacks three times its share of the state.
-The oracle also leaves a `window` unjudged for one length after its `step_ms` changes, which the manual does not mention.
 
 ## A second reading
 
@@ -52,8 +51,8 @@ Models that had written none of it judged by reading.
 | Check | Verdict |
 |---|---|
 | Edits that are refused as too early, and disks that the operator doubles | The brief allows both. Hours of refusal remain a bug. |
-| A lengthened `window` | Allowed, but only expired updates may be missing, so skipping it is too broad. |
-| A `window` with another step, eleven time-outs for a hang, and ages after the clocks went back | Not allowed. They stay as known gaps. |
+| A lengthened `window` | Allowed, but only expired updates may be missing, so skipping it is too broad. It is now judged. |
+| A `window` with another step, eleven time-outs for a hang, and ages after the clocks went back | Not allowed. The first hid [a bug](bugs/a-new-step-parted-a-correction-from-its-reading.md), and so did the last. The second stays as a known gap. |
 | A bill that succeeds another (seed 1007) | It rightly begins at 0. That late readings from before then counted was [a bug](bugs/a-bill-of-floats-counted-only-late-readings.md), which the oracle followed. Both are gone. |
 | The latch's new update (seed 866) | An excuse. A reading without an end matches any end, so the old oracle was right. It is [fixed](bugs/an-end-acknowledged-a-latch.md). |
 | A scan that an edit overtakes | It may be refused only before its first page. The check now demands that. |
@@ -76,5 +75,4 @@ Later fixes shifted the seeds' timing, and two checks became more lenient for th
 Seed 1 of the drawn upgrades has a late sink, and is now a test that is expected to fail. It was not traced, and the new late seeds may be a regression.
 `.ci/determinism` expects seeds 121, 976 and 1008 to reach open bugs, as it does 459. No fix was built for those three. In 121 a sink is late while two of five nodes are away. In 976 all nodes lose power during a hang, and the election, a new time-out and the save of the fingerprints take over 2 s. In 1008 an explanation misses a change in an edit's wave.
 
-`tried/edits-under-set-back-clocks.patch` mends seed 459 by giving the edit a later date, and lets the oracles judge windows and ages. It is not applied:
-its oracle takes that date from the engine, and `edited::forgotten` still expects the refusal.
+Seed 459 has since been [mended](bugs/edits-were-refused-for-hours.md), and the oracles judge windows and ages.

@@ -10,9 +10,7 @@ And a `window` or `count` was assumed to have let go of any reading that lay ahe
 
 **Fix.** Keyed sources are asked, and the edit is refused if its amounts have expired. From cluster version 5 on, a `window`, `peak` or `count` tells from when it can give readings back.
 
-**Still open.** An edit is refused until the clocks have caught up if it does need what is gone: readings that a source has forgotten or a `window` or `peak` has let go, or undated amounts
-that a quotient has summed. Seeds 310770020, 310770552 and 310771972 showed such refusals.
-Letting the edit hold from the earliest time that works was weighed. It would answer 200, and count live readings by the old graph for hours.
+An edit that does need what is gone was [mended later](edits-were-refused-for-hours.md).
 
 **Cost.** An edit that restates keyed amounts reads those sources' roots, and one that rewires a `window`, `peak` or `count` loads its state once more.
 

@@ -174,7 +174,7 @@ impl Circuit {
                 Some(_) => held.sources.standing_undated(slot),
                 None => Vec::new(),
             };
-            facts.tracks.get_or_insert_default().set(wanted, graph.rule_set(), series, standing);
+            facts.tracks.get_or_insert_default().set(wanted, (graph.rule_set(), graph.settlement()), series, standing);
         } else if !graph.is_source(id) {
             facts.tracks = None;
         }

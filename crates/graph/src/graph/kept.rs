@@ -3,6 +3,7 @@
 use crate::chunk::scoped;
 use crate::engine::{source_rules, split_facts};
 use crate::metering::prices::{Record, bits_of, unwritten_spell};
+use crate::metering::tracks::Tracks;
 use crate::runner::Runner;
 use crate::source::Sources;
 use crate::store::Series;
@@ -17,16 +18,16 @@ impl Graph {
             None if self.is_source(id) => self.kept_by_source(id, state),
             None if self.is_wired_by_the_wave(id) && self.rule_set() >= RuleSet::Five => Ok(Kept {
                 undated_until_ms: self.runner(id, state)?.map_or(u64::MAX, |it| it.revocable_from_ms()),
-                ..kept_of_reactor(state)?
+                ..self.kept_of_reactor(id, state)?
             }),
             None if self.may_have_inherited_prices(id) => {
-                let kept = kept_of_reactor(state)?;
+                let kept = self.kept_of_reactor(id, state)?;
                 let runner = self.runner(id, state)?;
                 let history = runner.as_ref().and_then(Runner::inherited_history);
                 let others = history.map(|(history, until_ms)| history.other_prices(self, id, until_ms));
                 Ok(Kept { errors: [kept.errors, others.unwrap_or_default()].concat(), ..kept })
             }
-            None => kept_of_reactor(state),
+            None => self.kept_of_reactor(id, state),
         };
         let read = || self.with_faults(id, state, read()?);
         scoped(&state.chunks, read).0.unwrap_or(Kept { has_updates: true, from_ms: u64::MAX, ..Kept::default() })
@@ -81,23 +82,27 @@ impl Graph {
             has_updates: sources.has_updates(0),
             from_ms: sources.kept_from_ms(0),
             dated_until_ms: sources.series(0).dated.heads().map(|(_, head)| head.end_ms()).max().unwrap_or(0),
-            dated_from_ms: dated_from_ms(sources.series(0)),
+            dated_from_ms: self.dated_from_ms(id, sources.series(0)),
             undated_until_ms: sources.undated_times(0).map_or(0, |times| times.end),
             errors: errors(sources.series(0)).into_iter().chain(outages.spells()).collect(),
             bits: bits(sources.series(0)),
         })
     }
-}
 
-fn kept_of_reactor(state: &SignalState) -> Result<Kept> {
-    let facts = split_facts(&state.state)?.0.filter(|it| !it.series_begins && !it.record_begins).unwrap_or_default();
-    let dated_from_ms = facts.series.as_ref().map_or(0, dated_from_ms);
-    let errors = facts.record.as_ref().map(Record::errors).unwrap_or_default();
-    let from_ms = facts.series.map(|it| it.kept_from_ms()).max(facts.record.map(|it| it.kept_from_ms()));
-    let (has_updates, from_ms) = (state.outputs.last_change > 0, from_ms.unwrap_or(u64::MAX));
-    Ok(Kept { has_updates, from_ms, dated_from_ms, errors, ..Kept::default() })
-}
+    fn kept_of_reactor(&self, id: SignalId, state: &SignalState) -> Result<Kept> {
+        let facts =
+            split_facts(&state.state)?.0.filter(|it| !it.series_begins && !it.record_begins).unwrap_or_default();
+        let dated_from_ms = facts.series.as_ref().map_or(0, |series| self.dated_from_ms(id, series));
+        let errors = facts.record.as_ref().map(Record::errors).unwrap_or_default();
+        let from_ms = facts.series.map(|it| it.kept_from_ms()).max(facts.record.map(|it| it.kept_from_ms()));
+        let (has_updates, from_ms) = (state.outputs.last_change > 0, from_ms.unwrap_or(u64::MAX));
+        Ok(Kept { has_updates, from_ms, dated_from_ms, errors, ..Kept::default() })
+    }
 
-fn dated_from_ms(series: &Series) -> u64 {
-    series.lost().dated.map_or(0, |lost| lost.end)
+    /// A dated amount of a track may rest on an undated update.
+    fn dated_from_ms(&self, id: SignalId, series: &Series) -> u64 {
+        let tracks = self.tracks(id).iter().filter(|&&of| of != Tracking::Newest && self.rule_set() >= RuleSet::Five);
+        let lost = tracks.map(|&of| Tracks::lost_of(of, series)).chain([series.lost()]);
+        lost.filter_map(|lost| lost.dated).map(|times| times.end).max().unwrap_or(0)
+    }
 }

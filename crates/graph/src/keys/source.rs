@@ -16,7 +16,7 @@ use crate::standard::fresh::outages::Outages;
 use crate::store::{Sample, Series};
 use crate::{
     Cause, Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, RuleSet,
-    Sender, SetAside, SignalId, Tracking, Value, WaveTime,
+    Sender, SetAside, Settlement, SignalId, Tracking, Value, WaveTime,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,8 @@ pub(super) struct SourceRules {
     /// Each value of a mapping holds until the next, so none waits for its end.
     drops_ends: bool,
     rule_set: RuleSet,
+    /// The times of the latest.
+    edit: Option<Box<Settlement>>,
 }
 
 impl SourceRules {
@@ -47,7 +49,8 @@ impl SourceRules {
         let (merge, initial, name) = (graph.merge(id), graph.initial(id).clone(), graph.name(id).into());
         let meters = graph.meters_of_price(id).to_vec();
         let drops_ends = graph.is_mapping(id) && graph.rule_set() >= RuleSet::Five;
-        Self { rules, merge, initial, name, tracks, retain_ms, meters, drops_ends, rule_set: graph.rule_set() }
+        let edit = graph.settlement().map(|it| Settlement { judgement: Default::default(), ..*it }.into());
+        Self { rules, merge, initial, name, tracks, retain_ms, meters, drops_ends, rule_set: graph.rule_set(), edit }
     }
 
     /// Those who read prices and mappings go by their changes.
@@ -221,7 +224,7 @@ impl SourcePart {
             series
                 .begin_after(0..self.unkept_until_ms, if source.merge == Merge::Sum { Vec::new() } else { standing() });
         }
-        self.tracks.set(&source.tracks, source.rules.rule_set, series, standing);
+        self.tracks.set(&source.tracks, (source.rules.rule_set, source.edit.as_deref()), series, standing);
         self.must_note_horizon = source.rules.expiry.is_some() && !self.book.has_noted_horizon();
         self.must_drop_ends = source.drops_ends && self.held_intervals().next().is_some();
         self.tracked = self.tracks.sorts().map(|of| (of, Amounts::default())).collect();

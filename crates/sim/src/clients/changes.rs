@@ -51,7 +51,9 @@ fn is_too_early(cause: &str, scenario: &Scenario, health: &Health) -> bool {
     let has_dates = scenario.traffic.dated + scenario.traffic.odd > 0.0;
     let is_of_removal =
         ["lies ahead of the clocks", "has been removed: make it from"].iter().any(|it| cause.contains(it));
-    (is_of_removal && has_dates) || (!health.clocks_trusted && (is_of_removal || cause.contains("have been set back")))
+    // Version 4 puts no edit off, and version 5 none that would leave live readings to a removed signal.
+    let is_not_put_off = ["once they have caught up", "live readings need what it"].iter().any(|it| cause.contains(it));
+    (is_of_removal && has_dates) || (is_not_put_off && !health.clocks_trusted)
 }
 
 impl Clients<'_> {

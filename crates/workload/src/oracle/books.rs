@@ -42,8 +42,6 @@ pub struct Books {
     pub is_afresh: bool,
     /// Of the founding, and of each edit.
     pub onsets: Vec<Onset>,
-    /// The clocks have differed from wave time in an earlier wave.
-    pub has_had_skew: bool,
     /// The sources that hold readings, and the signals that this wave has touched.
     holders: BTreeSet<SignalId>,
     touched: Vec<SignalId>,
@@ -316,7 +314,6 @@ impl Books {
     }
 
     pub fn end_wave(&mut self, graph: &Graph, now: Moment) {
-        self.has_had_skew |= now.skew_ms() != 0;
         self.touched.sort();
         let sources = &self.touched[..self.touched.partition_point(|&id| graph.is_source(id))];
         for_each_of(&mut self.facts.written, sources, |place, written| {

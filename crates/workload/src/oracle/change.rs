@@ -3,6 +3,7 @@
 use super::doubts::{self, Doubt};
 use super::kinds::{Model, is_forgotten, is_unknown};
 use super::number::Number;
+use super::put_off::Change;
 use super::rules::Facts;
 use super::rules::definition::{Definition, Listing, Role};
 use super::rules::edits::EditDate;
@@ -32,6 +33,8 @@ impl Oracle {
             }
             heirs[was.index()] = Some(id);
         }
+        let change = Change { old: &old, new: &new, heirs: &heirs, facts: &books.facts, time };
+        let date_ms = change.date_ms(from_ms, &self.state.doubts)?;
         // Whether a cluster has forgotten what it may forget is its own matter.
         let (unused, mut may_lack) =
             (&new.settlement().expect("the witness has settled it").judgement.unused, Vec::new());
@@ -59,8 +62,14 @@ impl Oracle {
                 books.facts.is_unfed(id).or(has_only_keys.then_some(true)).filter(|_| new.rule_set() >= RuleSet::Five);
         }
         let before = books.facts.definitions[..old.len()].to_vec();
-        let date = EditDate { wave: Onset { date_ms: time.clock_ms(), time_ms: time.time_ms }, from_ms };
+        let date = EditDate { wave: Onset { date_ms, time_ms: time.time_ms }, from_ms };
+        super::fresh::watched(&old, &books.facts)
+            .iter()
+            .for_each(|id| books.facts.written[id.index()].is_watched = true);
         let numbers = books.edit(&old, &new, &heirs, date);
+        for id in super::fresh::watched(&new, &books.facts) {
+            books.facts.written[id.index()].watch(Moment::of_wave(wave, time));
+        }
         books.record_all();
         books.is_afresh = true;
 

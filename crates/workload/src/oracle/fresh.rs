@@ -2,10 +2,11 @@
 
 use super::kinds::{Verdict, View};
 use super::number::Number;
+use super::rules::Facts;
 use super::rules::readings::Entry;
 use super::rules::time::NEVER;
 use serde_json::{Value as Json, json};
-use wavefront_graph::Value;
+use wavefront_graph::{Graph, SignalId, Value};
 
 pub const KINDS: [&str; 6] = ["fresh", "fresh_sum", "fresh_keys", "stale_keys", "stale_count", "rate"];
 const STALE_LISTED_MAX: usize = 100;
@@ -16,11 +17,6 @@ pub struct Freshness {
     per_ms: u64,
     /// When each that it has lived through began and ended.
     outages: Vec<(u64, u64)>,
-    /// It has been added or edited since the last wave.
-    is_edited: bool,
-    /// The oracle does not follow ages across very many outages, or across an edit after the clocks were set back: a
-    /// new input's readings tell only their dates.
-    is_open: bool,
 }
 
 struct Heard {
@@ -32,21 +28,26 @@ struct Heard {
     span_ms: u64,
 }
 
+/// The signals whose keys are the meters of this input.
+fn leaves<'a>(graph: &'a Graph, facts: &Facts, input: &'a SignalId) -> &'a [SignalId] {
+    let is_metered = facts.definitions[input.index()].form.newest().metering().is_some();
+    if is_metered { graph.inputs(*input) } else { std::slice::from_ref(input) }
+}
+
+/// The signals whose meters' ages some reactor asks for.
+pub fn watched(graph: &Graph, facts: &Facts) -> Vec<SignalId> {
+    let inputs = graph.ids().filter(|&id| KINDS.contains(&graph.kind(id))).flat_map(|id| graph.inputs(id));
+    inputs.flat_map(|input| leaves(graph, facts, input)).copied().collect()
+}
+
 impl Freshness {
     pub fn new(kind: &str, params: &Json) -> Option<Self> {
         let (ms, per_ms) = (params["ms"].as_u64().unwrap_or(NEVER), params["per_ms"].as_u64().unwrap_or(3_600_000));
-        KINDS.contains(&kind).then(|| Self {
-            kind: kind.into(),
-            ms,
-            per_ms,
-            outages: Vec::new(),
-            is_edited: true,
-            is_open: false,
-        })
+        KINDS.contains(&kind).then(|| Self { kind: kind.into(), ms, per_ms, outages: Vec::new() })
     }
 
     pub fn inherit(&mut self, earlier: Self) {
-        (self.outages, self.is_open) = (earlier.outages, earlier.is_open);
+        self.outages = earlier.outages;
     }
 
     fn is_fresh(&self, heard_ms: u64, now_ms: u64) -> bool {
@@ -60,7 +61,7 @@ impl Freshness {
         let (facts, mut meters) = (&view.books().facts, Vec::new());
         for (input, id) in view.inputs().iter().enumerate() {
             let metering = facts.definitions[id.index()].form.newest().metering();
-            for &leaf in if metering.is_some() { view.graph.inputs(*id) } else { std::slice::from_ref(id) } {
+            for &leaf in leaves(view.graph, facts, id) {
                 let written = &facts.written[leaf.index()];
                 (view.graph.is_source(leaf) && !written.has_straggler).then_some(())?;
                 for (&key, meter) in &written.meters {
@@ -96,10 +97,8 @@ impl Freshness {
         }
         let (now_ms, outage_ms) = (view.now.time_ms, if view.is_start { 0 } else { view.time.outage_ms });
         self.outages.extend((outage_ms > 0).then(|| (now_ms - outage_ms, now_ms)));
-        let is_edited = std::mem::replace(&mut self.is_edited, view.is_start);
-        self.is_open |=
-            (is_edited && (view.books().has_had_skew || view.now.skew_ms() != 0)) || self.outages.len() > 64;
-        let Some(meters) = (!self.is_open && !view.is_start).then(|| self.meters(view)).flatten() else {
+        // The oracle does not follow ages across very many outages.
+        let Some(meters) = (self.outages.len() <= 64 && !view.is_start).then(|| self.meters(view)).flatten() else {
             return Verdict::Open;
         };
         let are_all_retired = !meters.is_empty() && meters.iter().all(|meter| meter.is_retired);

@@ -14,6 +14,7 @@ mod kinds;
 mod latches;
 mod number;
 mod periods;
+mod put_off;
 mod recent;
 mod revised;
 mod rules;

@@ -497,6 +497,10 @@ impl Leader {
         let (program, wave) = (bridge.new.clone(), self.sequencer.last + 1);
         if program.graph().is_unsettled() {
             let settlement = Settlement { wave, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement };
+            if settlement.date_ms() > settlement.clock_ms {
+                let later_s = (settlement.date_ms() - settlement.clock_ms).div_ceil(1000);
+                cx.warn("change_dated_ahead", format!("by {later_s} s, since the clocks have been set back"));
+            }
             checkpoint.program = checkpoint.program.settled(&settlement);
             program.graph().settle(settlement);
         }

@@ -34,7 +34,7 @@ impl Graph {
 
     fn handovers_of(&self, name: &str) -> impl Iterator<Item = Option<u64>> {
         let dates = self.dates.annals.handovers.get(name).into_iter().flatten();
-        dates.map(|from_ms| from_ms.or(self.settlement().map(|it| it.clock_ms)))
+        dates.map(|from_ms| from_ms.or(self.settlement().map(super::Settlement::date_ms)))
     }
 
     /// Those of the `old` graph, with what an edit of that date adds. `is_new` tells the signals that start afresh.

@@ -155,7 +155,7 @@ impl Amendment {
             }
         }
         let (mut after, from_ms) =
-            (before.clone(), self.date(from_ms).map_or([settlement.clock_ms, settlement.time_ms], |it| [it; 2]));
+            (before.clone(), self.date(from_ms).map_or([settlement.date_ms(), settlement.time_ms], |it| [it; 2]));
         for Reseating { input, seats, timeless } in &self.seats {
             let from_ms = if timeless.holds(settlement) { [0; 2] } else { from_ms };
             let steps = after.seats.remove(input).map(|it| it.spliced(from_ms, &Succession::always(seats.clone())));

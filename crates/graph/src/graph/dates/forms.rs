@@ -126,7 +126,7 @@ impl<'a> Dated<'a> {
             let spells = settlement.judgement.errors.iter().filter(|(of, _)| *of == was);
             // A namesake has the times after the edit.
             let until = if id.index() < self.graph.len() {
-                (settlement.time_ms.max(settlement.clock_ms), 0)
+                (settlement.time_ms.max(settlement.date_ms()), 0)
             } else {
                 (u64::MAX, 0)
             };

@@ -59,7 +59,7 @@ pub struct Judgement {
     /// The dated amounts of the inputs that it removes lie before this time, which may be ahead of the clocks.
     pub removed_until_ms: u64,
     /// When the parts of prices that it removes were errors, as far as amounts may have taken a later price for that.
-    /// The [outages] follow.
+    /// The [outages] follow, and the time by which the edit is [put off](Settlement::date_ms).
     pub errors: Vec<(SignalId, Spell)>,
     /// The [sizes](Errors::bits) of those parts.
     pub bits: BTreeMap<SignalId, u8>,
@@ -169,6 +169,12 @@ impl Settlement {
         time_ms: u64::MAX - 1,
         judgement: Judgement { unused: Vec::new(), removed_until_ms: 0, errors: Vec::new(), bits: BTreeMap::new() },
     };
+
+    /// From when an edit without a date holds for readings. That is its wave's clock, unless it is put off.
+    pub fn date_ms(&self) -> u64 {
+        let put_off = self.judgement.errors.last().filter(|(of, _)| *of == UNLISTED);
+        put_off.map_or(0, |(_, spell)| spell.end.0).max(self.clock_ms)
+    }
 
     fn is_unused(&self, was: SignalId) -> bool {
         self.judgement.unused.binary_search(&was).is_ok()

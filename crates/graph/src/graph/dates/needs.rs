@@ -8,6 +8,7 @@ use crate::metering::QUARTER_HOUR_MS;
 use crate::{Feed, Graph, GraphError, RuleSet, SignalId, SignalState, Sort, WaveTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// What a signal's state tells of its past.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +82,9 @@ enum Hindering {
     Undated,
 }
 
+/// As far as a wrong time zone takes the clocks. Whoever makes an edit must agree to more, by giving it a date.
+const PUT_OFF_MS_MAX: u64 = 26 * 3_600_000;
+
 const OWN_KIND: &str = "it is of your own kind, whose past cannot be worked out again";
 const REMOVED_PRICE: &str = "its price of that time needs a signal that has been removed";
 const BY_WAVES: &str = "it is a price that goes by the waves, whose past values stand";
@@ -133,7 +137,7 @@ impl Graph {
             let problem = format!("{lack}: add another reactor with that divisor");
             refusal.get_or_insert(GraphError::about(self.role(id), self.name(id), problem));
         }
-        self.each_need(time.clock_ms(), |need| {
+        let counted_until_ms = |need: &Need| {
             // A reading counts from a minute before its time.
             let ahead_ms = match need.of {
                 Needed::Removed(was) => reach_ms(was),
@@ -142,7 +146,7 @@ impl Graph {
             };
             // Without a date, only dated amounts get another price.
             let is_priced_anew = self.edited_from_ms().is_none() && self.read_over_time(need.reactor).next().is_some();
-            let until_ms = match need.of {
+            match need.of {
                 Needed::Removed(_) if is_priced_anew => ahead_ms,
                 // Of a key's updates, only those are missed that have expired.
                 Needed::Ahead(id, _) if self.has_parts(id) => {
@@ -150,17 +154,31 @@ impl Graph {
                     time.time_ms.saturating_sub(retain_ms.unwrap_or(0))
                 }
                 _ => time.time_ms.max(time.clock_ms()).max(ahead_ms),
-            };
-            if refusal.is_none() && need.from_ms < until_ms {
+            }
+        };
+        let put_off_ms = self.put_off_until_ms(old, time, &kept, counted_until_ms);
+        self.each_need(put_off_ms.unwrap_or(time.clock_ms()), |need| {
+            if refusal.is_none() && need.from_ms < counted_until_ms(&need) {
                 refusal = self.lack(old, &need, &kept).map(|lack| {
                     let problem = format!("the edit cannot hold from {}, as {lack}", date(need.from_ms));
                     GraphError::about(self.role(need.reactor), self.name(need.reactor), problem)
                 });
             }
         });
+        if let Some((until_ms, id)) =
+            put_off_ms.and_then(|ms| Some((ms, self.bereft(old, time.clock_ms()..ms, reach_ms)?)))
+        {
+            let problem = format!(
+                "with the clocks set back, the edit can only hold from {}, and live readings need what it removes or \
+                 replaces until then: keep that, and remove it after that date",
+                date(until_ms)
+            );
+            refusal.get_or_insert(GraphError::about(self.role(id), self.name(id), problem));
+        }
         let removed = self.dates.annals.amendments.values().flat_map(|amendment| &amendment.removed);
         let removed_until_ms = BTreeSet::from_iter(removed.map(|it| it.0)).into_iter().map(reach_ms).max().unwrap_or(0);
-        let errors = [self.errors_at_changes(&kept), self.judge_outages(old, &kept)].concat();
+        let put_off = Vec::from_iter(put_off_ms.map(|until_ms| (UNLISTED, (time.clock_ms(), 0)..(until_ms, 0))));
+        let errors = [self.errors_at_changes(&kept), self.judge_outages(old, &kept), put_off].concat();
         let bits = self.dates.annals.leaving.values().map(|&(was, _)| (was, kept(was).bits)).collect();
         refusal.map_or(Ok(()), Err)?;
         self.check_moves(old, &kept)?;
@@ -351,10 +369,77 @@ impl Graph {
         signals
     }
 
+    /// While the clocks are set back, the earliest date that works. A refusal could only end in that date or a later one.
+    fn put_off_until_ms(
+        &self,
+        old: &Graph,
+        time: WaveTime,
+        kept: &impl Fn(SignalId) -> Kept,
+        counted_until_ms: impl Fn(&Need) -> u64,
+    ) -> Option<u64> {
+        (time.clock_ms() < time.time_ms && self.rule_set() >= RuleSet::Five).then_some(())?;
+        let mut date_ms = None;
+        self.each_need_ahead(time.clock_ms(), &mut |need| {
+            let until_ms = self.lacking_until_ms(old, &need, kept).min(counted_until_ms(&need));
+            date_ms = date_ms.max(Some(until_ms).filter(|&it| it > need.from_ms));
+        });
+        date_ms.filter(|&it| it <= time.clock_ms() + PUT_OFF_MS_MAX || Some(it) <= self.edited_from_ms())
+    }
+
+    /// A reactor that would go by the `old` graph in these times, but lose an input or a price that still has readings.
+    fn bereft(&self, old: &Graph, times: Range<u64>, reach_ms: impl Fn(SignalId) -> u64) -> Option<SignalId> {
+        let (annals, dated, mut forms) = (&self.dates.annals, self.dated_in(Era::Unsettled), BTreeMap::new());
+        let is_written = |was| !old.is_source(was) || self.find(old.name(was)).is_some();
+        let is_live = |&(was, until_ms): &(SignalId, u64)| {
+            times.start < until_ms
+                && (old.is_source(was) || old.is_total(was))
+                && (reach_ms(was) > 0 || old.rests_on_keys(was) || old.is_users_total(was))
+                && old.feeding([was].into_iter()).into_iter().any(|it| !old.is_fed(it) && is_written(it))
+        };
+        let is_put_off = |it: &Amendment| it.date(self.edited_from_ms()).is_none();
+        let mut amendments = annals.amendments.iter();
+        let starved = amendments.find(|(_, it)| is_put_off(it) && it.removed.iter().any(is_live)).map(|it| *it.0);
+        let lacks_a_price = |&reactor: &SignalId| {
+            let mut lacks = false;
+            dated.each_price_need(reactor, times.start, &mut forms, &mut |from_ms, of| {
+                lacks |= from_ms < times.end && matches!(of, Needed::Unknowable(_));
+            });
+            lacks
+        };
+        let successor = annals.unwired.iter().find(|(_, date_ms)| date_ms.is_none()).map(|it| *it.0);
+        let unpriced = dated.restating().restated.keys().copied().find(lacks_a_price);
+        starved.or(successor.or(unpriced).filter(|_| self.edited_from_ms().is_none()))
+    }
+
+    /// Of a [need ahead](Self::each_need_ahead): from when all that it takes is there.
+    fn lacking_until_ms(&self, old: &Graph, need: &Need, kept: &impl Fn(SignalId) -> Kept) -> u64 {
+        let kept_of = |id| self.predecessor(id, old).map(kept);
+        let (id, hindering) = match need.of {
+            Needed::Ahead(id, hindering) => (id, hindering),
+            Needed::Removed(was) if !kept(was).has_updates => return 0,
+            _ => return u64::MAX,
+        };
+        let Some(kept) = kept_of(id).filter(|it| it.has_updates) else { return 0 };
+        match hindering {
+            Hindering::Forgotten => self.kept_from_ms(id, kept),
+            Hindering::ForgottenDated => kept.dated_from_ms,
+            Hindering::Dated => {
+                let reader = kept_of(need.reactor).filter(|_| self.rule_set() >= RuleSet::Five);
+                let final_ms = reader.map_or(u64::MAX, |it| it.undated_until_ms);
+                kept.dated_until_ms.min(final_ms).max(kept.dated_from_ms)
+            }
+            Hindering::Undated if self.is_source(id) => kept.undated_until_ms,
+            Hindering::Undated => u64::MAX,
+        }
+    }
+
     /// Says what is lacking, and what to do.
     fn lack(&self, old: &Graph, need: &Need, kept: &impl Fn(SignalId) -> Kept) -> Option<String> {
         const UNDATED: &str = "make it without a date";
-        const LATER: &str = "the clocks have been set back, so make it again once they have caught up";
+        let later = match self.rule_set() >= RuleSet::Five {
+            true => "the clocks have been set back, so date it after the time of the waves",
+            false => "the clocks have been set back, so make it again once they have caught up",
+        };
         let (name, kept_of) = (|id| excerpt(self.name(id)), |id| self.predecessor(id, old).map(kept));
         match need.of {
             Needed::Waves(id) if kept_of(id).is_none() => {
@@ -369,20 +454,8 @@ impl Graph {
                 };
                 Some(format!("{:?} has forgotten updates of that time: {remedy}", name(id)))
             }
-            Needed::Ahead(id, hindering) => {
-                let kept = kept_of(id).filter(|it| it.has_updates)?;
-                let are_revocable = || kept_of(need.reactor).is_some_and(|it| it.undated_until_ms <= need.from_ms);
-                let until_ms = match hindering {
-                    Hindering::Forgotten => self.kept_from_ms(id, kept),
-                    Hindering::ForgottenDated => kept.dated_from_ms,
-                    Hindering::Dated if self.rule_set() >= RuleSet::Five && are_revocable() => kept.dated_from_ms,
-                    Hindering::Dated => kept.dated_until_ms.max(kept.dated_from_ms),
-                    Hindering::Undated if self.is_source(id) => kept.undated_until_ms,
-                    Hindering::Undated => u64::MAX,
-                };
-                (until_ms > need.from_ms)
-                    .then(|| format!("the updates of {:?} cannot be counted anew: {LATER}", name(id)))
-            }
+            Needed::Ahead(id, _) => (self.lacking_until_ms(old, need, kept) > need.from_ms)
+                .then(|| format!("the updates of {:?} cannot be counted anew: {later}", name(id))),
             Needed::Unkept(id) => {
                 let lack = format!("the past updates of its input {:?} are not kept: {UNDATED}", name(id));
                 kept_of(id)?.has_updates.then_some(lack)
@@ -402,7 +475,7 @@ impl Graph {
                 let has_counted = self.predecessor(need.reactor, old).is_some() && kept_of(id)?.has_updates;
                 has_counted.then(|| format!("{lack}: date it {} or later", date(until_ms)))
             }
-            Needed::Unknowable(reason) if self.edited_from_ms().is_none() => Some(format!("{reason}: {LATER}")),
+            Needed::Unknowable(reason) if self.edited_from_ms().is_none() => Some(format!("{reason}: {later}")),
             Needed::Unknowable(reason) => Some(format!("{reason}: {UNDATED}")),
         }
     }
@@ -416,14 +489,20 @@ impl Graph {
             if self.edited_from_ms().is_some() && !goes_by_the_wave {
                 continue;
             }
-            for &(id, _) in restated.iter().filter(|&&(id, _)| self.is_source(id) && self.has_parts(id)) {
+            let is_retuned = amendment.is_some_and(|it| it.measure.is_some());
+            let counts_all_anew = is_retuned || dated.restating().recounted.contains_key(&reactor);
+            // An input that it lost while the clocks were ahead still counts for the times up to then.
+            let had = (counts_all_anew && self.rule_set() >= RuleSet::Five).then(|| self.dated_before().wires(reactor));
+            let lost = had.into_iter().flatten().filter(|wire| clock_ms < wire.until_ms && wire.until_ms < u64::MAX);
+            let lost = Vec::from_iter(lost.map(|wire| wire.input));
+            let inputs = Vec::from_iter(restated.iter().map(|&(input, _)| input).chain(lost.iter().copied()));
+            for &id in inputs.iter().filter(|&&id| self.is_source(id) && self.has_parts(id)) {
                 each(Need { reactor, from_ms: clock_ms, of: Needed::Ahead(id, Hindering::Forgotten) });
             }
             if self.has_parts(reactor) {
                 continue;
             }
-            let is_retuned = amendment.is_some_and(|it| it.measure.is_some());
-            if self.takes_amounts(reactor) && (is_retuned || dated.restating().recounted.contains_key(&reactor)) {
+            if self.takes_amounts(reactor) && counts_all_anew {
                 let mut need = |of| each(Need { reactor, from_ms: clock_ms, of });
                 let removed = amendment.into_iter().flat_map(|it| &it.removed).filter(|it| clock_ms < it.1);
                 removed.for_each(|&(was, _)| need(Needed::Removed(was)));
@@ -440,7 +519,7 @@ impl Graph {
                 let (totals, own): (Vec<_>, Vec<_>) = inputs.iter().partition(|&&it| self.tells_again(reactor, it));
                 [own, self.origins(totals.into_iter())].concat()
             };
-            let inputs = Vec::from_iter(restated.iter().map(|&(input, _)| input));
+            need(clock_ms, &origins(&lost), Hindering::ForgottenDated);
             let own = inputs.iter().copied().filter(|&it| self.is_source(it) || self.is_tracking(reactor));
             need(clock_ms, &Vec::from_iter(own), Hindering::ForgottenDated);
             if let Some(amendment) = amendment.filter(|_| goes_by_the_wave) {

@@ -41,7 +41,7 @@ impl Graph {
     pub fn edit_dates(&self, settlement: Option<&Settlement>) -> Vec<EditDate> {
         let mut dates = Vec::new();
         for (&id, amendment) in &self.dates.annals.amendments {
-            let from_ms = amendment.date(self.edited_from_ms()).or(settlement.map(|it| it.clock_ms));
+            let from_ms = amendment.date(self.edited_from_ms()).or(settlement.map(Settlement::date_ms));
             let mut groups = BTreeMap::<_, Vec<SignalId>>::new();
             let prices = self.new_prices(id, amendment);
             for (input, timeless) in prices.chain(amendment.seats.iter().map(|it| (it.input, it.timeless))) {

@@ -65,7 +65,13 @@ macro_rules! if_ordered {
 
 impl Tracks {
     /// Starts the tracks that it lacks. `standing` gives each key's last undated update, which the series may not have.
-    pub fn set(&mut self, wanted: &[Tracking], rule_set: RuleSet, series: &Series, standing: impl Fn() -> Vec<Sample>) {
+    pub fn set(
+        &mut self,
+        wanted: &[Tracking],
+        (rule_set, edit): (RuleSet, Option<&crate::Settlement>),
+        series: &Series,
+        standing: impl Fn() -> Vec<Sample>,
+    ) {
         let (count, confirms) = (self.0.len(), rule_set < RuleSet::Five);
         for track in self.0.iter_mut().filter(|_| !confirms) {
             match &mut track.notes {
@@ -89,7 +95,9 @@ impl Tracks {
                 }
                 Tracking::Held { gap_ms, no_meter } => Notes::Hold(Landmarks::new((gap_ms, no_meter))),
                 Tracking::Mean { .. } => Notes::None,
-                Tracking::Newest => Notes::Newest(Newest::of(series, standing())),
+                Tracking::Newest => {
+                    Notes::Newest(Newest::of(series, standing(), edit.filter(|_| rule_set >= RuleSet::Five)))
+                }
             };
             if_ordered!(&mut notes, |marks| marks.survey(series));
             self.0.reserve_exact(1);
@@ -225,6 +233,10 @@ impl Tracks {
         if_ordered!(self.notes(of), |marks| {
             series.keys().flat_map(|key| marks.amounts(series, key, times.clone())).for_each(give);
         });
+        Self::lost_of(of, series)
+    }
+
+    pub fn lost_of(of: Tracking, series: &Series) -> Lost {
         Self::lost(of, if matches!(of, Tracking::Mean { .. }) { series.lost() } else { series.lost_in_order() })
     }
 

@@ -1,9 +1,10 @@
 //! When each meter last reported, and what.
 
 use super::rule::Gain;
+use crate::limits::DUE_LEAD_MS;
 use crate::metering::piece::Arrival;
-use crate::store::{Sample, Series};
-use crate::{Change, Table, Tracking, Value};
+use crate::store::{Direction, Sample, Series};
+use crate::{Change, Settlement, Table, Tracking, Value};
 use serde::{Deserialize, Serialize};
 
 /// What a series does not tell of that. Times are wave times.
@@ -39,9 +40,23 @@ fn taken_ms(series: &Series, key: u64) -> Option<u64> {
     near.filter_map(|sample| sample.until_ms).chain([newest.until_ms.unwrap_or(newest.time_ms)]).max()
 }
 
+/// The same as a wave time, for an edit while the clocks are set back. A reading that is not due by those came before that.
+fn found_ms(series: &Series, key: u64, &Settlement { clock_ms, time_ms, .. }: &Settlement) -> Option<u64> {
+    let due_ms = clock_ms + DUE_LEAD_MS;
+    let by_waves =
+        |ms: u64| if ms > due_ms { ms.min(time_ms) } else { time_ms.saturating_sub(clock_ms.saturating_sub(ms)) };
+    let earlier = series.dated.range((key, series.dated.head(key)), 0..=due_ms, Direction::Falling);
+    let ends = earlier.filter(|it| it.count > 0).map(|it| it.time_ms + it.span_ms);
+    ends.filter(|&ms| ms <= due_ms).take(1).chain(taken_ms(series, key)).map(by_waves).max()
+}
+
 impl Newest {
-    pub(super) fn of(series: &Series, standing: Vec<Sample>) -> Self {
-        let dated = |key| (key, Heard { dated_ms: taken_ms(series, key), ..Heard::default() });
+    pub(super) fn of(series: &Series, standing: Vec<Sample>, edit: Option<&Settlement>) -> Self {
+        let dated_ms = |key| match edit.filter(|it| it.clock_ms != it.time_ms) {
+            Some(edit) => found_ms(series, key, edit),
+            None => taken_ms(series, key),
+        };
+        let dated = |key| (key, Heard { dated_ms: dated_ms(key), ..Heard::default() });
         let mut newest = Self { by_key: series.keys().map(dated).collect(), unkeyed_ms: None };
         let kept = series.keys().filter_map(|key| series.newest(key));
         let kept = kept.filter(|last| last.arrival.is_some() && !last.value.is_error());

@@ -68,7 +68,7 @@ fn standing<'a>(pieces: impl IntoIterator<Item = &'a Piece>) -> BTreeMap<String,
 /// Gives what each track has passed on.
 fn follow(sources: &mut Sources, facts: &[Fact], wave_len: usize) -> (Tracks, [Vec<Piece>; 6]) {
     let (mut tracks, mut passed) = (Tracks::default(), ALL.map(|_| Vec::new()));
-    tracks.set(&ALL, crate::RuleSet::NEWEST, sources.series(0), Vec::new);
+    tracks.set(&ALL, (crate::RuleSet::NEWEST, None), sources.series(0), Vec::new);
     for facts in facts.chunks(wave_len) {
         wave(sources, facts, |series, changes, arrival| tracks.follow(series, changes, arrival));
         passed.iter_mut().zip(ALL).for_each(|(passed, of)| passed.extend_from_slice(tracks.pieces(of)));
@@ -214,7 +214,7 @@ fn columns_give_the_amounts_that_single_samples_give() {
         (0..).zip(&mut facts).for_each(|(step, it)| it.at_ms = NOW - (999 - step - step / 40) * step_ms);
         let (_, singly) = follow(&mut source(Merge::Last, 1000), &facts, 1);
         let (mut book, mut tracks) = (crate::source::logbook::Logbook::default(), Tracks::default());
-        tracks.set(&ALL, crate::RuleSet::NEWEST, &book.series, Vec::new);
+        tracks.set(&ALL, (crate::RuleSet::NEWEST, None), &book.series, Vec::new);
         let mut appended = Vec::from_iter(tracks.sorts().map(|of| (of, Amounts::default())));
         let mut runs = Vec::from_iter(facts.chunks(40).flat_map(|regular| regular.chunks(1 + seed as usize % 25)));
         if seed % 2 == 0 {

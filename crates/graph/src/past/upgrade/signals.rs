@@ -179,7 +179,7 @@ impl Converter<'_, '_> {
         let reports =
             reports.map(|(key, (stamp, value))| undated(key, time_of(*stamp), typed(value, graph.value_type(id))));
         let standing = Vec::from_iter(reports.chain(standing));
-        tracks.set(graph.tracks(id), graph.rule_set(), series, || standing.clone());
+        tracks.set(graph.tracks(id), (graph.rule_set(), None), series, || standing.clone());
         if let Some(newest) = tracks.newest_mut() {
             let keyed_ms = newest.keys().filter_map(|key| newest.heard_ms(key)).max();
             newest.unkeyed_ms =

@@ -33,19 +33,27 @@ fn a_total_that_never_changed_is_new_only_while_all_behind_it_is_kept() {
     }
 }
 
+/// The source has forgotten the first event, and has kept no undated update.
 #[test]
-fn an_edit_is_refused_if_the_clocks_have_gone_back_before_what_it_lacks() {
-    let events = json!({"name": "events", "merge": "sum", "remember": 1});
-    let mut site = Site::new(&[], &[events, source("undated", "sum"), so_far("undated", "hour")]);
-    site.reading("events", 1, NOW - QUARTER).reading("events", 2, NOW - 1).write("undated", 3);
-    let mut refusal = |reactor: Json, clock_ms| {
+fn an_edit_holds_from_the_end_of_what_it_lacks_if_the_clocks_have_gone_back_before_that() {
+    let [all, daily] = [plain("all", "total", &["events"]), so_far("undated", "day")];
+    for (reactor, clock_ms, date_ms, right) in [
+        (&all, NOW - 2 * HOUR, NOW - QUARTER + 1, 2.0),
+        (&all, NOW + 1, NOW + 1, 0.0),
+        (&daily, NOW - 2 * HOUR, NOW + 3001, 0.0),
+        (&daily, NOW + 1, NOW + 1, 3.0),
+    ] {
+        let events = json!({"name": "events", "merge": "sum", "remember": 1});
+        let mut site = Site::new(&[], &[events, source("undated", "sum"), so_far("undated", "hour")]);
+        site.reading("events", 1, NOW - QUARTER).reading("events", 2, NOW - 1).write("undated", 3);
         let edit = serde_json::from_value(json!({"reactors": [reactor]})).unwrap();
         let time = WaveTime::default().then(site.now() + 1000, clock_ms);
-        site.0.try_edit(&edit, None, time).map(|rig| _ = rig.wave(time)).err().map(|it| it.to_string())
-    };
-    for reactor in [plain("all", "total", &["events"]), so_far("undated", "day")] {
-        assert!(refusal(reactor.clone(), NOW - 2 * HOUR).unwrap().contains("the clocks have been set back"));
-        assert_eq!(refusal(reactor, NOW + 1), None);
+        let graph = site.0.try_edit(&edit, None, time).unwrap().wave(time).engine.graph();
+        assert_eq!(graph.edit_dates(graph.settlement())[0].from_ms, Some(date_ms));
+        let name = reactor["name"].as_str().unwrap();
+        assert_eq!(site.numbers([name]), [right]);
+        site.0.wave(NOW + 5000);
+        assert_eq!(site.numbers([name]), [if name == "all" { right } else { 3.0 }], "once the clocks have caught up");
     }
 }
 

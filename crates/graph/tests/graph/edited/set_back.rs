@@ -25,10 +25,10 @@ fn after_a_move(kind: &str, params: Json) -> Option<[f64; 2]> {
 }
 
 #[test]
-fn a_meter_is_moved_unless_its_reader_has_let_go_of_a_reading_that_lies_ahead() {
+fn a_meter_is_moved_with_the_readings_ahead_that_its_reader_still_has() {
     assert_eq!(after_a_move("count", json!(null)), Some([0.0, 1.0]));
     assert_eq!(after_a_move("window", json!({"ms": HOUR})), Some([0.0, 1.0]));
-    assert_eq!(after_a_move("window", json!({"ms": 500})), None);
+    assert_eq!(after_a_move("window", json!({"ms": 500})), Some([0.0, 0.0]));
 }
 
 #[test]
@@ -45,23 +45,50 @@ fn a_peak_keeps_its_input_while_an_event_that_it_has_taken_for_final_lies_ahead(
     site.0.wave(NOW + 6 * HOUR);
     let [first, time] = mended(site.reading("events", 1, NOW + 5 * HOUR).wave().now());
     let edit = serde_json::from_value(json!({"rewire": [{"name": "a", "remove": ["events"]}]})).unwrap();
-    assert!(site.0.wave(first).try_edit(&edit, None, time).is_err());
+    site.0.wave(first).try_edit(&edit, None, time).unwrap().wave(time);
+    let graph = site.0.engine.graph();
+    assert_eq!(graph.edit_dates(graph.settlement())[0].from_ms, Some(NOW + 5 * HOUR + 1));
+}
+
+#[test]
+fn an_edit_is_put_off_by_days_only_if_it_has_such_a_date() {
+    let mut site = Site::new(&["meter", "other"], &[reactor("a", "window", &["meter", "other"], json!({"ms": 500}))]);
+    site.0.wave(NOW + 72 * HOUR);
+    let [first, time] = mended(site.reading("meter", 1, NOW + 71 * HOUR).wave().now());
+    let edit = serde_json::from_value(json!({"rewire": [{"name": "a", "remove": ["meter"]}]})).unwrap();
+    let refusal = site.0.wave(first).try_edit(&edit, None, time).err().unwrap().to_string();
+    assert!(refusal.ends_with("date it after the time of the waves"), "{refusal}");
+    assert!(site.0.try_edit(&edit, Some(NOW + 73 * HOUR), time).is_ok());
+}
+
+#[test]
+fn a_fresh_that_is_added_while_the_clocks_are_back_finds_live_readings_fresh() {
+    for space in [None, Some("meter")] {
+        let own = |signal| crate::mended_invoices::with(signal, &json!({"per": space}));
+        let (mut rig, [first, time]) = (KeyedRig::new(&[own(source("dial", "last"))]), mended(NOW + 6 * HOUR));
+        rig.write("dial", 7, 1, Some(NOW + 5 * HOUR)).wave(NOW + 6 * HOUR).write("dial", 7, 2, Some(NOW)).wave(first);
+        let added = [("long", 1003), ("short", 1002)]
+            .map(|(name, ms)| own(reactor(name, "fresh", &["dial"], json!({"ms": ms}))));
+        rig.edit(json!({"reactors": added}), None, time).unwrap().wave(time);
+        assert_eq!(["long", "short"].map(|it| space.map_or(rig.json(it), |_| rig.json(it)["7"].take())), [1, 0]);
+    }
 }
 
 #[test]
 fn a_price_is_not_changed_for_amounts_that_expired_while_the_clocks_were_ahead() {
-    for (days, is_made) in [(2, true), (70, false)] {
+    for (days, date_ms) in [([1, 2], Some(NOW + 1002)), ([1, 70], Some(NOW + 24 * HOUR + 1)), ([2, 70], None)] {
         let mut rig = KeyedRig::new(&[
             per("meter", source("volume", "last")),
             reactor("price", "tariff", &[], json!({"zone": "UTC", "price": 3})),
             per("meter", plain("bill", "bill", &["price", "volume"])),
         ]);
-        let times = [1, days].map(|days| NOW + days * 24 * HOUR);
+        let times = days.map(|days| NOW + days * 24 * HOUR);
         rig.wave(NOW);
         times.iter().for_each(|&at_ms| _ = rig.write("volume", 7, 10, None).wave(at_ms).wave(at_ms + 1));
         let ([first, time], edit) =
             (mended(times[1] + 1), json!({"retune": [{"name": "price", "params": {"price": 4}}]}));
-        assert_eq!(rig.wave(first).edit(edit, None, time).is_ok(), is_made);
+        let made = rig.wave(first).edit(edit, None, time).ok();
+        assert_eq!(made.map(|rig| rig.whole.graph().settlement().unwrap().date_ms()), date_ms);
         assert_eq!(rig.wave(time).json("bill"), json!({"7": 60}));
     }
 }
@@ -73,4 +100,78 @@ fn undated_updates_that_a_keyed_source_never_kept_hinder_no_edit() {
     rig.write("b", 7, 10, None).wave(NOW + 6 * HOUR);
     let [first, time] = mended(NOW + 6 * HOUR);
     assert!(rig.wave(first).edit(json!({"reactors": [total(&["a", "b"])]}), None, time).is_ok());
+}
+
+/// Both meters have forgotten a reading from five hours ahead.
+fn forgetful(more: &[Json]) -> (Site, WaveTime) {
+    let meters = ["meter", "other"].map(|name| json!({"name": name, "remember": 1}));
+    let mut site = Site::new(&["price", "next"], &[&meters, more].concat());
+    site.write("price", 3).write("next", 4).0.wave(NOW + 6 * HOUR);
+    for (meter, ms) in itertools::iproduct!(["meter", "other"], [0, 1000]) {
+        site.reading(meter, 0, NOW + 5 * HOUR + ms);
+    }
+    let [first, time] = mended(site.now());
+    site.0.wave(first);
+    (site, time)
+}
+
+#[test]
+fn an_edit_is_not_put_off_if_live_readings_would_need_what_it_removes() {
+    let swap = |name, old, new| json!([{"name": name, "remove": [old], "add": [new]}]);
+    let [used, anew] = ["used", "anew"].map(|name| plain(name, "register", &["meter"]));
+    let signals = [used, plain("all", "total", &["used"]), plain("bill", "bill", &["price", "other"])];
+    for (mut edit, removed) in [
+        (json!({"reactors": [anew], "rewire": swap("all", "used", "anew")}), "used"),
+        (json!({"reactors": [plain("bill", "bill", &["next", "other"])]}), "price"),
+    ] {
+        let (mut site, time) = forgetful(&signals);
+        let kept = serde_json::from_value(edit.clone()).unwrap();
+        edit["remove"] = json!([removed]);
+        let refusal = site.0.try_edit(&serde_json::from_value(edit).unwrap(), None, time).err().unwrap().to_string();
+        assert!(refusal.ends_with("keep that, and remove it after that date"), "{refusal}");
+        let graph = site.0.try_edit(&kept, None, time).unwrap().wave(time).engine.graph();
+        assert_eq!(graph.settlement().unwrap().date_ms(), NOW + 5 * HOUR + 1);
+    }
+}
+
+#[test]
+fn a_meter_that_moves_later_counts_once_all_along() {
+    let totals = [("a", &["meter", "price"][..]), ("b", &["price"])].map(|(name, of)| plain(name, "total", of));
+    let (mut site, time) = forgetful(&totals);
+    let edit = json!({"rewire": [{"name": "a", "remove": ["meter"]}, {"name": "b", "add": ["meter"]}]});
+    site.0.try_edit(&serde_json::from_value(edit).unwrap(), None, time).unwrap().wave(time);
+    site.0.reading("meter", 1, 10, Some(NOW + 1000)).reading("meter", 2, 200, None);
+    site.0.wave(time.then(time.time_ms + 1, NOW + 1004));
+    assert_eq!(site.numbers(["a", "b"]), [13.0, 203.0], "a live reading goes by the old graph, and no undated one");
+    site.0.wave(NOW + 7 * HOUR);
+    site.update("meter", 3, 1000, Some(NOW + 5 * HOUR)).update("meter", 4, 20_000, Some(NOW + 5 * HOUR + 1));
+    assert_eq!(site.numbers(["a", "b"]), [1013.0, 20_203.0]);
+}
+
+/// The dial has forgotten the reading at which its first rise began, and the undated update that followed that rise.
+#[test]
+fn an_edit_does_not_cut_a_rise_that_a_forgotten_undated_update_hides() {
+    let used = plain("used", "register", &["dial"]);
+    let dial = json!({"name": "dial", "remember": 1});
+    let mut site = Site::new(&["other"], &[dial, used, plain("all", "total", &["used", "other"])]);
+    site.reading("dial", 0, NOW - HOUR).0.wave(NOW + HOUR);
+    site.reading("dial", 200, NOW + HOUR).write("dial", 210).write("dial", 220);
+    let [first, time] = mended(site.now());
+    let edit = serde_json::from_value(json!({"rewire": [{"name": "all", "remove": ["used"]}]})).unwrap();
+    let graph = site.0.wave(first).try_edit(&edit, None, time).unwrap().wave(time).engine.graph();
+    assert_eq!(graph.settlement().unwrap().date_ms(), NOW + HOUR + 2001);
+    assert_eq!(site.numbers(["all"]), [220.0]);
+}
+
+/// No undated update is kept, so none could go to its new period.
+#[test]
+fn new_periods_begin_after_the_undated_updates_of_an_input_that_was_lost_while_the_clocks_were_ahead() {
+    let close = reactor("it", "close", &["events"], json!({"zone": "UTC", "period": "hour"}));
+    let mut site = Site::new(&[], &[source("events", "sum"), source("other", "sum"), close]);
+    site.0.wave(NOW + 3 * HOUR);
+    site.write("events", 5).edit(json!({"rewire": [{"name": "it", "remove": ["events"], "add": ["other"]}]}), None);
+    let [first, time] = mended(site.now());
+    let edit = serde_json::from_value(json!({"retune": [{"name": "it", "params": {"period": "half_hour"}}]})).unwrap();
+    let graph = site.0.wave(first).try_edit(&edit, None, time).unwrap().wave(time).engine.graph();
+    assert_eq!(graph.settlement().unwrap().date_ms(), NOW + 3 * HOUR + 1001);
 }

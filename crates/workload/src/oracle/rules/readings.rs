@@ -42,6 +42,9 @@ pub struct Meter {
     /// What `remembered` was at the end of the last wave.
     checked: usize,
     is_touched: bool,
+    has_had_skew: bool,
+    /// The moment and the length of each that has begun to count in this wave, even if it has ceased to.
+    pub begun: Vec<(Moment, u64)>,
 }
 
 #[derive(Clone, Default)]
@@ -63,6 +66,8 @@ pub struct Updates {
     /// How many it has set aside as too far ahead or forgotten.
     pub set_aside: u64,
     pub has_intervals: bool,
+    /// Some reactor has asked for the ages of its meters.
+    pub is_watched: bool,
 }
 
 impl Entry {
@@ -74,6 +79,15 @@ impl Entry {
     pub fn heard_ms(&self) -> u64 {
         let clock_ms = if self.at.is_dated() { self.end_ms().min(self.due_ms) } else { self.due_ms };
         clock_ms.saturating_add_signed(self.skew_ms)
+    }
+
+    fn hear_at(&mut self, time_ms: u64) {
+        self.skew_ms += time_ms as i64 - self.heard_ms() as i64;
+    }
+
+    /// The wave time that is as long ago as its end is by the clocks.
+    fn by_clocks_ms(&self, now: Moment) -> u64 {
+        self.end_ms().saturating_add_signed(now.skew_ms()).min(now.time_ms)
     }
 
     pub fn number(&self) -> Option<Number> {
@@ -139,6 +153,7 @@ impl Meter {
     fn recount(&mut self, ms: u64, merge: Merge, now: Moment) -> bool {
         let near = |reach_ms: u64| self.place(ms.saturating_sub(reach_ms))..self.place(ms + reach_ms + 1);
         let (concerned, rivals, mut has_begun) = (near(self.longest_ms), near(2 * self.longest_ms), false);
+        let mut lost_ms = None;
         for place in concerned {
             let (entry, rivals) = (&self.entries.items()[place], &self.entries.items()[rivals.clone()]);
             let gives_way =
@@ -146,11 +161,25 @@ impl Meter {
             let counts = entry.due_ms != NEVER && entry.value.is_some() && !gives_way();
             if counts != entry.counts {
                 let entry = &mut self.entries.edit_from(place)[place];
+                lost_ms = lost_ms.max((!counts).then(|| entry.heard_ms()));
                 (entry.counts, entry.skew_ms) = (counts, now.skew_ms());
                 has_begun |= counts;
+                self.begun.extend(counts.then_some((entry.at, entry.length_ms)));
             }
         }
+        self.has_had_skew |= now.skew_ms() != 0;
+        lost_ms.filter(|_| self.has_had_skew).into_iter().for_each(|lost_ms| self.uncover(lost_ms, now));
         has_begun
+    }
+
+    fn readings_mut(&mut self) -> impl Iterator<Item = &mut Entry> {
+        self.entries.edit_from(0).iter_mut().filter(|it| it.counts && it.at.is_dated())
+    }
+
+    /// After a withdrawal, the readings that are left have their age by the clocks, unless that refreshes the meter.
+    fn uncover(&mut self, lost_ms: u64, now: Moment) {
+        let heard_ms = self.readings_mut().map(|it| it.heard_ms()).fold(lost_ms, u64::max);
+        self.readings_mut().for_each(|it| it.hear_at(it.by_clocks_ms(now).min(heard_ms)));
     }
 
     /// Whether it could change what a reading that has expired counts for.
@@ -208,6 +237,21 @@ impl Updates {
         let meter = self.meters.entry(key).or_default();
         self.touched.extend((!std::mem::replace(&mut meter.is_touched, true)).then_some(key));
         meter
+    }
+
+    /// The first reactor to ask for ages finds those by the clocks. A reading that is not due came before they were set back.
+    pub fn watch(&mut self, now: Moment) {
+        if std::mem::replace(&mut self.is_watched, true) {
+            return;
+        }
+        for meter in self.meters.values_mut().filter(|it| it.has_had_skew || now.skew_ms() != 0) {
+            for it in meter.readings_mut() {
+                let is_due = it.end_ms() <= now.date_ms + DUE_LEAD_MS;
+                it.hear_at(if is_due { it.by_clocks_ms(now) } else { it.end_ms().min(now.time_ms) });
+            }
+            meter.has_had_skew = true;
+            meter.entries.end_wave();
+        }
     }
 
     pub fn write_undated(&mut self, key: u64, value: Value, now: Moment) {
@@ -329,6 +373,7 @@ impl Updates {
             meter.dropped_ms = meter.dropped_ms.max(dropped_ms);
             self.kept_from_ms = self.kept_from_ms.max(meter.expired_ms.1).max(dropped_ms);
             meter.is_touched = false;
+            meter.begun = Vec::new();
             meter.entries.end_wave();
             meter.tracks.iter_mut().for_each(|track| track.amounts.end_wave());
         }
