@@ -52,16 +52,18 @@ impl Course {
         let is_on = if let Some(&Value::Bool(is_on)) = scene.shown_of(alarm, key) { Some(is_on) } else { None };
         self.turns.extend(is_on.map(|is_on| (scene.now, is_on)));
         self.turns.dedup_by_key(|turn| turn.1);
-        let counted = std::mem::take(&mut self.counting);
+        let (counted, mut fleeting) = (std::mem::take(&mut self.counting), BTreeSet::new());
         for &source in sources {
             let meters = scene.facts.written[source.index()].meters.iter();
             for (&own, meter) in meters.filter(|&(&own, _)| own == key || scene.graph.per(source).is_none()) {
                 let entries = meter.entries.items().iter().filter(|entry| entry.counts);
                 self.counting.extend(entries.map(|it| (scene.graph.name(source).into(), own, it.at, it.length_ms)));
+                fleeting.extend(meter.begun.iter().map(|&(at, ms)| (scene.graph.name(source).into(), own, at, ms)));
             }
         }
-        // A reading without an end matches any end.
-        let new = self.counting.difference(&counted).filter(|it| !counted.contains(&(it.0.clone(), it.1, it.2, 0)));
+        // One that is withdrawn in its own wave was an update too. A reading without an end matches any end.
+        let new = self.counting.difference(&counted).chain(&fleeting);
+        let new = new.filter(|it| it.3 == 0 || !counted.contains(&(it.0.clone(), it.1, it.2, 0)));
         self.acknowledgements.extend(new.map(|&(_, _, at, _)| (at, scene.now.wave)));
         let is_unseen = self.turns.iter().rfind(|turn| turn.1).is_some_and(|(rise, _)| {
             let mut later = self.acknowledgements.iter().filter(|&&(_, wave)| wave > rise.wave);
