@@ -10,6 +10,7 @@ use super::{KeyDelta, KeyMap, KeyedWave, News, Output, PartView, Reach, Run, Sha
 use crate::engine::Facts;
 use crate::graph::dates::Lapse;
 use crate::metering::prices::{Barred, add_bar, barring};
+use crate::source::expiry::DAY_MS;
 use crate::store::{Series, keeping_pages_open};
 use crate::time::BY_CLOCKS;
 use crate::{Fact, Graph, KeySpace, Part, RuleSet, Sender, SetAside, SignalId, Value, WaveTime};
@@ -104,6 +105,18 @@ impl KeyedSignal {
         }
     }
 
+    /// A price notes how far amounts have expired in the waves that touch its part.
+    fn follow_clocks(&mut self, time: WaveTime) {
+        for index in 0..self.space.parts {
+            if let (Role::Source(source), Some(HeldPart { body: Body::Source(part), .. })) =
+                (&self.role, self.parts[index as usize].as_deref())
+                && !part.has_followed_clocks(source, time)
+            {
+                self.touch(index);
+            }
+        }
+    }
+
     fn due(&self, time: WaveTime) -> Vec<u32> {
         let ranges = time.due().into_iter().filter(|due| !self.wakes.is_empty() && !due.is_empty());
         ranges.flat_map(|due| self.wakes.range((*due.start(), 0)..=(*due.end(), u32::MAX))).map(|it| it.1).collect()
@@ -126,8 +139,8 @@ impl KeyedSignal {
         else {
             unreachable!("only sources are written")
         };
-        let due_ms = part.due_ms();
-        write(part, Writing { source, wave, time, meters, news });
+        let (due_ms, expired_ms) = (part.due_ms(), part.expired_ms(source, time).unwrap_or(0));
+        write(part, Writing { source, wave, time, expired_ms, meters, news });
         if part.due_ms() != due_ms {
             due_ms.map(|due_ms| self.wakes.remove(&(BY_CLOCKS + due_ms, index)));
             self.wakes.extend(part.due_ms().map(|due_ms| (BY_CLOCKS + due_ms, index)));
@@ -271,8 +284,13 @@ impl KeyedCircuit {
 
     /// Opens a wave, and lets in the held readings whose time has come.
     pub fn begin(&mut self, wave: u64, time: WaveTime) {
+        let before_ms = self.time.clock_ms();
+        let is_same_day = (before_ms..(before_ms + 1).next_multiple_of(DAY_MS)).contains(&time.clock_ms());
         (self.next, self.wave, self.time) = (0, wave, time);
         for source in self.signals.iter_mut().take_while(|it| matches!(it.role, Role::Source(_))) {
+            if !is_same_day {
+                source.follow_clocks(time);
+            }
             source.due(time).into_iter().for_each(|index| source.write(index, wave, time, &[], SourcePart::release));
         }
     }

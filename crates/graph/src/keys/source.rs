@@ -69,7 +69,8 @@ pub(super) struct Writing<'a> {
     pub source: &'a SourceRules,
     pub wave: u64,
     pub time: WaveTime,
-    /// See [`Intake::meters`].
+    /// See [`Intake::expired_ms`] and [`Intake::meters`].
+    pub expired_ms: u64,
     pub meters: &'a [&'a Series],
     pub news: &'a mut News,
 }
@@ -80,6 +81,7 @@ impl Writing<'_> {
             rules: self.source.rules,
             wave: self.wave,
             clock_ms: self.time.clock_ms(),
+            expired_ms: self.expired_ms,
             meters: self.meters,
             changes: &mut self.news.changes,
         }
@@ -97,7 +99,7 @@ pub(crate) struct SourcePart {
     /// Of a `sum` source.
     int_sums: KeyMap<IntSum>,
     float_sums: KeyMap<FloatSum>,
-    /// Its facts from before this time have expired.
+    /// Its facts from before this time have expired. Of a price or a mapping, it is the amounts that have.
     first_ms: u64,
     /// Until it has had any, the newest reading of a key without intervals is one that counts.
     has_withdrawals: bool,
@@ -188,6 +190,17 @@ impl SourcePart {
     pub(super) fn due_ms(&self) -> Option<u64> {
         let is_outdated = self.must_note_horizon || self.must_drop_ends || !self.retuned.is_empty();
         if is_outdated { Some(0) } else { self.book.first_due_ms() }
+    }
+
+    /// Of a price or a mapping. Amounts stay expired when the clocks go back, but those that are dated from then on are new.
+    pub(super) fn expired_ms(&self, source: &SourceRules, time: WaveTime) -> Option<u64> {
+        (source.rules.expiry.is_some() && source.rule_set >= RuleSet::Five).then_some(())?;
+        let now_ms = self.book.expiry_ms(&source.rules, time.clock_ms()).unwrap_or(0);
+        Some(self.first_ms.min(time.clock_ms()).max(now_ms))
+    }
+
+    pub(super) fn has_followed_clocks(&self, source: &SourceRules, time: WaveTime) -> bool {
+        self.expired_ms(source, time).is_none_or(|expired_ms| expired_ms == self.first_ms)
     }
 
     pub(super) fn kept(&self, has_values: bool) -> Kept {
@@ -421,6 +434,7 @@ impl SourcePart {
         self.late_runs = FxHashMap::default();
         self.tracks.end_wave();
         self.book.expire(&source.rules, time);
+        self.first_ms = self.expired_ms(source, time).unwrap_or(self.first_ms);
         let first_ms = source.retain_ms.map_or(0, |retain_ms| expired_until_ms(time.clock_ms(), retain_ms));
         if first_ms > self.first_ms {
             self.first_ms = first_ms;

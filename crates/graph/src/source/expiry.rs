@@ -5,7 +5,7 @@ use super::logbook::{Intake, Logbook};
 use crate::RuleSet;
 use crate::store::Datum;
 
-pub(super) const DAY_MS: u64 = 86_400_000;
+pub(crate) const DAY_MS: u64 = 86_400_000;
 
 /// When the amounts of a key space expire.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +22,12 @@ pub(crate) struct Expiry {
 /// Amounts expire by whole days. Those from before this time may have.
 pub(crate) fn expired_until_ms(clock_ms: u64, retain_ms: u64) -> u64 {
     clock_ms.saturating_sub(retain_ms) / DAY_MS * DAY_MS
+}
+
+impl Intake<'_> {
+    fn expired_until_ms(&self, retain_ms: u64) -> u64 {
+        expired_until_ms(self.clock_ms, retain_ms).max(self.expired_ms)
+    }
 }
 
 impl Logbook {
@@ -43,7 +49,7 @@ impl Logbook {
     }
 
     /// What that should be now. `None` while none of its amounts can have expired.
-    fn expiry_ms(&self, rules: &Rules, clock_ms: u64) -> Option<u64> {
+    pub fn expiry_ms(&self, rules: &Rules, clock_ms: u64) -> Option<u64> {
         let Expiry { retain_ms, .. } = rules.expiry.filter(|_| rules.rule_set >= RuleSet::Five)?;
         let first_ms = self.unusual.as_ref()?.first_horizon_ms?;
         Some(expired_until_ms(clock_ms, retain_ms)).filter(|&until_ms| first_ms < until_ms)
@@ -68,7 +74,7 @@ impl Logbook {
 
     pub(super) fn could_change_expired(&mut self, reading: &Datum, intake: &Intake) -> bool {
         let Some(expiry) = intake.rules.expiry else { return false };
-        let (&Datum { key, time_ms, .. }, until_ms) = (reading, expired_until_ms(intake.clock_ms, expiry.retain_ms));
+        let (&Datum { key, time_ms, .. }, until_ms) = (reading, intake.expired_until_ms(expiry.retain_ms));
         let unseen = self.unseen_from_ms(key, expiry, intake).map(|from_ms| from_ms..until_ms);
         let series = &self.series;
         let before = || series.before(key, time_ms + 1).next().map(|it| it.value);
@@ -86,9 +92,9 @@ impl Logbook {
     fn unseen_from_ms(&mut self, key: u64, expiry: Expiry, intake: &Intake) -> Option<u64> {
         let (Expiry { retain_ms, is_by_key, has_unseen_amounts, .. }, series) = (expiry, &self.series);
         let unusual = self.unusual.as_mut().filter(|_| has_unseen_amounts)?;
-        let first_ms = unusual.first_horizon_ms.filter(|&it| it < expired_until_ms(intake.clock_ms, retain_ms))?;
+        let first_ms = unusual.first_horizon_ms.filter(|&it| it < intake.expired_until_ms(retain_ms))?;
         if is_by_key && series.dated.head(key).end_ms() == 0 && !series.has_undated_of(key) {
-            unusual.later_horizons.insert(key, intake.clock_ms.saturating_sub(retain_ms));
+            unusual.later_horizons.insert(key, intake.clock_ms.saturating_sub(retain_ms).max(intake.expired_ms));
         }
         Some(unusual.later_horizons.get(key).filter(|_| is_by_key).unwrap_or(first_ms))
     }

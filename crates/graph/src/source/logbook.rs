@@ -52,6 +52,8 @@ pub(crate) struct Intake<'a> {
     pub rules: Rules,
     pub wave: u64,
     pub clock_ms: u64,
+    /// Of a keyed price or mapping: amounts before this time have expired, whatever the clocks say now.
+    pub expired_ms: u64,
     /// Of a keyed price or mapping: the same part of the sources whose amounts it concerns.
     pub meters: &'a [&'a Series],
     pub changes: &'a mut Vec<Change<Value>>,

@@ -136,7 +136,14 @@ impl Sources {
         let (first, due_ms) = (changes.len(), book.first_due_ms());
         judge(
             book,
-            &mut Intake { rules: *rules, wave: self.wave, clock_ms: self.time.clock_ms(), meters: &[], changes },
+            &mut Intake {
+                rules: *rules,
+                wave: self.wave,
+                clock_ms: self.time.clock_ms(),
+                expired_ms: 0,
+                meters: &[],
+                changes,
+            },
         );
         self.crowded.extend(book.has_crowds().then_some(slot));
         if due_ms != book.first_due_ms() {

@@ -86,3 +86,33 @@ fn no_price_is_let_in_for_amounts_that_fast_clocks_have_expired() {
     let later = mended.then(ahead_ms + 2, THEN + 2 * DAY + 1);
     assert_eq!(rig.write("spot", 0, 5, Some(THEN + 2 * DAY)).wave(later).json("by_spot")["0"], 11);
 }
+
+#[test]
+fn nor_is_a_keyed_price_of_a_group() {
+    // The clocks are ahead by less than the five days that readings are kept, or by more.
+    for (lead_days, late_price) in [(3, 5), (20, 3)] {
+        let space = json!({"expected": 10, "retain_days": 5});
+        let spec = json!({
+            "keys": {"meter": space, "group": space},
+            "sources": [{"name": "use", "per": "meter"}, {"name": "group_of", "per": "meter", "initial": 0},
+                {"name": "rate", "per": "group"}],
+            "reactors": [per("meter", reactor("all", "register", &["use"], Json::Null)),
+                per("group", reactor("groups", "group_sum", &["group_of", "all"], Json::Null)),
+                per("group", reactor("bill", "bill", &["rate", "groups"], Json::Null))],
+        });
+        let mut rig = KeyedRig::of(Graph::new(&serde_json::from_value(spec).unwrap(), &Kinds::standard()).unwrap());
+        let (now_ms, ahead_ms) = (THEN + 4 * DAY, THEN + (4 + lead_days) * DAY);
+        rig.write("rate", 0, 3, Some(THEN)).series("use", 7, THEN, HOUR, &[0, 2]).wave(THEN + DAY);
+        rig.series("use", 7, now_ms - HOUR, HOUR / 2, &[2, 12]).wave(now_ms);
+        rig.write("use", 7, 12, Some(ahead_ms)).wave(ahead_ms);
+        let mut time = wavefront_graph::WaveTime::from(ahead_ms).then(ahead_ms + 1, now_ms);
+        rig.wave(time);
+        // Only those that could change expired amounts are set aside, and never a live one or the first of a new key.
+        for (key, rate, at_ms) in [(0, 4, THEN), (0, 5, now_ms - HOUR), (0, 6, now_ms), (1, 9, 0)] {
+            time = time.then(time.time_ms + 1000, time.clock_ms() + 2000);
+            rig.write("rate", key, rate, Some(at_ms)).wave(time);
+        }
+        assert_eq!(rig.json("bill")["0"], 2 * 3 + 10 * late_price);
+        assert_eq!(rig.json("rate"), json!({"0": 6, "1": 9}));
+    }
+}
