@@ -3,10 +3,12 @@ and explanations "agree with what happened".
 
 PROGRAM is checks/program. A keyed reactor gives -5 on all three of its runners, and would give 5 on n0, which is none of
 them. A sink that was away since before the last edit resumes on n0, and gets 5. With --read or --explain, n0 is asked
-about that wave in those ways. --control asks another node, which must give -5."""
+about that wave in those ways. --control asks another node, which must give -5.
+n0 may answer `history_gone`, except with --served, which reads too: other nodes could serve that wave."""
 
 # Also: --read
 # Also: --explain
+# Also: --served
 
 from lib import *
 
@@ -32,7 +34,7 @@ async def main() -> int:
                 break
         else:
             raise RuntimeError("n0 runs every key")
-        if "--read" in sys.argv:
+        if "--read" in sys.argv or "--served" in sys.argv:
             code, body = await asked.ask(f"/v1/read?signals=odd&keys={key}&wave={wave}", timeout=20)
             got = body["values"]["odd"]["keys"][str(key)] if code == 200 else code
         elif "--explain" in sys.argv:
@@ -43,7 +45,7 @@ async def main() -> int:
             await again.reach(wave)
             got = again.refusal or dict(again.values("odd"))[wave]["changed"][str(key)]
         print(f"the live sink got -5 in wave {wave}, and {asked} now gives {got}")
-        return int(got != -5 and (is_control or got != 410))
+        return int(got != -5 and (is_control or "--served" in sys.argv or got != 410))
 
 
 run(main)
