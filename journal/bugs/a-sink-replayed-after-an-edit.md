@@ -17,4 +17,5 @@ The frames outlast an election, if their own leader made the edit and no wave be
 
 **What is left.**
 - A replay of a user's kind fetches the states of each checkpoint only when it gets there, which costs two or three round trips each. Where checkpoints follow each other closely, a sink catches up slowly (seed 540001015 on `fc95c5ee`).
-- After its first frame, a replay shows no sign of life while it waits. The simulator's sink then starts again. The real clients also keep the silent stream.
+- After its first frame, a replay shows no sign of life while it waits. The simulator's sink then starts again (seeds 540004363 and 540004683 on `fc95c5ee`).
+  The Rust and Python clients also keep the silent stream, so they should lose less. No fix was built.
