@@ -57,11 +57,11 @@ Seeds 530000000 to 530020000 ran on `deecd9f0`. **28 missed a limit on time, and
 
 | seeds | failure | now |
 |---|---|---|
-| 01454, 02015, 04887, 08639, 10363, 10700, 12510, 15295, 19419 | An edit is not in force. In those that were read, it was refused after fast clocks | open |
+| 01454, 02015, 04887, 08639, 10363, 10700, 12510, 15295, 19419 | An edit is not in force. In those that were read, it was refused after fast clocks | [fixed](bugs/edits-were-refused-for-hours.md), but for 02015, 04887 and 12510 |
 | 00991, 02337, 07869, 09426, 09711, 10473 | A wave has a graph that the check does not know. The simulator had judged an unfit edit by the wrong time | the check is mended |
 | 01227, 04710, 04727, 11309, 15832 | A keyed bill is unknown, after a first price or fast clocks | fixed |
 | 07788, 07830, 10654, 17461 | A node does not become whole | fixed |
 | 00512 | A group's explanation lacks a key without a mapping | fixed |
-| 01275 | A latch differs. The oracle misses an acknowledgement that is withdrawn in its own wave | open |
-| 09962 | A `stale_keys` differs. The oracle lacks a rule for withdrawals | open |
+| 01275 | A latch differs. The oracle misses an acknowledgement that is withdrawn in its own wave | the oracle is mended |
+| 09962 | A `stale_keys` differs. The oracle lacks a rule for withdrawals | the oracle is mended |
 | 13168, 13585 | An invoice has an overflow | open, not traced |

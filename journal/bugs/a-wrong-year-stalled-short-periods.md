@@ -11,9 +11,9 @@
 **Cost.** Those periods are up to a minute late. Keyed sources need none of this, since they refuse readings older than `retain_days`.
 
 **Later.** A series worked out the statements of all periods, and then dropped those outside its times. It now looks only at its own.
-A back-dated edit took a long span out of a `close` at once. From version 5 on that goes a month at a time too.
+A back-dated rewiring of a `close` took a long span out of it at once. From version 5 on that goes a month at a time too, as a weight upstream always did.
 
 **Still open.** A back-dated change of the periods themselves, or of an invoice's lines, works through all periods in its wave. What is left of a span would have to keep its former calendar
 across further edits, and an invoice its former pages. That was not built.
 
-**Tests.** `a_rise_of_many_years_is_booked_over_many_waves` and the four after it in `work`, of which the last is expected to fail.
+**Tests.** `a_rise_of_many_years_is_booked_over_many_waves` and the five after it in `work`, of which the last is expected to fail.

@@ -206,10 +206,22 @@ fn a_back_dated_weight_reaches_the_periods_of_many_years_over_many_waves() {
     check_after_a_wrong_year("close", |rig| retune_for_all_times(rig, "net", json!({"weights": [2]})));
 }
 
+/// A `close` takes back by itself what its former input gave.
+fn rewire_for_all_times(rig: &mut KeyedRig) {
+    let sevenfold = reactor("sevenfold", "linear", &["used"], json!({"weights": [7]}));
+    let edit = json!({"reactors": [sevenfold], "rewire": [{"name": "it", "remove": ["net"], "add": ["sevenfold"]}]});
+    rig.edit(edit, Some(0), NOW + 60_000).unwrap().wave(NOW + 60_000);
+}
+
 #[test]
-fn a_back_dated_weight_states_each_of_those_periods_once_and_whole() {
+fn a_back_dated_input_reaches_the_periods_of_many_years_over_many_waves() {
+    check_after_a_wrong_year("close", rewire_for_all_times);
+}
+
+#[test]
+fn a_back_dated_weight_or_input_states_each_of_those_periods_once_and_whole() {
     // Early on, most of the rise is yet to be booked. Another calendar books the rest at once.
-    for (waves, period) in itertools::iproduct!([3, 200], ["hour", "day"]) {
+    for (waves, period, is_rewired) in itertools::iproduct!([3, 200], ["hour", "day"], [false, true]) {
         let signals = [
             source("dial", "last"),
             reactor("used", "register", &["dial"], json!({})),
@@ -219,7 +231,10 @@ fn a_back_dated_weight_states_each_of_those_periods_once_and_whole() {
         let (mut rig, start_ms) = (rig(&signals, (None, RuleSet::NEWEST)), NOW / DAY * DAY - 6 * 366 * DAY);
         rig.series("dial", 7, start_ms, 6 * 366 * DAY, &[0, 30]);
         (0..waves).for_each(|nth| _ = rig.wave(NOW + nth * 200));
-        retune_for_all_times(&mut rig, "net", json!({"weights": [7]}));
+        match is_rewired {
+            true => rewire_for_all_times(&mut rig),
+            false => retune_for_all_times(&mut rig, "net", json!({"weights": [7]})),
+        }
         let (mut stated, mut time_ms) = (Vec::new(), NOW + 60_000);
         for nth in 0..300 {
             time_ms += 200;
