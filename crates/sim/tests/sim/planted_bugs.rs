@@ -44,7 +44,10 @@ fn each_is_found_within_a_thousand_seeds() {
 /// Writes stop before most disks are full, so drawn seeds seldom press one hard enough.
 #[test]
 fn so_is_the_deletion_of_owed_history_on_a_disk_that_fills() {
-    find([Bug::OwedHistoryDeleted], 0..100, Some(scenario("regressions/unreadable-bytes-fill-a-disk.toml")));
+    let mut pressed = scenario("regressions/unreadable-bytes-fill-a-disk.toml");
+    // With its own load and sinks, a hundred seeds may never fill a disk while history is owed.
+    (pressed.clients.named, pressed.clients.commit_s, pressed.traffic.updates_per_s) = (3, 25.0, 600.0);
+    find([Bug::OwedHistoryDeleted], 0..100, Some(pressed));
 }
 
 /// It takes two copies that err in the same way, which no seed draws.
