@@ -38,6 +38,13 @@ pub(crate) fn doubt_in(times: &Range<u64>) -> Piece {
     Piece::span(times.start, times.end, (times.end - times.start) as i64)
 }
 
+/// For a cost that a reader cannot be told, as its price is barred. When the bar ends, the bill takes that cost and a
+/// [doubt](doubt_in) of its own back from readers that had neither, which must not cancel this one.
+pub(super) fn lasting_doubt_in(times: &Range<u64>) -> Piece {
+    const WEIGHT: i64 = 1009;
+    Piece::span(times.start, times.end, WEIGHT.saturating_mul((times.end - times.start) as i64))
+}
+
 /// Doubts that stay, for the times in which amounts that were needed are lost.
 pub(crate) fn doubts_of(lost: &Lost, wave: KeyedWave) -> impl Iterator<Item = Piece> {
     // Only what is over can be lost.

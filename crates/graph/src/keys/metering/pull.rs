@@ -1,6 +1,7 @@
 //! Works out one key's amounts of any running total from the facts.
 
 use super::costs::Costs;
+use super::doubts::lasting_doubt_in;
 use super::grain::common;
 use super::wiring::{Lead, Wiring};
 use super::{Bounds, Teller};
@@ -153,11 +154,9 @@ impl Puller {
         charging.charge(&amounts, Version::Present);
         let priceless = charging.unpriced.priceless.iter().chain(&charging.unpriced.holding.after);
         priceless.for_each(|it| widen(&mut lost.dated, Some(it.wired_times()), &ALWAYS));
-        // The bill will take back its own doubt about held amounts, and a cost that this reader never got.
-        // So the doubt that stays must not be equal to that one.
-        let is_told_twice = part.wave.graph().rule_set() >= RuleSet::Five;
-        for held in charging.unpriced.holding.after.iter().filter(|_| is_told_twice) {
-            widen(&mut lost.undated, Some(held.wired_times()), &ALWAYS);
+        let doubts_held = part.wave.graph().rule_set() >= RuleSet::Five;
+        for held in charging.unpriced.holding.after.iter().filter(|_| doubts_held) {
+            charging.teller.doubt(&lasting_doubt_in(&held.wired_times()));
         }
         charging.teller.finish();
         lost

@@ -77,15 +77,8 @@ impl Shown {
             let old = std::mem::replace(&mut self.values, all().map(|(key, value)| (key, value.clone())).collect());
             let keys = BTreeSet::from_iter(old.keys().chain(self.values.keys()).copied());
             self.new_keys.extend(keys.iter().filter(|key| !old.contains_key(key)));
-            // As for a plain signal, an edit that makes a float of an int does not change it.
-            let differs = |key: &u64| match (old.get(key), self.values.get(key)) {
-                (Some(&Value::Int(int)), Some(&Value::Float(float))) => int as f64 != float,
-                (old, new) => old != new,
-            };
-            let changed = Vec::from_iter(keys.into_iter().filter(differs).map(|key| (key, self.values.get(&key))));
-            if !changed.is_empty() {
-                self.last_change = Some(Value::Keys(KeyDelta::changed(changed)));
-            }
+            let changed = keys.into_iter().filter(|key| old.get(key) != self.values.get(key));
+            self.last_change = Some(Value::Keys(KeyDelta::changed(changed.map(|key| (key, self.values.get(&key))))));
         }
         self.last_change.clone().unwrap_or_else(|| Value::Keys(KeyDelta::none()))
     }
