@@ -93,7 +93,11 @@ impl Oracle {
         let stays = |name: &str| new.find(name).is_some_and(|id| new.predecessor(id, &old).is_some());
         self.invoices.retain(stays);
         self.latches.retain(stays);
-        let shown = |id| new.predecessor(id, &old).and_then(|was| self.state.shown.get(was.index()).cloned());
+        let shown = |id| {
+            let was = new.predecessor(id, &old)?;
+            let shown = self.state.shown.get(was.index())?.clone();
+            Some(if new.widens(id, &old, was) { shown.widened() } else { shown })
+        };
         self.state.shown = new.ids().map(|id| shown(id).unwrap_or_default()).collect();
         (self.state.graph, self.state.doubts, self.state.error_count) = (new.clone(), doubts, 0);
         self.state.hear(witness);

@@ -83,6 +83,16 @@ impl Shown {
         self.last_change.clone().unwrap_or_else(|| Value::Keys(KeyDelta::none()))
     }
 
+    /// As for a plain signal, an edit that makes floats of its ints does not change them.
+    pub fn widened(mut self) -> Self {
+        for value in self.values.values_mut() {
+            if let Value::Int(int) = *value {
+                *value = Value::Float(int as f64);
+            }
+        }
+        self
+    }
+
     pub fn snapshot(&self, keys: Option<&[u64]>) -> Value {
         let wanted = self.values.iter().filter(|(key, _)| keys.is_none_or(|keys| keys.contains(key)));
         Value::Keys(KeyDelta::whole(wanted.map(|(&key, value)| (key, value))))
