@@ -222,7 +222,11 @@ impl Route {
             let moment = |json: &Json| Moment::parse(&unquoted(json), self.time_zone.as_ref(), is_end);
             field.as_ref().map(|field| scope.parse(field, moment)).transpose()
         };
-        let (time, until) = (parse(&self.time, false)?, parse(&self.until, true)?);
+        let time = parse(&self.time, false)?;
+        // An interval from before the repeated hour ends when the clocks show its end, if they ever do.
+        let is_short = self.interval_ms.is_some_and(|ms| ms.get() <= 3_600_000);
+        let by_old_clock = time.map_or(is_short, |time| time.first_ms != time.last_ms);
+        let until = parse(&self.until, by_old_clock).or_else(|_| parse(&self.until, true))?;
         let start = match (time, until.zip(self.interval_ms)) {
             (Some(time), _) => time,
             (None, Some((until, interval_ms))) => until.earlier_by(interval_ms.get())?,

@@ -18,6 +18,13 @@ fn times_behind_midnight_are_not_dated_a_day_early() {
             }
         }
     }
+    let gas_day =
+        |hours: &mut dyn Iterator<Item = u8>| String::from_iter(hours.map(|it| format!("2027-01-05,{},1\n", it % 24)));
+    for rows in [gas_day(&mut (6..30).rev()), gas_day(&mut (6..30).filter(|&hour| hour != 9))] {
+        is_refused(&format!("date,hour,value\n{rows}"), flags, "go on past midnight");
+    }
+    let day = String::from_iter((0..24).map(|hour| format!("2027-01-05,{hour:02}:00,1\n")));
+    assert_eq!(understood(&format!("date,time,value\n{day}{day}"), flags).unwrap()[24], "24 superseded");
     let newest_first = "date,23:00,22:00,21:00,20:00,19:00\n2027-01-05,1,1,1,1,1";
     assert_eq!(understood(newest_first, flags).unwrap().len(), 5);
 }
@@ -34,10 +41,17 @@ fn a_clock_that_has_lost_its_zeros_is_no_hour() {
 fn an_end_without_its_half_of_the_day_is_not_put_off_to_the_next() {
     let file = |start, end| format!("source,date,start,end,value\nlive,2027-01-05,{start},{end},1");
     is_refused(&file("1:00 PM", "1:30"), UTC, "needs AM or PM");
+    is_refused(&file("1:00PM", "1:30"), UTC, "needs AM or PM");
     is_refused(&file("06:00", "06:00"), UTC, "the same moment or a day later");
     for (start, end) in [("1:00 PM", "1:30 PM"), ("11:30 PM", "12:00 AM"), ("1:00 AM", "1:30")] {
         assert_eq!(lengths(&file(start, end), UTC), [30]);
     }
+}
+
+#[test]
+fn an_interval_over_the_repeated_hour_has_both() {
+    let file = "source,date,start,end,value\nlive,2026-10-25,00:00,03:00,1\nlive,2026-03-29,01:00,02:00,1";
+    assert_eq!(lengths(file, "--time-zone Europe/Oslo"), [60, 240]);
 }
 
 #[test]
@@ -51,6 +65,8 @@ fn only_hides_no_header_and_no_row_without_a_meter() {
         is_refused(&format!("{first}{second}"), flags, "the header of another file");
     }
     is_refused(&format!("{first}1,1799193600,1\n,1799197200,1"), flags, "the meter is empty");
+    let with_gap = "meter,time,tariff,value\n1,1799190000,Day,5\n2,1799190000,Day,\n3,1799190000,Day,n/a";
+    means(with_gap, "--source dial --only 1 --ignore tariff", &["dial 1 5 2027-01-05 23:00", "2 unwanted"]);
 }
 
 #[test]
@@ -110,6 +126,8 @@ fn one_device_does_not_replace_the_values_of_another() {
     };
     let flags = "--source live --key N/E1=0 --unit Wh";
     is_refused(&file("NEW", "A"), flags, "two serial numbers");
+    let revised = file("NEW", "A").replace("\n900", "\n300,20270105,3,4,A,,,20270108000000,\n900");
+    means(&revised, flags, &["live 0 3 2027-01-04 14:00", "live 0 4 2027-01-05 02:00", "4 superseded"]);
     means(&file("NEW", "N"), flags, &["live 0 1 2027-01-04 14:00", "live 0 1 2027-01-05 02:00", "2 gaps"]);
     means(&file("OLD", "A"), flags, &["live 0 0 2027-01-04 14:00", "live 0 1 2027-01-05 02:00", "2 superseded"]);
 }

@@ -243,7 +243,9 @@ impl Header {
     pub fn is_another_header(&self, row: &Row, options: &Options) -> bool {
         let names_a_role = |cell| matches!(Column::named(cell, row, options), Column::Of(_));
         let is_word = |(column, cell): (&Column, &str)| column.is_time() && cell.contains(char::is_alphabetic);
-        let mut words = row.cells().flat_map(|cell| cell.split(SEPARATORS.map(char::from)));
+        let mut words = (self.columns.iter().zip(row.cells()))
+            .filter(|(column, _)| **column != Column::Ignored)
+            .flat_map(|(_, cell)| cell.split(SEPARATORS.map(char::from)));
         words.any(names_a_role) || self.columns.iter().zip(row.cells()).any(is_word) && !self.has_time_in(row)
     }
 

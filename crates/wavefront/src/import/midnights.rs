@@ -1,11 +1,14 @@
 //! Notices a day whose times go on past midnight under the same date, as those of a gas day do.
 
-use anyhow::{Result, ensure};
+use super::problems::Problems;
 
-const DAY_MS: u64 = 86_400_000;
-/// So many even steps are no accident of a file's order.
-const STEPS_MIN: u32 = 3;
-const STEP_MS_MAX: u64 = DAY_MS / 4;
+const DAY_MS: i64 = 86_400_000;
+/// So many steps in one direction are no accident of a file's order. Fewer will do if they are equal.
+const STEPS_MIN: usize = 8;
+const EVEN_STEPS_MIN: usize = 3;
+const STEP_MS_MAX: i64 = DAY_MS / 4;
+const PROBLEM: &str = "the times go on past midnight under one date, so some are of another day: \
+                       write the midnight that ends a day as 24:00, or give each time its own date";
 
 /// Follows the times of a file's first meter.
 #[derive(Default)]
@@ -13,32 +16,46 @@ pub struct Days {
     meter: Option<(String, String)>,
     date: String,
     last_ms: u64,
-    /// By the clock, so across midnight too. `None` once the steps of this date have differed.
-    step_ms: Option<u64>,
-    steps: u32,
-    has_passed_midnight: bool,
+    walk: Walk,
+}
+
+/// The steps of one date's times, each the short way round the clock.
+#[derive(Default)]
+struct Walk {
+    steps: usize,
+    first_ms: i64,
+    length_ms: i64,
+    is_uneven: bool,
+    is_erratic: bool,
+    /// The line in which it passed midnight.
+    midnight: Option<u64>,
 }
 
 impl Days {
-    pub fn check(&mut self, (name, key): (&str, &str), date: &str, at_ms: u64) -> Result<()> {
+    pub fn follow(&mut self, (name, key): (&str, &str), date: &str, at_ms: u64, line: u64, problems: &mut Problems) {
         let followed = self.meter.get_or_insert_with(|| (name.into(), key.into()));
         if followed.0 != name || followed.1 != key || at_ms == self.last_ms {
-            return Ok(());
+            return;
         }
-        let last_ms = std::mem::replace(&mut self.last_ms, at_ms);
+        let jump_ms = at_ms as i64 - std::mem::replace(&mut self.last_ms, at_ms) as i64;
         if self.date != date {
-            (self.date, self.steps, self.has_passed_midnight) = (date.into(), 0, false);
-            return Ok(());
+            self.end_date(problems);
+            return date.clone_into(&mut self.date);
         }
-        let step_ms = (at_ms + DAY_MS).wrapping_sub(last_ms) % DAY_MS;
-        self.step_ms = Some(step_ms).filter(|&it| it <= STEP_MS_MAX && (self.steps == 0 || self.step_ms == Some(it)));
-        self.steps += 1;
-        self.has_passed_midnight |= at_ms < last_ms;
-        ensure!(
-            !self.has_passed_midnight || self.steps < STEPS_MIN || self.step_ms.take().is_none(),
-            "the times go on past midnight under one date, so some are of another day: \
-             write the midnight that ends a day as 24:00, or give each time its own date"
-        );
-        Ok(())
+        let (walk, step_ms) = (&mut self.walk, (jump_ms + DAY_MS / 2).rem_euclid(DAY_MS) - DAY_MS / 2);
+        walk.first_ms = if walk.steps == 0 { step_ms } else { walk.first_ms };
+        walk.is_uneven |= step_ms != walk.first_ms;
+        walk.is_erratic |= step_ms.abs() > STEP_MS_MAX || step_ms.signum() != walk.first_ms.signum();
+        (walk.steps, walk.length_ms) = (walk.steps + 1, walk.length_ms + step_ms.abs());
+        walk.midnight = walk.midnight.or((step_ms != jump_ms).then_some(line));
+    }
+
+    /// A walk of over a day gives the same day again.
+    pub fn end_date(&mut self, problems: &mut Problems) {
+        let walk = std::mem::take(&mut self.walk);
+        let is_steady = !walk.is_erratic && walk.steps >= if walk.is_uneven { STEPS_MIN } else { EVEN_STEPS_MIN };
+        if let Some(line) = walk.midnight.filter(|_| is_steady && walk.length_ms <= DAY_MS) {
+            problems.add(line, PROBLEM);
+        }
     }
 }

@@ -8,6 +8,7 @@ use super::gaps::{Stretch, Stretches};
 use super::input::{Head, Row, STRAY_QUOTE};
 use super::meters::{Meter, Meters};
 use super::numbers::{Decimal, Numbers};
+use super::problems::Problems;
 use super::sort::Sorter;
 use super::spans::End;
 use super::times::{Stamp, reading_ms};
@@ -20,12 +21,13 @@ use jiff::{SignedDuration, Timestamp};
 use std::iter::Peekable;
 use wavefront_graph::Merge;
 use xxhash_rust::xxh3::xxh3_64;
+use zerocopy::IntoBytes;
 
 /// The market's clock has no summer time.
 const MARKET_TIME: Offset = tz::offset(10);
 const DAY_MINUTES: usize = 24 * 60;
-/// A record is compared with the first so many of its day, and with the one before it.
-const RIVALS_MAX: usize = 8;
+/// A run of values is compared with the first so many of its day, and with the one before it.
+const RIVALS_MAX: usize = 64;
 
 /// The separator, if this is such a file. Some distributors leave out the 100 record.
 pub fn separator(heads: &[Head]) -> Option<u8> {
@@ -65,35 +67,40 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head], separator: 
     let first_line = input.read(separator, reader.progress, |rows| file.read_records(rows, &mut draft))??;
     titles::check(heads, reader.signals, |line| line < first_line)?;
     file.stretches.withdraw_gaps(&mut draft)?;
-    let mut rivals: Vec<Day> = Vec::new();
-    file.days.finish()?.scan(|day| {
-        rivals.retain(|rival| rival[..4] == day[..4]);
-        rivals.iter().find_map(|rival| conflict(rival, day)).into_iter().for_each(|it| draft.problems.add(day[4], it));
-        rivals.truncate(RIVALS_MAX);
-        rivals.push(*day);
-    })?;
+    check_days(file.days, &mut draft.problems)?;
     Ok((meters, draft))
 }
 
 /// A record's source, key, midnight, rank, line and length of intervals. Then its revision, its device's serial number,
-/// a hash of its values, and the intervals from its first value to behind its last.
+/// and of one run of its values their hash, and the intervals from the first to behind the last.
 type Day = [u64; 11];
 
-/// Of two records for one day, of which neither outranks the other.
-fn conflict(one: &Day, other: &Day) -> Option<&'static str> {
-    let [.., minutes, revision, serial, values, from, to] = *one;
-    let [.., other_minutes, other_revision, other_serial, other_values, other_from, other_to] = *other;
-    let is_exchange = revision == other_revision && serial != other_serial && values != other_values;
-    if minutes != other_minutes {
-        Some("this day stands twice with intervals of different lengths, and neither replaces the other: remove one")
-    } else if is_exchange && from.max(other_from) < to.min(other_to) {
-        Some(
-            "two serial numbers have values for the same intervals of this day, and one would replace the other's: \
-             give the quality N to the intervals in which a device was not in use",
-        )
-    } else {
-        None
-    }
+/// Refuses two records for one day of which neither replaces the other.
+fn check_days(days: Sorter<Day>, problems: &mut Problems) -> Result<()> {
+    const LENGTHS: &str =
+        "this day stands twice with intervals of different lengths, and neither replaces the other: remove one";
+    const DEVICES: &str = "two serial numbers have values for the same intervals of this day, and one would replace \
+                           the other's: give the quality N to the intervals in which a device was not in use";
+    let (mut rivals, mut clash) = (Vec::<Day>::new(), None);
+    days.finish()?.scan(|day @ &[_, _, _, _, line, minutes, revision, serial, values, from, to]| {
+        if let Some(last) = rivals.last().filter(|last| last[..4] != day[..4]) {
+            // A later revision of the day settles it.
+            clash.take().filter(|_| last[..3] != day[..3]).into_iter().for_each(|line| problems.add(line, DEVICES));
+            rivals.clear();
+        }
+        if rivals.first().is_some_and(|first| first[5] != minutes) && rivals.last().is_some_and(|it| it[4] != line) {
+            problems.add(line, LENGTHS);
+        }
+        let clashes = |&[.., other_revision, other_serial, other_values, other_from, other_to]: &Day| {
+            let is_exchange = revision == other_revision && serial != other_serial && values != other_values;
+            is_exchange && from.max(other_from) < to.min(other_to)
+        };
+        clash = clash.or(rivals.iter().any(clashes).then_some(line));
+        rivals.truncate(RIVALS_MAX);
+        rivals.push(*day);
+    })?;
+    clash.into_iter().for_each(|line| problems.add(line, DEVICES));
+    Ok(())
 }
 
 #[derive(Clone, Copy)]
@@ -228,23 +235,16 @@ impl Nem12<'_, '_> {
         )?;
         // Without their ends, intervals of different lengths never replace each other.
         let rank = if self.options.no_spans || meter.source.merge == Some(Merge::Sum) { 0 } else { revision };
+        let (midnight_ms, mut to) = (reading_ms(midnight)?, 0);
         let replaces = |quality: &Quality| *quality != Quality::Gap && meter.source.merge != Some(Merge::Sum);
-        let from = qualities.iter().position(replaces).unwrap_or(0) as u64;
-        let to = qualities.iter().rposition(replaces).map_or(0, |last| last + 1) as u64;
-        let (midnight_ms, values) = (reading_ms(midnight)?, xxh3_64(cells[..count].join(",").as_bytes()));
-        self.days.push([
-            source,
-            key,
-            midnight_ms,
-            rank,
-            record.line,
-            minutes as u64,
-            revision,
-            serial,
-            values,
-            from,
-            to,
-        ]);
+        for run in qualities.chunk_by(|one, next| replaces(one) == replaces(next)) {
+            to += run.len();
+            let from = if replaces(&run[0]) { to - run.len() } else { to };
+            let numbers = cells[from..to].iter().map(|cell| cell.replace(',', ".").parse().map_or(0, f64::to_bits));
+            let values = xxh3_64(Vec::from_iter(numbers).as_bytes());
+            let [line, minutes, from, to] = [record.line, minutes as u64, from as u64, to as u64];
+            self.days.push([source, key, midnight_ms, rank, line, minutes, revision, serial, values, from, to]);
+        }
         if withdraws_gaps {
             let interval_ms = minutes as u64 * 60_000;
             let (part, line) = (self.part, record.line);

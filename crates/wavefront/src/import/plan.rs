@@ -112,9 +112,9 @@ impl<'a> Planner<'a> {
         if let Some(source) = lost {
             bail!(
                 "an edit has replaced the source {source:?} since rows were imported into it as {name:?}, \
-                 so nothing was imported now.\n\
-                 To give it those rows again, use another --name, with --only if other sources still have theirs.\n\
-                 To go on without them, give the file's last old line as --imported-through LINE."
+                 unless the last run was of 0.4.0, which did not record that. So nothing was imported now.\n\
+                 If it still has those rows, or needs none, give the file's last old line as --imported-through LINE.\n\
+                 If it has lost them, use another --name, with --only if other sources still have theirs."
             );
         }
         record.born_by = record.born_by.max(newest);

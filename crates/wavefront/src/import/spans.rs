@@ -1,6 +1,6 @@
 //! The ends of intervals. What an end does not say itself, its date or its zone, it takes from its start.
 
-use super::times::{self, Spelled, Stamp, Times, reading_ms};
+use super::times::{self, Clock, Spelled, Stamp, Times, reading_ms};
 use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 
@@ -42,8 +42,11 @@ impl End {
     }
 
     fn spelled(times: &mut Times, stamp: Stamp, start: &str, text: &str) -> Result<Self> {
-        let has_half_day =
-            |text: &str| ["am", "pm"].iter().any(|it| text.to_lowercase().split(' ').any(|word| word == *it));
+        let has_half_day = |text: &str| {
+            ["am", "pm"]
+                .iter()
+                .any(|it| text.to_lowercase().split(' ').any(|word| word.rsplit(char::is_numeric).next() == Some(*it)))
+        };
         let lacks_half_day = has_half_day(start) && !has_half_day(text);
         let start = times.spelled(start).ok();
         let has_no_date = text.bytes().take(3).any(|byte| byte == b':');
@@ -56,7 +59,10 @@ impl End {
         lender.inspect(|start| (time.offset, time.zone_name) = (start.offset, start.zone_name));
         let is_fixed = |start: Spelled| start.offset.is_some() || start.zone_name.is_some_and(|it| !it.contains('/'));
         let end = |time| -> Result<_> {
-            Ok(Self { is_offset_borrowed: lender.is_some_and(is_fixed), ..Self::at(times.moments(time, true)?.0)? })
+            // An interval from before the repeated hour ends when the clocks show its end, if they ever do.
+            let by_old_clock = stamp.is_in_doubt() || times.moments(time, false)?.1 == Clock::Skipped;
+            let moments = times.moments(time, by_old_clock)?.0;
+            Ok(Self { is_offset_borrowed: lender.is_some_and(is_fixed), ..Self::at(moments)? })
         };
         match end(time)? {
             same_day if has_no_date && same_day.later == stamp.earlier && !same_day.is_offset_borrowed => {

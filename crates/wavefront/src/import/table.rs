@@ -21,7 +21,7 @@ type Spelling = (Option<Decimal>, Shown);
 pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(Meters<'a>, Draft<'a>)> {
     let (input, options) = (reader.input, reader.options);
     let (header, stored) = (&Header::find(heads, options)?, input.columns());
-    check_types(header, stored)?;
+    check_types(header, stored, options)?;
     let mut spelling = (options.decimal, Shown { order: options.date_order, dash: None });
     // Most files settle their spelling in the first rows, or have none to settle. So they are read about once.
     loop {
@@ -47,6 +47,7 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
         let shown = input.read(header.separator, reader.progress, |rows| table.read_rows(rows, &mut draft))?;
         if std::mem::replace(&mut spelling, shown) == shown {
             titles::check(heads, reader.signals, |line| table.titles.iter().any(|title| title.line == line))?;
+            table.days.end_date(&mut draft.problems);
             table.stamps.check_hours()?;
             // A row's own problem has the better advice.
             table.stamps.check_offsets().or_else(|doubt| draft.problems.check().and(Err(doubt)))?;
@@ -57,13 +58,24 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
     }
 }
 
-fn check_types(header: &Header, stored: &[Stored]) -> Result<()> {
+fn check_types(header: &Header, stored: &[Stored], options: &Options) -> Result<()> {
+    let [start, end] = [Role::Time, Role::End].map(|role| stored.get(header.place(role)?));
+    let has_two_zones = start == Some(&Stored::Zoned(false)) && options.time_zone.is_some() && !options.no_spans;
+    ensure!(
+        !has_two_zones || matches!(end, None | Some(Stored::Zoned(_))),
+        "the ends could be in the zone of their starts or in that of --time-zone: \
+         leave that flag out for the first, or save them with their zone"
+    );
     for (place, stored) in stored.iter().enumerate().filter(|&(place, _)| !header.is_ignored(place)) {
         let name = header.row.cell(place);
         match stored {
             Stored::Float if header.place(Role::Key) == Some(place) => {
                 bail!("the column {} has floats, which round long keys: save it as ints or text", excerpt(name))
             }
+            Stored::Index if header.readings.iter().any(|it| it.place == place && it.meter.is_some()) => bail!(
+                "the index {} of pandas is no meter: leave it out with --ignore '{name}', or say what it holds with --column",
+                excerpt(name)
+            ),
             Stored::Unreadable(what) => bail!(
                 "the column {} has {what}: save it with another type, or leave it out with --ignore '{name}'",
                 excerpt(name)
@@ -76,7 +88,7 @@ fn check_types(header: &Header, stored: &[Stored]) -> Result<()> {
 
 /// Whether a column's numbers are spelled as the file's author chose.
 fn is_text(stored: &[Stored], place: usize) -> bool {
-    !matches!(stored.get(place), Some(Stored::Exact | Stored::WideDecimal(_) | Stored::Float))
+    !matches!(stored.get(place), Some(Stored::Exact | Stored::Index | Stored::WideDecimal(_) | Stored::Float))
 }
 
 /// How the numbers of a column are spelled, in a file whose text has these.
@@ -223,7 +235,13 @@ impl Table<'_, '_> {
             let meter = self.meters.find(name, key, keys)?;
             let stamp = self.stamps.of(row, reading)?;
             if let Some(stamp) = stamp.filter(|_| header.has(Role::Date) && !column.has_clock_again) {
-                self.days.check((name, key), header.cell(row, Role::Date), stamp.earlier)?;
+                self.days.follow(
+                    (name, key),
+                    header.cell(row, Role::Date),
+                    stamp.earlier,
+                    row.line,
+                    &mut draft.problems,
+                );
             }
             let cell = row.cell(column.place);
             // A row that stops short may have been cut off.
@@ -263,8 +281,9 @@ impl Table<'_, '_> {
         if column.meter.is_some() || !header.has(Role::Source) && !header.has(Role::Key) {
             return Ok(());
         }
+        let is_value = |cell: &str| titles::is_number(cell) || values::is_gap(cell.trim(), "float");
         ensure!(
-            titles::is_number(row.cell(column.place)) || !header.is_another_header(row, self.options),
+            row.raw(column.place).is_some_and(is_value) || !header.is_another_header(row, self.options),
             "this looks like the header of another file: import the files one by one"
         );
         let needs_key = || name.trim().is_empty() || self.meters.source(name).is_ok_and(|it| it.per.is_some());

@@ -129,6 +129,10 @@ pub enum Stored {
     WideDecimal(usize),
     Float,
     Uuid,
+    /// Times with a zone, and whether that is UTC.
+    Zoned(bool),
+    /// Ints that pandas has stored as a range.
+    Index,
     /// What it has. No text would say the same, so its cells are empty.
     Unreadable(&'static str),
 }

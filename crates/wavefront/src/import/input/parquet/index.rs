@@ -1,7 +1,6 @@
 //! An index of evenly spaced numbers, which pandas stores in its metadata and not as a column.
 
-use crate::import::excerpt;
-use anyhow::{Result, ensure};
+use super::Stored;
 use parquet::file::metadata::FileMetaData;
 use serde::Deserialize;
 
@@ -14,20 +13,21 @@ pub struct RangeIndex {
 }
 
 impl RangeIndex {
-    /// One without a name only numbers the rows.
-    pub fn of(about: &FileMetaData) -> Result<Option<Self>> {
-        let text =
-            about.key_value_metadata().and_then(|pairs| pairs.iter().find(|it| it.key == "pandas")?.value.as_ref());
-        let pandas: serde_json::Value = text.and_then(|text| serde_json::from_str(text).ok()).unwrap_or_default();
-        let Ok(index) = Self::deserialize(&pandas["index_columns"][0]) else { return Ok(None) };
-        let rows = about.num_rows().try_into().unwrap_or(0);
-        let is_within = |row| (i128::from(index.stop) - index.at(row)).signum() == i128::from(index.step).signum();
-        ensure!(
-            (rows == 0 || is_within(rows - 1)) && !is_within(rows),
-            "the index {} of pandas does not fit the rows: save the file again after reset_index()",
-            excerpt(&index.name)
-        );
-        Ok(Some(index))
+    /// One without a name only numbers the rows, and one with a column's name is a copy of that.
+    pub fn of(about: &FileMetaData) -> Option<Self> {
+        let text = about.key_value_metadata()?.iter().find(|it| it.key == "pandas")?.value.as_ref()?;
+        let index =
+            Self::deserialize(&serde_json::from_str::<serde_json::Value>(text).ok()?["index_columns"][0]).ok()?;
+        about.schema_descr().columns().iter().all(|column| column.name() != index.name).then_some(index)
+    }
+
+    /// Arrow keeps the metadata of a table that it cuts or filters.
+    pub fn stored(&self, rows: i64) -> Stored {
+        let is_within = |row| (i128::from(self.stop) - self.at(row)).signum() == i128::from(self.step).signum();
+        match rows.try_into() {
+            Ok(rows) if (rows == 0 || is_within(rows - 1)) && !is_within(rows) => Stored::Index,
+            _ => Stored::Unreadable("an index of pandas that does not fit the rows"),
+        }
     }
 
     pub fn at(&self, row: u64) -> i128 {

@@ -62,8 +62,8 @@ impl Table {
         let readable = (0..columns.len()).filter(|&place| columns[place].is_readable());
         let schema = &SchemaDescriptor::new(with_text_as_bytes(&schema.root_schema_ptr()).context(DAMAGED)?);
         let levels = parquet_to_arrow_field_levels(schema, ProjectionMask::leaves(schema, readable), Some(&hints));
-        let index = RangeIndex::of(about)?;
-        columns.extend(index.as_ref().map(|_| Stored::Exact));
+        let index = RangeIndex::of(about);
+        columns.extend(index.as_ref().map(|index| index.stored(about.num_rows())));
         Ok(Self { levels: levels.context(DAMAGED)?, file, index, columns })
     }
 
@@ -161,6 +161,7 @@ fn stored(column: &ColumnDescriptor, field: &Field, about: &FileMetaData) -> Sto
         (_, Some(LogicalType::Time(time))) if time.is_adjusted_to_u_t_c && !has_key(about, ARROW_SCHEMA_META_KEY) => {
             Stored::Unreadable("times of day that were converted to UTC")
         }
+        (DataType::Timestamp(_, Some(zone)), _) => Stored::Zoned(matches!(&**zone, "UTC" | "+00:00")),
         (_, Some(LogicalType::Uuid)) => Stored::Uuid,
         _ if data_type.is_floating() => Stored::Float,
         _ if data_type.is_numeric() && column.type_length() > 16 => Stored::WideDecimal(column.type_length() as usize),

@@ -264,6 +264,10 @@ fn an_index_that_pandas_keeps_in_its_metadata_is_a_column() {
     );
     assert_eq!(understood(&file("null", 5), "--source events").unwrap().len(), 2);
     is_refused(&file("\"meter\"", 3), "--source tx", "does not fit the rows");
+    for (name, flags) in [("\"row\"", "--source events --ignore row"), ("\"value\"", "--source events")] {
+        assert_eq!(understood(&file(name, 3), flags).unwrap().len(), 2);
+    }
+    is_refused(&file("\"row\"", 5), "--source dial --hash-keys --ignore value", "is no meter");
 }
 
 #[test]
@@ -280,5 +284,8 @@ fn an_end_without_a_zone_takes_that_of_its_start() {
         let file =
             of_arrow(&[start, column("end", StringArray::from(vec![end])), column("value", Int8Array::from(vec![1]))]);
         assert_eq!(lengths(&file, "--source live"), [30], "{zone}");
+        if zone != "UTC" {
+            is_refused(&file, "--source live --time-zone UTC", "could be in the zone of their starts");
+        }
     }
 }
