@@ -76,3 +76,18 @@ Seed 1 of the drawn upgrades has a late sink, and is now a test that is expected
 `.ci/determinism` expects seeds 121, 976 and 1008 to reach open bugs, as it does 459. No fix was built for those three. In 121 a sink is late while two of five nodes are away. In 976 all nodes lose power during a hang, and the election, a new time-out and the save of the fingerprints take over 2 s. In 1008 an explanation misses a change in an edit's wave.
 
 Seed 459 has since been [mended](bugs/edits-were-refused-for-hours.md), and the oracles judge windows and ages.
+
+## A fourth reading
+Seeds 121 and 1 of the upgrades had one cause, which is fixed. In 1008 the oracle was wrong: it took a key that an edit made a float for changed, which it does not for a plain signal.
+The witness test was vacuous, and its message is gone. A model that had written none of it read the checks that changed.
+
+| Check | Verdict |
+|---|---|
+| The date of an edit under set-back clocks | Weaker. The oracle adopts the engine's, and checks only a loose upper bound. Before, it mostly excused a refusal. It stays, as a known gap |
+| A key that goes to floats | As strict, if limited to edits. It now is |
+| `must_states_agree` | Stricter than before, and looser than 0.4.0 only for states that cannot enter a checkpoint |
+| The latches' oracle, the merged witness test, `edited::forgotten` | As strict |
+| Windows, ages, refusals in `facts`, edits that come too early | Stricter |
+
+Nobody else has read two later changes. The search for the planted deletion of history missed it once the seeds had shifted, and now has more load and sinks.
+And `.ci/determinism` expects two late sinks. Seed 976 still fails: after a power cut, the restart, the hang's time-out and the rerun take over 2 s. Seed 954 is new since the seeds shifted: a rewinding sink replays while four of 14 nodes are gone.
