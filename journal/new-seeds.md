@@ -64,4 +64,6 @@ Seeds 530000000 to 530020000 ran on `deecd9f0`. **28 missed a limit on time, and
 | 00512 | A group's explanation lacks a key without a mapping | fixed |
 | 01275 | A latch differs. The oracle misses an acknowledgement that is withdrawn in its own wave | the oracle is mended |
 | 09962 | A `stale_keys` differs. The oracle lacks a rule for withdrawals | the oracle is mended |
-| 13168, 13585 | An invoice has an overflow | open, not traced |
+| 13168, 13585 | An invoice has an overflow | fixed |
+
+Seeds 540000000 to 540005400 ran on `fc95c5ee`, once clients waited for fingerprints. **15 missed a limit on time, which is twice that rate,** and 6 failed otherwise. Seven of the late ones had a hang beside a lost node or a power cut.

@@ -15,7 +15,7 @@ first = os.environ["WAVEFRONT_0_4_0"] if "--before-finish" in sys.argv else None
 with node(graph=graph, program=first):
     command("import", path, "--source", "used", program=first).check_returncode()
     command("apply", file("next.json", json.dumps(METERS)), "--drop-state", "used", program=first).check_returncode()
-with node(graph=METERS):
+with node(graph=graph):
     command("upgrade", "finish").check_returncode()
     done = command("import", path, "--source", "used", *["--name", "again"] * CONTROL)
     got = sorted(counted())
