@@ -20,3 +20,5 @@ One that gets another hash casts a ballot that no copy agrees with. The usual ru
 **Left.** The leader alone runs a migration, and nothing compares its result. The first values of a new cluster's graph are in no ballot either. Both are by reading.
 
 **Tests.** `tests/finds/record/first_value_of_an_added_reactor_is_not_compared.py`, and `a_runner_notices_another_first_value_or_state_of_an_added_reactor`.
+
+**Left.** A model tester showed that the second start doubles the hold of an edit that adds slow reactors (`record/slow_starts_stop_writes_twice_as_long`). The fix stays, since the old bug gave a false alarm.

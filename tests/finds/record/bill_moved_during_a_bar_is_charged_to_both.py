@@ -1,6 +1,6 @@
 """readings.md: every total, bill and period "equals what you would compute from scratch ... or else it shows an error".
 
-PROGRAM is programs/reactors. While its price is barred, a plain bill is moved from one tenant's sum to another's, dated
+PROGRAM is programs/reactors.rs. While its price is barred, a plain bill is moved from one tenant's sum to another's, dated
 back. No reading is corrected. After the mend the old tenant's statement is 4,000 and the new one's 3,000, in place of
 0 and 7,000. --control leaves out the price that hangs."""
 

@@ -1,6 +1,6 @@
 """readings.md: every total, bill and period "equals what you would compute from scratch ... or else it shows an error".
 
-PROGRAM is programs/reactors. A price hangs and is barred, and a billed reading is corrected. A `close` of
+PROGRAM is programs/reactors.rs. A price hangs and is barred, and a billed reading is corrected. A `close` of
 the bill is added, dated back. After the mend the bill is 6,300, but its statement says 2,300: the former cost of 4,000 is taken
 from it, though it never got it. --keyed does it with `per`. --control leaves out the price that hangs."""
 

@@ -1,7 +1,7 @@
 """readings.md: every total, bill and period "equals what you would compute from scratch ... or else it shows an error".
 reactors.md: "To end a bar, give the bills a price of another name or kind ... They are then exact."
 
-PROGRAM is programs/reactors. A price hangs and is barred. Meanwhile a reading is corrected, and then its meter is moved
+PROGRAM is programs/reactors.rs. A price hangs and is barred. Meanwhile a reading is corrected, and then its meter is moved
 to another feeder, dated back. After the mend the bill is 6,300, but the new feeder's total and statement say 2,300:
 the former cost of 4,000 is taken from the feeder that never had it. --control leaves out the price that hangs."""
 
