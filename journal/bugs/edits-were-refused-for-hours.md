@@ -26,3 +26,5 @@ So it allows an earlier one, and judges every value by it. Fixing the date at wa
 **Cost.** A script that ignores the answer's dates does not notice. A part that could have held from the clocks must be repeated with that date.
 
 **Tests.** `edited::set_back`, `edited::forgotten` and `scenarios/regressions/edit-after-fast-clocks.toml`.
+
+**Too late a date.** A model tester found that the tracks of readers which the edit does not touch put it off as well (`readings/edit_is_put_off_for_undated_updates`). A source's state tells one time for all its tracks, and no mend was tried. The fix stays, since without the tracks an edit cut a rise wrongly.

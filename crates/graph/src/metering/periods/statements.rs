@@ -149,10 +149,12 @@ impl<N: Number, L: StatedPeriods<N::Sum>> Statements<N, L> {
         };
         let mut waiting =
             BTreeMap::from_iter(stale.map(|it| (it.end, Booked { start_ms: it.start, ..Booked::default() })));
+        // One that begins later may replace a period of a former calendar.
+        let is_asked = |end_ms, it: &Booked<N::Sum>| it.start_ms < to_ms || current.contains_key(&end_ms);
         let grown = self.unstated.range(from_ms + 1..to_ms.saturating_add(PERIOD_MS_MAX));
         waiting.extend(
             grown
-                .filter(|&(&end_ms, it)| it.start_ms < to_ms && has_changed(end_ms, it))
+                .filter(|&(&end_ms, it)| is_asked(end_ms, it) && has_changed(end_ms, it))
                 .map(|(&at, it)| (at, it.clone())),
         );
         for (end_ms, growth) in waiting.into_iter().filter(|&(it, _)| it <= settled_ms || self.stated.get(it).is_some())
