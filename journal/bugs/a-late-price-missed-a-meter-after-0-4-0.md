@@ -6,8 +6,7 @@
 
 **Cause.** 0.4.0 dropped the old ledger, which alone had that meter's amounts. Their dates are gone, so no number is right.
 
-**Fix.** A late price for a time before the last old edit first adds up the kept amounts, with rises spread and with rises at their ends. If neither gives the bill's value, the bill is unknown.
+**Tried, and undone.** A late price first added up the kept amounts, with rises spread and with rises at their ends, and made the bill unknown if neither gave its value.
+That [spoiled bills that had lost nothing](three-fixes-reached-too-far.md): any late price or reading leaves a mix of both, and an `energy`, a `sum` or an expired reading fits neither. So the bug is open.
 
-**Cost.** That wave reads all the bill's amounts. A bill with expired readings is then unknown even if it lost no meter. That ends when the time of the last old edit expires.
-
-**Test.** `upgrades::mending::a_late_price_does_not_silently_miss_a_meter_whose_amounts_version_4_has_dropped`.
+**Test.** `upgrades::mending::a_late_price_does_not_silently_miss_a_meter_whose_amounts_version_4_has_dropped`, which is expected to fail.

@@ -4,7 +4,7 @@ use crate::keys::metering::KeyedBill;
 use crate::keys::{Operators, Site};
 use crate::metering::piece::Piece;
 use crate::metering::prices::{Account, Price, Pricing, priced};
-use crate::past::standard::bill::{Legacy, audit};
+use crate::past::standard::bill::Legacy;
 use crate::traits::{OfCombined, Sort, Traits};
 use crate::{ExactSum, Number, Reactor, Result, Tally, Timeline, View, Wave};
 use serde::de::DeserializeOwned;
@@ -138,7 +138,6 @@ impl<N: Number, P: Fallback<N>> Bill<N, P> {
             Some(old) => old.complete(facts.graph(), &pull, times, each),
             None => pull(times, each),
         };
-        audit(account, price, &pull);
         account.settle(&pull, pricing);
         account.restate_barred(meters.pieces(), pricing);
         self.legacy.take_if(|legacy| legacy.is_spent());

@@ -123,7 +123,9 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
         let (extent, recency) = (wave.params(), Recency::new(wave.params().ms(), wave));
         if wave.rule_set() >= RuleSet::Five {
             if self.stepping.is_unknown() {
-                let newest_ms = self.dated.newest().map_or(0, |ms| ms.saturating_add(1));
+                // Version 4 kept only the end of the newest reading's step, most of which may be still to come.
+                let latest_ms = |end_ms: u64| recency.date_ms.clamp(end_ms - end_ms % extent.step_ms(), end_ms);
+                let newest_ms = self.dated.newest().map_or(0, |end_ms| latest_ms(end_ms).saturating_add(1));
                 self.stepping.dated_until_ms = newest_ms.max(self.revocable_from_ms());
             }
             self.stepping.follow(extent.step_ms(), wave.time_ms());

@@ -230,23 +230,30 @@ fn a_late_price_reaches_the_rises_beside_an_undated_update_after_version_4() {
     assert_eq!(rig.reading("price", 0, 2, Some(NOW)).wave(NOW + 5 * HOUR).get("bill"), 42, "an open bug");
 }
 
+/// The bill after each of two late prices. Rule set three's last edit has left it these meters.
+fn late_prices_after_version_4(kinds: &[&str], meters: &[&str]) -> [Json; 2] {
+    let mut rig = under(RuleSet::Three, &chain(kinds, &["a", "b"]));
+    rig.reading("a", 0, 0, Some(NOW + HOUR)).reading("b", 0, 0, Some(NOW + HOUR)).wave(NOW + HOUR);
+    rig.reading("a", 0, 1, Some(NOW + 2 * HOUR)).reading("b", 0, 20, Some(NOW + 2 * HOUR)).wave(NOW + 3 * HOUR);
+    raise_to_four(rig.edit_to(&chain(kinds, meters)).wave(NOW + 4 * HOUR));
+    finish(rig.wave(NOW + 5 * HOUR)).reading("price", 0, 9, Some(NOW + 5 * HOUR)).wave(NOW + 6 * HOUR);
+    assert_eq!(rig.get("bill"), 21);
+    [2, 3].map(|price| rig.reading("price", 0, price, Some(NOW)).wave(NOW + 7 * HOUR).get("bill"))
+}
+
 #[test]
+fn late_prices_reach_all_kept_meters_after_version_4() {
+    for kinds in [&["bill"][..], &["register", "bill"]] {
+        assert_eq!(late_prices_after_version_4(kinds, &["a", "b", "c"]), [42, 63]);
+    }
+}
+
+#[test]
+#[should_panic = "an open bug"]
 fn a_late_price_does_not_silently_miss_a_meter_whose_amounts_version_4_has_dropped() {
-    for (kinds, meters) in itertools::iproduct!([&["bill"][..], &["register", "bill"]], [&["a", "b", "c"][..], &["a"]])
-    {
-        let mut rig = under(RuleSet::Three, &chain(kinds, &["a", "b"]));
-        rig.reading("a", 0, 0, Some(NOW + HOUR)).reading("b", 0, 0, Some(NOW + HOUR)).wave(NOW + HOUR);
-        rig.reading("a", 0, 1, Some(NOW + 2 * HOUR)).reading("b", 0, 20, Some(NOW + 2 * HOUR)).wave(NOW + 3 * HOUR);
-        raise_to_four(rig.edit_to(&chain(kinds, meters)).wave(NOW + 4 * HOUR));
-        finish(rig.wave(NOW + 5 * HOUR)).reading("price", 0, 9, Some(NOW + 5 * HOUR)).wave(NOW + 6 * HOUR);
-        assert_eq!(rig.get("bill"), 21);
-        for price in [2, 3] {
-            let bill = rig.reading("price", 0, price, Some(NOW)).wave(NOW + 7 * HOUR).get("bill");
-            assert!(
-                if meters.len() > 1 { bill == 21 * price } else { rig.error("bill").contains("unknown") },
-                "{bill}"
-            );
-        }
+    for kinds in [&["bill"][..], &["register", "bill"]] {
+        let [bill, _] = late_prices_after_version_4(kinds, &["a"]);
+        assert!(bill.as_i64().is_none_or(|it| it == 42), "an open bug");
     }
 }
 

@@ -1,6 +1,7 @@
 //! What an edit that is dated before an upgrade says about the wiring that earlier releases did not record.
 
 use crate::graph::dates::chronicle::Amendment;
+use crate::traits::OfCombined;
 use crate::{Graph, RuleSet, SignalId, Sort};
 use std::collections::BTreeSet;
 
@@ -16,12 +17,17 @@ impl Graph {
     }
 
     /// A period of the reactor that began before this time keeps what its facts do not account for. It is 0 if that
-    /// cannot be told from the errors of earlier releases: they booked a `linear`'s growth when it came, and took the
-    /// values of a sum for amounts.
+    /// cannot be told from the errors of earlier releases: they booked a `linear`'s growth when it came and an
+    /// `energy`'s at the earlier sample, and took the values of a sum for amounts.
     pub(crate) fn unproven_until_ms(&self, reactor: SignalId) -> u64 {
         let went_by_values = |id| self.setup(id).kind.traits.weights.is_some() || self.adds_up_a_sum(id);
-        let is_told = self.notes_misplaced() && !self.has_on_the_way(reactor, went_by_values);
+        let is_untold = |id| went_by_values(id) || self.takes_samples(id);
+        let is_told = self.notes_misplaced() && !self.has_on_the_way(reactor, is_untold);
         self.untraced_meters_ms().filter(|_| is_told).unwrap_or(0)
+    }
+
+    fn takes_samples(&self, reactor: SignalId) -> bool {
+        self.setup(reactor).kind.traits.of_combined == OfCombined::Refused
     }
 
     /// Earlier releases then took the sum's values for its amounts.

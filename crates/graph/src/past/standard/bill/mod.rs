@@ -1,6 +1,5 @@
 //! Amounts at the price of their own time.
 
-mod audit;
 mod legacy;
 mod old_amounts;
 mod pools;
@@ -15,7 +14,6 @@ use crate::{
     Amount, Error, ExactSum, Growth, History, Number, Reactor, Result, RuleSet, Shift, Table, Tally, Timeline, View,
     Wave,
 };
-pub(crate) use audit::audit;
 pub(crate) use legacy::Legacy;
 use pools::Pools;
 use serde::{Deserialize, Serialize};

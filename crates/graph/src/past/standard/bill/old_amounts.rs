@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// By how much of their size two rule sets' sums of the same floats may differ.
-pub(super) const ROUNDING: f64 = 1e-9;
+const ROUNDING: f64 = 1e-9;
 
 /// All amounts of a bill's meters, and those that the open wave has changed.
 pub(crate) type Meters<'a> = (Pull<'a>, &'a [Piece]);
@@ -87,14 +87,6 @@ fn untold_until_ms(graph: &Graph) -> u64 {
     upgrade
         .and_then(|it| Some((graph.untraced_meters_ms()? + 1).min(it.mended_from_ms.unwrap_or(u64::MAX))))
         .unwrap_or(0)
-}
-
-/// Gives a piece as rule set three had it, for which a rise lay at its end.
-pub(super) fn unspread<N: Number>(piece: Piece, mut each: impl FnMut(Piece)) {
-    match piece.is_rise && piece.arrival.is_none() {
-        true => Piece::of_sum::<N>(&Piece::point(piece.until_ms, 0), &piece.sum::<N>(), each),
-        false => each(piece),
-    }
 }
 
 fn hull(all: impl IntoIterator<Item = Range<u64>>) -> Option<Range<u64>> {

@@ -1,0 +1,30 @@
+"""0.3.0 booked an `energy`'s amount at its earlier sample. If it has made any edit, the mending edit now says `in force` and
+leaves those days as they were. --control leaves out 0.3.0's edit, which only adds an unrelated reactor.
+"""
+
+from lib import *
+
+START = (now_ms() // DAY - 3) * DAY
+GRAPH = {
+    "sources": [{"name": "kw"}],
+    "reactors": [
+        reactor("kwh", "energy", ["kw"], gap_ms=DAY),
+        reactor("daily", "close", ["kwh"], zone="UTC", period="day"),
+    ],
+}
+
+
+def test(program: str, control: bool) -> tuple[bool, object, object]:
+    cluster = Cluster(third_release(), 1).found(GRAPH)
+    cluster.write("w", 1, *(reading("kw", 0, START + hour * HOUR, 10) for hour in (12, 18, 30, 36)))
+    if not control:
+        edit(cluster, reactor("other", "max", ["kw"]))
+    upgrade(cluster, program)
+    finish(cluster)
+    print(cluster.command("edit", "--from", str(START)))
+    _, answer = cluster.ask("GET", f"/v1/series?signal=daily&from_ms={START}&to_ms={START + 2 * DAY}")
+    got = [row["amount"] for row in answer["rows"]]
+    return got != [120, 120], [120, 120], got
+
+
+judged(test)
