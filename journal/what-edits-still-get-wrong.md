@@ -26,5 +26,5 @@ It kept a bill's old ledger only for times of which the series had nothing.
 
 | What is gone | Outcome of a late price |
 |---|---|
-| The amounts of a removed meter | Only their sum is left, in the bill's value. The bill [is unknown](bugs/a-late-price-missed-a-meter-after-0-4-0.md). |
+| The amounts of a removed meter | Only their sum is left, in the bill's value. A late price [misses them](bugs/a-late-price-missed-a-meter-after-0-4-0.md). |
 | The rises next to an undated update, of a dial that also had dated readings | The source never kept that update, so they cannot be worked out again. The bill is unknown. |
