@@ -30,4 +30,15 @@ Both loads ran again in the same way once admission went by work, and jobs read 
 So the storm's p99 is now about 0.4 ms higher. Which fix costs that was not measured.
 A bulk load of history took 586, 643 and 567 ns a reading on 0.4.0, and 597, 671 and 584 ns on `deecd9f0`: 2 to 4% more.
 
+The last runs were of `cf878a51`. Its third was disturbed by other work on the host, and is in brackets.
+
+| | 0.4.0 | `cf878a51` |
+|---|---|---|
+| The storm's p99, ms | 7.2, 5.8 and 6.3 | 7.1, 6.1 and (39.6) |
+| History, ns for a reading | 562, 499 and 535 | 561, 589 and (876) |
+| Corrections, µs each | 79, 68 and 72 | 96, 91 and (138) |
+| One bill's series of 30 days: p99, ms | 17, 8 and 13 | 48, 48 and (109) |
+
+So corrections now cost about 30% more. Which fix costs that was not measured. An earlier set, of `fc95c5ee`, gave the storm a p99 of 7.1, 7.4 and 8.2 ms, against 7.7, 7.1 and 7.4.
+
 Users' prices and series under writes were not measured. Each file in [`bugs`](bugs) has the other costs of its fix.
