@@ -29,107 +29,56 @@
 //! Authors start at [`Reactor`], then [`Kinds`] and [`GraphBuilder`] or [`GraphSpec`]. The runtime uses [`Graph`] and
 //! [`Engine`], and checkers use [`Instance`].
 
-mod append;
-mod aside;
-mod author;
-mod chunk;
-mod dating;
-mod edit;
 mod engine;
-mod error;
-mod exact;
-mod fact;
-mod folded;
-mod graph;
-#[doc(hidden)]
-pub mod guard;
-mod keys;
-mod kinds;
-mod live;
-mod local_time;
-mod metering;
-mod paging;
+mod model;
 mod past;
-mod row_map;
-mod rows;
-mod runner;
-mod series;
-mod source;
-mod spec;
 pub mod standard;
-mod state;
-mod store;
-mod table;
-mod time;
-mod traits;
-mod value;
-#[doc(hidden)]
-pub mod work;
-mod zones;
+mod storage;
+mod top;
+mod types;
 
 #[doc(hidden)]
-pub use append::append;
+pub use engine::metering::prices::{BarMark, BarredKeys, PriceBar};
 #[doc(hidden)]
-pub use append::take_if_any;
-pub use aside::{Aside, Cause, SetAside};
-pub use author::builder::{Feeds, GraphBuilder, Signal, Space, WiresTo};
-pub use author::change::{Amount, Change};
-pub use author::data::{Custom, Data, ValueType};
-pub use author::growth::Growth;
-pub use author::harness::Harness;
-pub use author::history::{History, Shift};
-pub use author::keyed::{FrozenKeys, Keyed, KeyedParts};
-pub use author::keyed_harness::KeyedHarness;
-pub use author::per_input::PerInput;
-pub use author::ports::{Input, Inputs, Level, Levels, Ports, Tally, Timeline, Updates, View, reads};
-pub use author::reactor::{Error, Reactor, Result, Wave};
-pub use author::view::{InputView, InputsView, Reading};
-pub use chunk::{Chunk, SavedState};
+pub use engine::plain::{Blueprint, Forerunner};
+pub use engine::plain::{Crossing, Engine, Outputs, Passed, Rise, SignalState, Slot, Unsaved};
+pub use engine::rows::SeriesRow;
 #[doc(hidden)]
-pub use chunk::{scoped, use_default_chunks};
-pub use dating::check_at_ms;
-pub use edit::{Edit, Retune, Rewire};
+pub use engine::rows::{Extract, Gathering, Holders, PagePlace, RowPage, SeriesQuery};
+pub use model::author::builder::{Feeds, GraphBuilder, Signal, Space, WiresTo};
+pub use model::author::data::{Custom, Data, ValueType};
+pub use model::author::growth::Growth;
+pub use model::author::history::{History, Shift};
+pub use model::author::keyed::{FrozenKeys, Keyed, KeyedParts};
+pub use model::author::per_input::PerInput;
+pub use model::author::ports::{Input, Inputs, Level, Levels, Ports, Tally, Timeline, Updates, View, reads};
+pub use model::author::reactor::{Reactor, Wave};
+pub use model::author::view::{InputView, InputsView, Reading};
+pub use model::edit::{Edit, Retune, Rewire};
+pub use model::graph::Graph;
 #[doc(hidden)]
-pub use engine::{Blueprint, Forerunner};
-pub use engine::{Crossing, Engine, Outputs, Passed, Rise, SignalState, Slot, Unsaved};
-pub use error::GraphError;
-pub use exact::{ExactSum, FloatSum, IntSum, Number};
-pub use fact::{Fact, OnConflict, Sender};
+pub use model::graph::alarms::Doubted;
+pub use model::graph::change::ChangePlan;
 #[doc(hidden)]
-pub use folded::{Folded, IdRuns};
+pub use model::graph::codec::{Extras, FoldedGraph};
+pub use model::graph::dates::EditDate;
 #[doc(hidden)]
-pub use graph::alarms::Doubted;
-pub use graph::change::ChangePlan;
+pub use model::graph::dates::{Dated, Errors, Judgement, Kept, PriceForm, Settlement, Spell, Term, Upgrade, Wire};
+pub use model::graph::edited::Edited;
+pub use model::graph::pattern::{PatternSet, pattern_matches};
 #[doc(hidden)]
-pub use graph::codec::{Extras, FoldedGraph};
-pub use graph::dates::EditDate;
+pub use model::graph::sorts::Feed;
+pub use model::graph::spaces::KeySpace;
 #[doc(hidden)]
-pub use graph::dates::{Dated, Errors, Judgement, Kept, PriceForm, Settlement, Spell, Term, Upgrade, Wire};
-pub use graph::edited::Edited;
+pub use model::graph::spaces::Part;
 #[doc(hidden)]
-pub use graph::lineage::RuleSet;
-pub use graph::pattern::{PatternSet, pattern_matches};
+pub use model::graph::tables::Lists;
 #[doc(hidden)]
-pub use graph::sorts::Feed;
-pub use graph::spaces::KeySpace;
+pub use model::graph::uses::Use;
+pub use model::kinds::Kinds;
 #[doc(hidden)]
-pub use graph::spaces::Part;
-#[doc(hidden)]
-pub use graph::tables::Lists;
-#[doc(hidden)]
-pub use graph::uses::Use;
-pub use graph::{Graph, limits};
-#[doc(hidden)]
-pub use keys::{KeyDelta, KeyIndex, KeyMap, Run, Shape};
-pub use kinds::Kinds;
-#[doc(hidden)]
-pub use kinds::{Code, check_code};
-#[doc(hidden)]
-pub use local_time::offsets_of;
-#[doc(hidden)]
-pub use metering::prices::{BarMark, BarredKeys, PriceBar};
-#[doc(hidden)]
-pub use paging::{ChunkSource, NewPage, Prospect, with_pages};
+pub use model::kinds::{Code, check_code};
+pub use model::spec::{GraphSpec, KeySpaceSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
 #[doc(hidden)]
 pub use past::counted::{Amend, Amending};
 #[doc(hidden)]
@@ -142,20 +91,49 @@ pub use past::instance::{Instance, Seen};
 pub use past::memory::Provenance;
 #[doc(hidden)]
 pub use past::upgrade::FormerWiring;
-pub use rows::SeriesRow;
+pub use storage::chunk::{Chunk, SavedState};
 #[doc(hidden)]
-pub use rows::{Extract, Gathering, Holders, PagePlace, RowPage, SeriesQuery};
+pub use storage::chunk::{scoped, use_default_chunks};
 #[doc(hidden)]
-pub use series::{IntReadings, Steps};
-pub use spec::{GraphSpec, KeySpaceSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
+pub use storage::folded::{Folded, IdRuns};
 #[doc(hidden)]
-pub use state::shape_of;
+pub use storage::key_map::KeyMap;
 #[doc(hidden)]
-pub use store::bits;
+pub use storage::paging::{ChunkSource, NewPage, Prospect, with_pages};
 #[doc(hidden)]
-pub use store::{fuzz_page, sample_page};
-pub use table::{Key, Row, Table, TimeSeries};
-pub use time::{Clocks, WaveTime};
+pub use storage::state::shape_of;
 #[doc(hidden)]
-pub use traits::{Keying, OfCombined, Sort, Tracking, Traits};
-pub use value::{SignalId, Update, Value};
+pub use storage::store::bits;
+#[doc(hidden)]
+pub use storage::store::{fuzz_page, sample_page};
+pub use storage::table::{Key, Row, Table, TimeSeries};
+pub use top::harness::Harness;
+pub use top::keyed_harness::KeyedHarness;
+#[doc(hidden)]
+pub use types::amounts::{Run, Shape};
+#[doc(hidden)]
+pub use types::append::append;
+#[doc(hidden)]
+pub use types::append::take_if_any;
+pub use types::aside::{Aside, Cause, SetAside};
+pub use types::change::{Amount, Change};
+pub use types::dating::check_at_ms;
+pub use types::error::GraphError;
+pub use types::exact::{ExactSum, FloatSum, IntSum, Number};
+pub use types::fact::{Fact, OnConflict, Sender};
+pub use types::failure::{Error, Result};
+#[doc(hidden)]
+pub use types::key_delta::{KeyDelta, KeyIndex};
+pub use types::limits;
+#[doc(hidden)]
+pub use types::local_time::offsets_of;
+#[doc(hidden)]
+pub use types::rule_set::RuleSet;
+#[doc(hidden)]
+pub use types::series::{IntReadings, Steps};
+pub use types::time::{Clocks, WaveTime};
+#[doc(hidden)]
+pub use types::traits::{Keying, OfCombined, Sort, Tracking, Traits};
+pub use types::value::{SignalId, Update, Value};
+#[doc(hidden)]
+pub use types::{guard, work};

@@ -2,8 +2,8 @@
 //!
 //! The list has each correction as many times as it has the input now. *Amends* make up the difference.
 
-use crate::author::change::HANDOVER;
 use crate::past::formula::name_hash;
+use crate::types::change::HANDOVER;
 use crate::{Change, Table, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

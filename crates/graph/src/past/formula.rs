@@ -1,9 +1,9 @@
 //! A signal as a function of time and of sources, so that it can be worked out as of any time.
 
-use crate::graph::{Setup, SourceSetup};
-use crate::live::{Board, Live, Role, SlotNames};
-use crate::metering::prices::{self, run_afresh};
-use crate::zones::{Atlas, Zones};
+use crate::engine::metering::prices::{self, run_afresh};
+use crate::model::graph::{Setup, SourceSetup};
+use crate::model::live::{Board, Live, Role, SlotNames};
+use crate::types::zones::{Atlas, Zones};
 use crate::{Graph, Kinds, Merge, RuleSet, SignalId, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -1,14 +1,14 @@
 //! Runs one reactor on inputs that the caller supplies, with no engine.
 
-use crate::author::reactor::Moment;
-use crate::chunk::{CHUNK_BYTES, scoped, set_chunk_bytes};
-use crate::graph::Setup;
-use crate::live::{Board, Live, Role, SlotNames, Wires};
+use crate::model::author::reactor::Moment;
+use crate::model::graph::Setup;
+use crate::model::live::{Board, Live, Role, SlotNames, Wires};
+use crate::model::runner::{Call, Outcome, Runner};
 use crate::past::formula::Formula;
 use crate::past::graph::uses::Wants;
 use crate::past::graph::{Passing, Wirings};
-use crate::runner::{Call, Outcome, Runner};
-use crate::time::{AFTER_OUTAGE, BY_CLOCKS};
+use crate::storage::chunk::{CHUNK_BYTES, scoped, set_chunk_bytes};
+use crate::types::time::{AFTER_OUTAGE, BY_CLOCKS};
 use crate::{Change, Graph, GraphError, SavedState, SetAside, SignalId, Value, WaveTime};
 
 /// One input in one wave.

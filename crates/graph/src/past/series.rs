@@ -1,6 +1,6 @@
 //! Signals' values in order of time, as sources remember readings and bills remember prices.
 
-pub(crate) use crate::source::dates::{stamp, time_of};
+pub(crate) use crate::model::source::dates::{stamp, time_of};
 use crate::{Result, TimeSeries, Value};
 use serde::{Deserialize, Serialize};
 

@@ -3,11 +3,11 @@
 //! Two copies get that input's readings as a present input's, and one also their corrections. Then both drop what
 //! they keep by input, and rebuild what they derive from that. If they now differ, the kind adds up something beside it.
 
-use crate::author::former_inputs::AMENDED;
-use crate::author::reactor::Moment;
-use crate::chunk::scoped;
-use crate::live::Wires;
-use crate::runner::{Body, Call};
+use crate::model::author::former_inputs::AMENDED;
+use crate::model::author::reactor::Moment;
+use crate::model::live::Wires;
+use crate::model::runner::{Body, Call};
+use crate::storage::chunk::scoped;
 use crate::{Change, Value};
 
 /// What a copy is shown.

@@ -1,11 +1,11 @@
 //! Amounts at the price of their own time.
 
-use crate::keys::metering::KeyedBill;
-use crate::keys::{Operators, Site};
-use crate::metering::piece::Piece;
-use crate::metering::prices::{Account, Price, Pricing, priced};
+use crate::engine::keyed::metering::KeyedBill;
+use crate::engine::keyed::{Operators, Site};
+use crate::engine::metering::prices::{Account, Price, Pricing, priced};
 use crate::past::standard::bill::Legacy;
-use crate::traits::{OfCombined, Sort, Traits};
+use crate::types::piece::Piece;
+use crate::types::traits::{OfCombined, Sort, Traits};
 use crate::{ExactSum, Number, Reactor, Result, Tally, Timeline, View, Wave};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

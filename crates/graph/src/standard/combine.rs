@@ -1,7 +1,7 @@
 //! Functions of the inputs' present values. They save nothing: each keeps a cache, so as to visit only what changed.
 
-use crate::keys::metering::KeyedLinear;
-use crate::keys::{Operators, Site};
+use crate::engine::keyed::metering::KeyedLinear;
+use crate::engine::keyed::{Operators, Site};
 use crate::{Error, ExactSum, Levels, Number, Reactor, Result, Sort, Traits, View, Wave};
 use serde::{Deserialize, Serialize};
 

@@ -1,8 +1,8 @@
 //! Energy from samples of power.
 
 use super::metered::{Metering, TrackedTotal};
-use crate::keys::metering::KeyedTotal;
-use crate::keys::{Operators, Site};
+use crate::engine::keyed::metering::KeyedTotal;
+use crate::engine::keyed::{Operators, Site};
 use crate::{Error, OfCombined, Reactor, Result, SetAside, Sort, Tracking, Traits, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;

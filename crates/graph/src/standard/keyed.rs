@@ -2,9 +2,9 @@
 //!
 //! They see many keys at once, so operators of their own run them. A plain one takes what those tell.
 
-use crate::engine::Facts;
-use crate::keys::groups::{Candidates, GroupSums, Groups, KeyedLookup, PartialSum, PartialTop};
-use crate::keys::{Operators, Site};
+use crate::engine::keyed::groups::{Candidates, GroupSums, Groups, KeyedLookup, PartialSum, PartialTop};
+use crate::engine::keyed::{Operators, Site};
+use crate::engine::plain::Facts;
 use crate::{
     Custom, Data, Error, Inputs, Keying, Level, Number, Reactor, Result, RuleSet, Sort, Timeline, Traits, Value, View,
     Wave, reads,

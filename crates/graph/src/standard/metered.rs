@@ -1,4 +1,4 @@
-//! What `register` and `energy` share: they only add up their inputs' [tracks](crate::metering::tracks).
+//! What `register` and `energy` share: they only add up their inputs' [tracks](crate::engine::metering::tracks).
 
 use super::total::add_up;
 use crate::{Aside, Cause, Error, ExactSum, Number, Result, SetAside, Updates, View, Wave};

@@ -3,12 +3,10 @@
 //! Most come in two forms. In a graph file the `i64` form is chosen if all inputs are ints or bools and all params
 //! are whole numbers, and otherwise the `f64` form.
 
-pub(crate) mod calendar;
 mod combine;
 mod digest;
 mod energy;
 pub(crate) mod fresh;
-mod holidays;
 mod invoice;
 mod keyed;
 mod known;
@@ -23,10 +21,10 @@ mod total;
 mod window;
 
 use crate::Kinds;
-pub use calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
+pub use crate::types::calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
+pub use crate::types::holidays::{Holiday, Times};
 pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
 pub use digest::{Digest, DigestParams};
-pub use holidays::{Holiday, Times};
 pub use invoice::{Invoice, InvoiceParams, Invoices, Item, Line};
 pub use keyed::{GroupSum, Lookup, NO_GROUP, Pick, PickParams, Ranking, SumOfKeys, TOP_MAX, Top, TopParams};
 pub use known::{CountKnown, SumKnown};

@@ -1,15 +1,15 @@
 //! The kinds that divide a running total, such as a bill, into the periods of a local calendar.
 
-use super::calendar::{Period, Zone};
-use crate::engine::Facts;
-use crate::keys::metering::{KeyedClose, KeyedSoFar, by_periods};
-use crate::keys::{Operators, Site};
-use crate::metering::long_spans::LongSpans;
-use crate::metering::periods::{Calendar, Periods, RecentPeriods, Stated, Statements};
-use crate::metering::piece::{Phase, Piece};
+use crate::engine::keyed::metering::{KeyedClose, KeyedSoFar, by_periods};
+use crate::engine::keyed::{Operators, Site};
+use crate::engine::metering::long_spans::LongSpans;
+use crate::engine::metering::periods::{Calendar, Periods, RecentPeriods, Stated, Statements};
+use crate::engine::plain::Facts;
+use crate::engine::rows::Asked;
 use crate::past::standard::periods::Opening;
-use crate::rows::Asked;
-use crate::traits::{Sort, Traits};
+use crate::types::calendar::{Period, Zone};
+use crate::types::piece::{Phase, Piece};
+use crate::types::traits::{Sort, Traits};
 use crate::{
     Custom, Data, Dated, Error, ExactSum, Feeds, Input, Number, Reactor, Result, SeriesRow, SetAside, View, Wave,
 };
@@ -233,7 +233,7 @@ impl<N: Number> Reactor for SoFar<N> {
 pub struct Close<N: Number = i64, P = PeriodParams> {
     follower: Follower<N>,
     statements: Statements<N>,
-    #[serde(skip_serializing_if = "Backlog::is_empty", deserialize_with = "crate::append::take_if_any")]
+    #[serde(skip_serializing_if = "Backlog::is_empty", deserialize_with = "crate::types::append::take_if_any")]
     backlog: Backlog,
     #[serde(skip)]
     params: PhantomData<fn(P)>,
@@ -244,7 +244,7 @@ pub struct Close<N: Number = i64, P = PeriodParams> {
 struct Backlog {
     long: LongSpans,
     /// The times whose statements are yet to be revoked.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "crate::append::take_if_any")]
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "crate::types::append::take_if_any")]
     spoiled: Option<Range<u64>>,
 }
 

@@ -1,7 +1,7 @@
 //! The last so many milliseconds, as `window` and `peak` see them.
 
 use crate::Wave;
-use crate::metering::piece::Piece;
+use crate::types::piece::Piece;
 
 /// The date of an amount as one update.
 pub(super) fn update_ms(piece: &Piece) -> u64 {

@@ -1,8 +1,8 @@
 //! Consumption from meters that report a running total.
 
 use super::metered::{Metering, TrackedTotal};
-use crate::keys::metering::KeyedTotal;
-use crate::keys::{Operators, Site};
+use crate::engine::keyed::metering::KeyedTotal;
+use crate::engine::keyed::{Operators, Site};
 use crate::{Error, Number, Reactor, Result, SetAside, Sort, Tracking, Traits, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;

@@ -1,7 +1,7 @@
 //! A price that follows the local calendar.
 
-use super::calendar::{Day, TimeOfDay, Zone};
-use super::holidays::{Holiday, TimesView};
+use crate::types::calendar::{Day, TimeOfDay, Zone};
+use crate::types::holidays::{Holiday, TimesView};
 use crate::{Number, Reactor, Result, Wave};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

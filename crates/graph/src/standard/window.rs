@@ -1,7 +1,7 @@
 //! A sum over a sliding stretch of time.
 
 use super::recency::{Recency, update_ms};
-use crate::metering::piece::Piece;
+use crate::types::piece::Piece;
 use crate::{Error, ExactSum, Number, Reactor, Result, RuleSet, Sort, Tally, TimeSeries, Traits, View, Wave};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ pub struct Window<N: Number = i64, P = WindowParams> {
     doubted_ms: u64,
     /// The latest such time that was corrected. Until it leaves, nobody knows whether the correction counts.
     unknown_ms: Option<u64>,
-    #[serde(skip_serializing_if = "Stepping::is_unknown", deserialize_with = "crate::append::take_if_any")]
+    #[serde(skip_serializing_if = "Stepping::is_unknown", deserialize_with = "crate::types::append::take_if_any")]
     stepping: Stepping,
     #[serde(skip)]
     params: PhantomData<fn(P)>,

@@ -2,25 +2,25 @@
 
 use super::source::Restored;
 use super::{Alarm, Amends, Engine, Inlet, Marks, Owned, SignalState, Source, on_reactor};
-use crate::author::ports::Port;
-use crate::author::reactor::Moment;
-use crate::chunk::{scoped, set_chunk_bytes};
-use crate::graph::partition::{Classes, Partition};
-use crate::graph::tables::Lists;
-use crate::live::{Board, Live, Role, Tallied};
+use crate::model::author::ports::Port;
+use crate::model::author::reactor::Moment;
+use crate::model::graph::partition::{Classes, Partition};
+use crate::model::graph::tables::Lists;
+use crate::model::live::{Board, Live, Role, Tallied};
+use crate::model::runner::Runner;
 use crate::past::formula::{Formula, Leaf};
 use crate::past::graph::uses::Wants;
 use crate::past::graph::{Wirings, has_lookalike, shows_other_inputs};
 use crate::past::history::Recalled;
-use crate::runner::Runner;
+use crate::storage::chunk::{scoped, set_chunk_bytes};
 use crate::{Change, Graph, GraphError, Result, RuleSet, SignalId, Value};
 use indexmap::IndexSet;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-pub(super) use crate::engine::Saved;
-use crate::engine::{evaluate_unsaved_imports, refusal};
+pub(super) use crate::engine::plain::Saved;
+use crate::engine::plain::{evaluate_unsaved_imports, refusal};
 
 impl Engine {
     /// Holds the `owned` signals, every source that they read, and the values of the other reactors that they read.

@@ -2,10 +2,10 @@
 
 use super::source::Restored;
 use super::{Engine, SignalState, Source};
-use crate::chunk::scoped;
-use crate::graph::SourceSetup;
+use crate::model::graph::SourceSetup;
 use crate::past::memory::Memory;
 use crate::past::series::{stamp, time_of};
+use crate::storage::chunk::scoped;
 use crate::{Change, Graph, GraphError, Merge, SignalId, Value};
 use std::collections::{BTreeMap, VecDeque};
 

@@ -2,9 +2,9 @@
 
 use super::Engine;
 use super::dates::Dates;
-use crate::chunk::scoped;
-use crate::engine::{Borrowed, on_reactor};
+use crate::engine::plain::{Borrowed, on_reactor};
 use crate::past::memory::Memory;
+use crate::storage::chunk::scoped;
 use crate::{Outputs, SignalId, SignalState, Unsaved};
 
 impl Engine {

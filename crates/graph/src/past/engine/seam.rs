@@ -1,6 +1,6 @@
 //! The calls of an engine that only past rules know. Under the present rules they do nothing.
 
-use crate::engine::ByRules;
+use crate::engine::plain::ByRules;
 use crate::{Engine, Graph, GraphError, Provenance, SetAside, SignalId, SignalState, Slot, Value};
 
 #[doc(hidden)]

@@ -1,13 +1,13 @@
 //! How a source's updates become its value.
 
 use super::dates::{Dates, LOW_KEYS};
-use crate::append::append;
-use crate::chunk::scoped;
-use crate::graph::SourceSetup;
-use crate::guard::{Activity, watched_if};
+use crate::model::graph::SourceSetup;
+use crate::model::source::merged::{FIRST_UNDATED, KEYED, SavedMerge};
 use crate::past::memory::Memory;
 use crate::past::series::time_of;
-use crate::source::merged::{FIRST_UNDATED, KEYED, SavedMerge};
+use crate::storage::chunk::scoped;
+use crate::types::append::append;
+use crate::types::guard::{Activity, watched_if};
 use crate::{Change, Chunk, Error, ExactSum, FloatSum, IntSum, Merge, Result, Table, Value};
 use serde::{Deserialize, Serialize};
 

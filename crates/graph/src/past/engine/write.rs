@@ -1,10 +1,10 @@
 //! Takes a wave's updates to sources. An undated int goes a short way of its own, since most updates are such.
 
 use super::{Engine, Inlet, Slot};
-use crate::chunk::set_chunk_bytes;
-use crate::live::{Role, as_int};
+use crate::model::live::{Role, as_int};
 use crate::past::memory::{Dated, Memory, Rules, Taken};
 use crate::past::series::stamp;
+use crate::storage::chunk::set_chunk_bytes;
 use crate::{Change, Provenance, Reading, RuleSet, Value, WaveTime, limits};
 
 /// A source's memory, on a cache line with all else that a reading needs.

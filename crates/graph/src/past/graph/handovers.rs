@@ -3,8 +3,8 @@
 //! A source cannot tell that: it keeps one undated update, and knows neither which readings were bad nor by which
 //! params they counted.
 
+use crate::model::runner::Runner;
 use crate::past::formula::name_hash;
-use crate::runner::Runner;
 use crate::{Graph, GraphError, SignalId, SignalState};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

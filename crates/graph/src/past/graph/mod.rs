@@ -15,8 +15,8 @@ pub(crate) use passing::Passing;
 pub(crate) use wiring::{Wirings, has_lookalike, shows_other_inputs};
 
 use super::memory::Rules;
-use crate::graph::Setup;
-use crate::graph::lineage::Lineage;
+use crate::model::graph::Setup;
+use crate::model::graph::lineage::Lineage;
 use crate::past::formula::{Formula, Tuner};
 use crate::{Chunk, Graph, GraphError, Merge, RuleSet, SignalId, SignalState, Use, Value};
 use std::collections::BTreeMap;
@@ -213,7 +213,10 @@ pub(crate) fn convert_source(
     chunks: &[Chunk],
     convert: &dyn Fn(&Value) -> crate::Result<Value>,
 ) -> crate::Result<(Vec<u8>, Vec<Chunk>)> {
-    let by_format =
-        if crate::source::is_present(state) { crate::source::convert } else { super::engine::convert_readings };
+    let by_format = if crate::model::source::is_present(state) {
+        crate::model::source::convert
+    } else {
+        super::engine::convert_readings
+    };
     by_format(state, chunks, convert)
 }

@@ -1,7 +1,7 @@
 //! Finds the reactors whose dated changes some reader needs. The others pass on only their values.
 
-use crate::author::reactor::Passed;
-use crate::runner::Call;
+use crate::model::author::reactor::Passed;
+use crate::model::runner::Call;
 use crate::{Graph, limits};
 use crate::{RuleSet, SignalId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +18,7 @@ pub(crate) struct Passing {
     pub sources: bool,
     /// Its own reach an author's kind. The standard ones need only the quarter hour of each term of growth.
     pub dates: bool,
-    /// Its [reports](crate::author::change::REPORT), if it makes any.
+    /// Its [reports](crate::types::change::REPORT), if it makes any.
     pub reports: bool,
 }
 

@@ -1,9 +1,9 @@
 //! Makes a graph's first annals of what rule set three knew. The dates of its edits are only in the signals' states.
 
 use super::Traces;
-use crate::graph::dates::Dates;
-use crate::graph::dates::chronicle::{Chronicle, Measure, PricePart, Seat};
-use crate::graph::dates::steps::Succession;
+use crate::model::graph::dates::Dates;
+use crate::model::graph::dates::chronicle::{Chronicle, Measure, PricePart, Seat};
+use crate::model::graph::dates::steps::Succession;
 use crate::past::formula::SavedTerm;
 use crate::past::history::Stays;
 use crate::past::upgrade::FormerWiring;

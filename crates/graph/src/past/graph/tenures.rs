@@ -1,6 +1,6 @@
 //! Which reactors have added up a meter for only a part of its life. A correction goes to those that counted the reading.
 
-use crate::author::ports::Port;
+use crate::model::author::ports::Port;
 use crate::{Graph, Merge, RuleSet, SignalId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

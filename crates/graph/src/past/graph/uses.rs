@@ -1,7 +1,7 @@
 //! What a reactor needs of its inputs by past rules.
 
-use crate::author::change::{HANDOVER, REPORT, SPLIT};
-use crate::author::ports::Port;
+use crate::model::author::ports::Port;
+use crate::types::change::{HANDOVER, REPORT, SPLIT};
 use crate::{Change, Graph, RuleSet, SignalId, Value};
 
 /// The news of an input for which a reactor runs, beside its updates. What other readers need does not run it.

@@ -1,7 +1,7 @@
 //! A history that begins after its input did.
 
 use super::{End, History};
-use crate::author::ports::reads::OverTime;
+use crate::model::author::ports::reads::OverTime;
 use crate::past::formula::{Definition, Formula};
 use crate::{Data, InputView};
 

@@ -3,11 +3,11 @@
 
 use super::former::stay_hash;
 use super::{History, Past, Shift};
-use crate::engine::Facts;
-use crate::metering::prices::{Quote, Stamp, When};
+use crate::engine::metering::prices::{Quote, Stamp, When};
+use crate::engine::plain::Facts;
 use crate::past::formula::{Formula, Leaf, Tuner};
 use crate::past::series::{Series, stamp, time_of};
-use crate::standard::calendar::MINUTE_MS;
+use crate::types::calendar::MINUTE_MS;
 use crate::{Change, Graph, RuleSet, SignalId, Value};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

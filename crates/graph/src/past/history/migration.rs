@@ -1,7 +1,7 @@
 //! Converts the values in each [`History`] of a state that is migrated. Only serde knows where in a state those are.
 
 use super::History;
-use crate::kinds::Conversion;
+use crate::model::kinds::Conversion;
 use crate::{Error, Result, Value};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cell::RefCell;
@@ -14,7 +14,7 @@ thread_local! {
 /// Each history that `load` reads is converted.
 pub(crate) fn converting_histories<T>(conversion: &Option<Conversion>, load: impl FnOnce() -> Result<T>) -> Result<T> {
     CONVERSION.set(conversion.clone().map(Ok));
-    let loaded = crate::guard::guarded(load);
+    let loaded = crate::types::guard::guarded(load);
     CONVERSION.take().transpose().and(loaded)
 }
 

@@ -16,7 +16,7 @@ pub(crate) use migration::converting_histories;
 pub(crate) use recalled::Recalled;
 pub(crate) use tape::Tape;
 
-use crate::author::ports::reads::OverTime;
+use crate::model::author::ports::reads::OverTime;
 use crate::past::formula::{Definition, Formula, Leaf, Unworked};
 use crate::past::series::{Series, stamp, time_of};
 use crate::{Change, Data, Error, ExactSum, History, InputView, Merge, Number, Result, RuleSet, Shift, Value, Wave};

@@ -1,6 +1,6 @@
 //! The times in which a bill had another price than the graph knows of. Earlier releases noted that only in its history.
 
-use crate::graph::dates::moves::{hash_of, spell_of};
+use crate::model::graph::dates::moves::{hash_of, spell_of};
 use crate::past::formula::SavedTerm;
 use crate::{Graph, History, PriceForm, SignalId, Spell, Term};
 
@@ -19,7 +19,7 @@ impl History {
         for era in past.eras.earlier() {
             let times = std::mem::replace(&mut start_ms, era.end_ms)..era.end_ms.min(until_ms);
             let Some(saved) = era.definition.as_ref().filter(|_| !times.is_empty()).map(|it| &it.0) else { continue };
-            let forms = graph.dated().forms(*crate::metering::step_at(&prices, times.end - 1).0);
+            let forms = graph.dated().forms(*crate::engine::metering::step_at(&prices, times.end - 1).0);
             let is_known = match forms.at(times.end - 1).0 {
                 PriceForm::Formula(terms) => terms.len() == saved.len() && saved.iter().zip(terms).all(is_same),
                 _ => false,

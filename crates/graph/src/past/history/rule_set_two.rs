@@ -1,7 +1,7 @@
 //! A price with many paths, which rule set two took by the waves, becomes a formula when the rules are raised.
 
 use super::{ERA_SIZE, History, Past};
-use crate::author::ports::reads::OverTime;
+use crate::model::author::ports::reads::OverTime;
 use crate::past::formula::Formula;
 use crate::past::series::time_of;
 use crate::{Data, InputView, Wave};

@@ -1,8 +1,8 @@
 //! The latest values of a signal, for when they are written in every wave and hardly ever read.
 
 use crate::Value;
-use crate::append::append;
 use crate::past::series::Series;
+use crate::types::append::append;
 use serde::{Deserialize, Serialize};
 
 /// Begins an entry in postcard. Any other takes three bytes: one for the time, and two for an int.
@@ -12,7 +12,7 @@ const LONG: u8 = u8::MAX;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Tape {
     /// For each entry, the time since the one before, and the value.
-    #[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "crate::append::take_bytes")]
+    #[serde(serialize_with = "crate::types::append::put_bytes", deserialize_with = "crate::types::append::take_bytes")]
     bytes: Vec<u8>,
     /// The time from which the first entry counts, which is 0 until some are dropped, and that of the last.
     base_ms: u64,

@@ -2,7 +2,7 @@
 
 use super::{Dated, Memory};
 use crate::Value;
-use crate::store::Datum;
+use crate::storage::store::Datum;
 
 fn datum((key, time_ms): (u64, u64), (value, revision): (Value, u64)) -> Datum {
     Datum { key, time_ms, tag: revision, count: 1, value: Some(value), ..Datum::default() }

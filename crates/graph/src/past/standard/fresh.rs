@@ -2,7 +2,7 @@
 
 use crate::past::upgrade::meters::Testimony;
 use crate::standard::FreshParams;
-use crate::time::GAP_MS_MAX;
+use crate::types::time::GAP_MS_MAX;
 use crate::{Data, PerInput, Reactor, Result, RuleSet, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};

@@ -1,8 +1,8 @@
 //! One wave's growth of a running total, on its way to the readers that want it by date.
 
-use crate::author::growth::Bundle;
-use crate::exact::parts;
-use crate::standard::calendar::QUARTER_HOUR_MS;
+use crate::model::author::growth::Bundle;
+use crate::types::calendar::QUARTER_HOUR_MS;
+use crate::types::exact::parts;
 use crate::{Amount, Change, ExactSum, Growth, Number, RuleSet, Wave};
 use std::collections::BTreeMap;
 

@@ -1,10 +1,10 @@
 //! Tells the meters that still report from those that have gone silent. A meter is one key of one input.
 
 use super::fresh::Uptime;
-use crate::author::change::REPORT;
 use crate::past::series::stamp;
 use crate::past::upgrade::meters::Testimony;
 use crate::standard::{FreshParams, Stale};
+use crate::types::change::REPORT;
 use crate::{Change, Error, ExactSum, Number, PerInput, Reactor, Result, RuleSet, Table, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;

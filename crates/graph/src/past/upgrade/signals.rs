@@ -5,12 +5,12 @@
 
 use super::meters::{Recollection, Testimony};
 use super::wiring::examine;
-use crate::engine::{Saved, SignalFacts, put_facts, refusal, source_rules, split_facts};
-use crate::metering::piece::{Arrival, Scalar};
-use crate::metering::tracks::Tracks;
+use crate::engine::metering::tracks::Tracks;
+use crate::engine::plain::{Saved, SignalFacts, put_facts, refusal, source_rules, split_facts};
 use crate::past::formula::name_hash;
 use crate::past::series::time_of;
-use crate::store::{Sample, Series};
+use crate::storage::store::{Sample, Series};
+use crate::types::piece::{Arrival, Scalar};
 use crate::{
     Data, Graph, GraphError, Merge, Result, RuleSet, SignalId, SignalState, Value, ValueType, WaveTime, Wire, scoped,
 };
@@ -58,7 +58,7 @@ impl Converter<'_, '_> {
         let Some(mut saved) = self.fetched.remove(&id).or_else(|| (self.saved)(id)) else { return Ok(None) };
         let is_past = match self.graph.is_source(id) {
             _ if saved.state.is_empty() => false,
-            true => !crate::source::is_present(&saved.state),
+            true => !crate::model::source::is_present(&saved.state),
             false => {
                 !self.graph.tracks(id).is_empty() && scoped(&saved.chunks, || split_facts(&saved.state)).0?.0.is_none()
             }
@@ -116,7 +116,7 @@ impl Converter<'_, '_> {
         facts.tracks = self.tracks(id, &series, Vec::new());
         facts.series = Some(series);
         // Its tables stay in the root, since the reactor's own name their chunks by their places.
-        crate::chunk::unscoped(|| put_facts(&mut root, &facts));
+        crate::storage::chunk::unscoped(|| put_facts(&mut root, &facts));
         saved.state.splice(..0, root);
     }
 

@@ -2,15 +2,15 @@
 //!
 //! Its value stays. What the old state did not record becomes a horizon, before which the source refuses to guess.
 
-use crate::chunk::scoped;
 use crate::limits::{CLOCK_LEAD_MS_MAX, DUE_LEAD_MS};
+use crate::model::source::dates::{Dates, stamp};
+use crate::model::source::logbook::Logbook;
+use crate::model::source::merged::{FIRST_UNDATED, KEYED, Merged, UNKNOWN_KEY};
+use crate::model::source::{Rules, Sources, standing};
 use crate::past::engine::source::{Restored, Source};
 use crate::past::memory::Memory;
-use crate::source::dates::{Dates, stamp};
-use crate::source::logbook::Logbook;
-use crate::source::merged::{FIRST_UNDATED, KEYED, Merged, UNKNOWN_KEY};
-use crate::source::{Rules, Sources, standing};
-use crate::store::Datum;
+use crate::storage::chunk::scoped;
+use crate::storage::store::Datum;
 use crate::{Graph, Merge, Result, RuleSet, SignalId, SignalState, WaveTime};
 use itertools::Itertools;
 use std::collections::BTreeMap;

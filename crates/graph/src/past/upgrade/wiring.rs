@@ -3,7 +3,7 @@
 use super::meters::{Testimony, testimony};
 use crate::past::counted::Counted;
 use crate::past::formula::name_hash;
-use crate::state::Form;
+use crate::storage::state::Form;
 use crate::{Graph, Result, SignalId, SignalState, Tracking, scoped};
 use serde::{Deserialize, Serialize};
 

@@ -3,12 +3,12 @@
 //! When a meter last reported is a fact of its own signal, so a reader that is added or rewired is right at once.
 
 use super::outages::Outages;
-use crate::engine::Facts;
-use crate::keys::KeyView;
-use crate::live::Wires;
-use crate::metering::tracks::{Gain, is_no_meter};
-use crate::store::Series;
-use crate::time::GAP_MS_MAX;
+use crate::engine::keyed::KeyView;
+use crate::engine::metering::tracks::{Gain, is_no_meter};
+use crate::engine::plain::Facts;
+use crate::model::live::Wires;
+use crate::storage::store::Series;
+use crate::types::time::GAP_MS_MAX;
 use crate::{Data, Error, ExactSum, Number, SignalId, Tracking, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

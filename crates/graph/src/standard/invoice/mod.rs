@@ -4,16 +4,16 @@ mod params;
 
 pub use params::{InvoiceParams, Item, Line};
 
-use crate::engine::Facts;
-use crate::keys::metering::KeyedInvoices;
-use crate::keys::{Amounts, Operators, Site};
-use crate::metering::QUARTER_HOUR_MS;
-use crate::metering::invoices::{Book, Input, Page, Past, Readings, Terms, by_quarters};
-use crate::metering::long_spans::LongSpans;
-use crate::metering::periods::Stated;
-use crate::metering::piece::Piece;
-use crate::rows::Asked;
-use crate::traits::{Named, Sort, Traits};
+use crate::engine::keyed::metering::KeyedInvoices;
+use crate::engine::keyed::{Amounts, Operators, Site};
+use crate::engine::metering::QUARTER_HOUR_MS;
+use crate::engine::metering::invoices::{Book, Input, Page, Past, Readings, Terms, by_quarters};
+use crate::engine::metering::long_spans::LongSpans;
+use crate::engine::metering::periods::Stated;
+use crate::engine::plain::Facts;
+use crate::engine::rows::Asked;
+use crate::types::piece::Piece;
+use crate::types::traits::{Named, Sort, Traits};
 use crate::{
     Custom, Error, ExactSum, Inputs, Number, Reactor, Result, RuleSet, SeriesRow, SignalId, Table, View, Wave,
 };
@@ -56,7 +56,7 @@ pub struct Invoices<N: Number = i64> {
     /// Each input's growth, by the [hash](Input::hash) of its name and the quarter hour. Its sources may forget sooner.
     quarters: Table<(u64, u64), N::Sum>,
     /// By the hash of their input. One of no input only opens its periods.
-    #[serde(skip_serializing_if = "LongSpans::is_empty", deserialize_with = "crate::append::take_if_any")]
+    #[serde(skip_serializing_if = "LongSpans::is_empty", deserialize_with = "crate::types::append::take_if_any")]
     long: LongSpans,
     #[serde(skip)]
     terms: Option<Box<Terms<N>>>,

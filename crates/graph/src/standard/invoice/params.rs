@@ -1,8 +1,8 @@
 //! What an `invoice` charges for.
 
-use crate::error::excerpt;
 use crate::standard::{Holiday, Period, Times, Zone};
-use crate::traits::{Named, Purpose};
+use crate::types::error::excerpt;
+use crate::types::traits::{Named, Purpose};
 use crate::{Error, ExactSum, Number, Result, RuleSet};
 use serde::{Deserialize, Serialize};
 

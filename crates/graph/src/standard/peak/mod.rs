@@ -4,7 +4,7 @@ pub(crate) mod candidates;
 pub(crate) mod revisable;
 
 use super::recency::{Recency, update_ms};
-use crate::metering::piece::Piece;
+use crate::types::piece::Piece;
 use crate::{Error, ExactSum, Number, Reactor, Result, Sort, Traits, Updates, View, Wave};
 use candidates::Candidates;
 use revisable::{Revisable, rank};

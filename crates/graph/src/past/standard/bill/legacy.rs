@@ -4,9 +4,9 @@
 
 use super::old_amounts::{Kept, Meters, OldAmounts};
 use super::{Bill, Entry, Ledger};
-use crate::metering::piece::{Arrival, Piece};
-use crate::metering::prices::{Account, Price, Version, When};
+use crate::engine::metering::prices::{Account, Price, Version, When};
 use crate::past::history::InheritedPrice;
+use crate::types::piece::{Arrival, Piece};
 use crate::{Error, History, Number, Result};
 use serde::{Deserialize, Serialize};
 

@@ -6,10 +6,10 @@ mod pools;
 mod rule_set_two;
 
 use super::growing::Growing;
-use crate::author::change::join_by_date as combine;
-use crate::exact::parts;
 use crate::standard::Fallback;
-use crate::standard::calendar::{MINUTE_MS, QUARTER_HOUR_MS};
+use crate::types::calendar::{MINUTE_MS, QUARTER_HOUR_MS};
+use crate::types::change::join_by_date as combine;
+use crate::types::exact::parts;
 use crate::{
     Amount, Error, ExactSum, Growth, History, Number, Reactor, Result, RuleSet, Shift, Table, Tally, Timeline, View,
     Wave,

@@ -1,8 +1,8 @@
 //! The amounts that only a bill's old ledger has: undated updates, the events of `sum` sources, and those of removed meters.
 
-use crate::metering::piece::{Arrival, Piece};
-use crate::metering::prices::{Price, Pull};
-use crate::store::Lost;
+use crate::engine::metering::prices::{Price, Pull};
+use crate::storage::store::Lost;
+use crate::types::piece::{Arrival, Piece};
 use crate::{ExactSum, Graph, Number, RuleSet, Table};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

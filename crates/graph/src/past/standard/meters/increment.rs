@@ -1,6 +1,6 @@
 //! What a meter's readings add, and what readers are told when that changes.
 
-use crate::author::change::SPLIT;
+use crate::types::change::SPLIT;
 use crate::{Change, Number};
 use std::collections::BTreeMap;
 

@@ -5,8 +5,8 @@
 
 use super::sample::{Origin, Sample, Tunings};
 use super::{Increment, Rule};
-use crate::author::change::REPORT;
 use crate::past::series::{stamp, time_of};
+use crate::types::change::REPORT;
 use crate::{Change, Number, RuleSet, Table, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

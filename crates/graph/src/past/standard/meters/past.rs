@@ -1,4 +1,4 @@
-//! What one reactor [hands over](crate::graph::handovers) of a meter, so that another goes on as it would have.
+//! What one reactor [hands over](crate::model::graph::handovers) of a meter, so that another goes on as it would have.
 
 use super::meter::{Marks, Meter, Place, Visit};
 use super::sample::{Origin, Sample, Tunings};

@@ -1,7 +1,7 @@
 //! Statements of periods that have ended.
 
 use super::{Calendar, Closing, Growth, Opening, PeriodParams, Statement};
-use crate::metering::periods::{Booked, Stated, Statements};
+use crate::engine::metering::periods::{Booked, Stated, Statements};
 use crate::past::standard::saved_as;
 use crate::{Custom, Error, ExactSum, Input, Number, Reactor, Result, RuleSet, SetAside, Table, View, Wave};
 use serde::{Deserialize, Serialize};

@@ -4,9 +4,9 @@
 //! facts are all kept drops its balance when it next changes, or at an edit that is dated before it, and so becomes right.
 
 use super::{Growth, SoFar};
-use crate::engine::Facts;
-use crate::metering::periods::{Booked, Calendar, Periods, RecentPeriods, book};
-use crate::metering::piece::{Phase, Piece};
+use crate::engine::metering::periods::{Booked, Calendar, Periods, RecentPeriods, book};
+use crate::engine::plain::Facts;
+use crate::types::piece::{Phase, Piece};
 use crate::{ExactSum, Number, Result, RuleSet, SetAside, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

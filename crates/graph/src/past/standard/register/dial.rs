@@ -1,7 +1,7 @@
 //! Which of a cumulative meter's readings to believe.
 
 use super::super::meters::{Increment, Rule, Step};
-use crate::metering::tracks::Size;
+use crate::engine::metering::tracks::Size;
 use crate::{ExactSum, Number, RuleSet, Value};
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,4 @@
-//! The bytes in which a register [hands over](crate::graph::handovers) its meters. One of ints may give them to one of floats.
+//! The bytes in which a register [hands over](crate::model::graph::handovers) its meters. One of ints may give them to one of floats.
 
 use super::super::meters::{Past, PastOf, read_pasts, write_pasts};
 use super::dial::{Dial, ToldDial};

@@ -65,7 +65,7 @@ impl<N: Number, P: Metering<Option<i64>>> Register<N, P> {
     /// The rule by which the waves of format 1 got their values. It took only ints.
     fn react_as_format_1(&mut self, inputs: &View<Updates<N>>, wave: &Wave<P>) -> Result<N> {
         let (meters, rollover) = (self.0.inputs.of(inputs, wave), wave.params().tuning().map(i128::from));
-        let int = |number: N| number.into_value().map_or(0, |value| i128::from(crate::live::as_int(&value)));
+        let int = |number: N| number.into_value().map_or(0, |value| i128::from(crate::model::live::as_int(&value)));
         for input in inputs.changed() {
             for reading in
                 input.readings().filter(|new| rollover.is_none_or(|dial| (0..dial).contains(&int(new.value))))

@@ -1,0 +1,207 @@
+//! The partial side of `group_sum` and `pick`.
+
+use super::grouping::Grouping;
+use super::lookup::typed;
+use super::report::Report;
+use super::strays::Strays;
+use crate::engine::keyed::metering::{is_dated, value_of};
+use crate::engine::keyed::{KeyMap, KeyedWave, Operator, Output, PartView, Reach};
+use crate::standard::NO_GROUP;
+use crate::{Error, ExactSum, IntSum, Number, SignalId, Value};
+use bytes::Bytes;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+pub(crate) struct PartialSum<N: Number> {
+    /// The key of a `pick`.
+    picked: Option<u64>,
+    /// Of a running total.
+    grouping: Option<Grouping>,
+    report: Report<N>,
+    /// In an edit's wave: the groups of which anything else has changed a key.
+    moved: BTreeSet<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Troubles {
+    /// The sum of each key's doubts, unless that is 0.
+    doubts: KeyMap<IntSum>,
+    /// Each error that a group shows, with that group.
+    errors: KeyMap<(u64, Arc<str>)>,
+    #[serde(skip_serializing_if = "KeyMap::is_empty", deserialize_with = "crate::types::append::take_if_any")]
+    strays: KeyMap<Strays>,
+}
+
+/// The inputs of the reactor that runs.
+#[derive(Clone, Copy)]
+struct Inputs<'a> {
+    part: PartView<'a>,
+    mapping: Option<SignalId>,
+    summed: SignalId,
+    is_edit_wave: bool,
+}
+
+impl<'a> Inputs<'a> {
+    fn of(part: PartView<'a>) -> Self {
+        let facts = part.wave.facts;
+        let (&summed, mapping) = facts.graph().inputs(facts.reactor()).split_last().expect("it has an input");
+        Self { part, mapping: mapping.first().copied(), summed, is_edit_wave: facts.is_edit_wave() }
+    }
+
+    /// The keys whose value or present group may be another, rising. An edit begins with none.
+    fn changed(self) -> Vec<u64> {
+        if self.is_edit_wave {
+            return self.part.values(self.summed).keys().collect();
+        }
+        let changed = |id| self.part.news(id).changed.iter().map(|&(key, _)| key);
+        changed(self.summed).merge(self.mapping.into_iter().flat_map(changed)).dedup().collect()
+    }
+
+    fn previous(self, id: SignalId, key: u64) -> Option<&'a Value> {
+        self.part.news(id).previous(key).unwrap_or_else(|| self.part.values(id).get(key))
+    }
+
+    /// By the present mapping, or by that before the wave.
+    fn group(self, key: u64, is_before: bool) -> u64 {
+        let Some(id) = self.mapping else { return 0 };
+        let graph = self.part.wave.graph();
+        let initial = || Some(graph.initial(id)).filter(|_| !graph.options(id).starts_empty);
+        match if is_before { self.previous(id, key) } else { self.part.values(id).get(key) }.or_else(initial) {
+            Some(&Value::Int(group)) if group >= 0 => group as u64,
+            _ => NO_GROUP,
+        }
+    }
+}
+
+impl<N: Number> PartialSum<N> {
+    pub fn new(picked: Option<u64>) -> Self {
+        Self { picked, grouping: None, report: Report::default(), moved: BTreeSet::new() }
+    }
+
+    fn note_moves(&mut self, inputs: Inputs) {
+        let Inputs { part, mapping, summed, .. } = inputs;
+        let moved = |id| part.news(id).changed.iter().map(|&(key, _)| key).filter(move |&key| part.has_moved(id, key));
+        let keys = moved(summed).filter(|&key| self.picked.is_none_or(|it| it == key));
+        match self.grouping.as_ref().zip(mapping) {
+            // A late reading or mapping concerns the groups of its own time.
+            Some((grouping, mapping)) => {
+                let keys = keys.chain(part.news(mapping).changes.iter().map(|change| change.key));
+                self.moved.extend(keys.dedup().flat_map(|key| grouping.groups_of(part.wave, key)));
+            }
+            None => {
+                let keys = keys.chain(mapping.into_iter().flat_map(moved));
+                self.moved.extend(keys.flat_map(|key| [true, false].map(|is_before| inputs.group(key, is_before))));
+            }
+        }
+    }
+
+    fn add_value(&mut self, inputs: Inputs, key: u64, value: Option<&Value>) {
+        if let Some(old) = inputs.previous(inputs.summed, key).filter(|_| !inputs.is_edit_wave) {
+            let share = self.report.of(inputs.group(key, true));
+            share.level.remove(number(old));
+            share.key_count -= 1;
+        }
+        if let Some(new) = value {
+            let share = self.report.of(inputs.group(key, false));
+            share.level.add(number(new));
+            share.key_count += 1;
+        }
+    }
+
+    fn set_error(&mut self, errors: &mut KeyMap<(u64, Arc<str>)>, key: u64, error: Option<(u64, Arc<str>)>) {
+        if errors.get(key) != error.as_ref() {
+            errors.remove(key).into_iter().for_each(|(group, _)| self.report.of(group).errors.push((key, None)));
+            if let Some((group, cause)) = error {
+                self.report.of(group).errors.push((key, Some(cause.clone())));
+                errors.insert(key, (group, cause));
+            }
+        }
+    }
+}
+
+fn tells_moves(wave: KeyedWave) -> bool {
+    wave.facts.is_edit_wave() && wave.graph().can_jump(wave.facts.reactor())
+}
+
+/// An error counts as 0, and shows in place of the sum.
+fn number<N: Number>(value: &Value) -> N {
+    N::from_value(value).unwrap_or_default()
+}
+
+impl<N: Number> Operator for PartialSum<N> {
+    type State = Troubles;
+
+    fn begin(&mut self, wave: KeyedWave) -> Reach {
+        if self.grouping.is_none() && wave.graph().is_total(wave.facts.reactor()) {
+            self.grouping = Some(Grouping::of(wave));
+        }
+        Reach::None
+    }
+
+    fn prefetch(&self, _: &Troubles, part: PartView, _: &KeyMap<Value>) {
+        self.grouping.iter().for_each(|grouping| grouping.prefetch(part));
+    }
+
+    fn run(&mut self, Troubles { doubts, errors, strays }: &mut Troubles, part: PartView, _: &mut Output) {
+        let inputs = Inputs::of(part);
+        if tells_moves(part.wave) {
+            self.note_moves(inputs);
+        }
+        let grouping = &self.grouping;
+        let doubted = grouping.as_ref().map_or_else(Vec::new, |grouping| grouping.run(part, strays, &mut self.report));
+        // A group of a running total is the sum of its amounts.
+        let is_by_amounts = grouping.is_some() && inputs.mapping.is_some();
+        if inputs.is_edit_wave {
+            *errors = KeyMap::default();
+            if !is_by_amounts {
+                *doubts = KeyMap::default();
+            }
+        }
+        if let Some(key) = self.picked {
+            let space = part.wave.graph().space(inputs.summed).expect("its input has keys");
+            let has_news = inputs.is_edit_wave || part.is_new || part.news(inputs.summed).previous(key).is_some();
+            if has_news && space.part_of(key) == part.index {
+                self.report.of(0).picked = Some(typed(part.wave, value_of(part, inputs.summed, key).into_owned()));
+            }
+            return;
+        }
+        for (key, more) in doubted.iter().take_while(|_| is_by_amounts) {
+            doubts.entry(*key).add_sum(more);
+            (doubts.get(*key) == Some(&IntSum::default())).then(|| doubts.remove(*key));
+        }
+        if is_by_amounts && errors.is_empty() && !part.has_errors(inputs.summed) {
+            return;
+        }
+        if let Some(growth) = part.news(inputs.summed).int_growth().and_then(|growth| N::sum_of_tally(|| growth))
+            && inputs.mapping.is_none()
+            && !inputs.is_edit_wave
+        {
+            return self.report.of(0).level.add_sum(&growth);
+        }
+        let (values, graph) = (part.values(inputs.summed), part.wave.graph());
+        for key in inputs.changed().into_iter().merge(doubted.into_iter().map(|(key, _)| key)).dedup() {
+            let value = values.get(key);
+            if !is_by_amounts {
+                self.add_value(inputs, key, value);
+            }
+            // Doubts tell which groups an error concerns. Any other shows in the key's present group.
+            let is_dated = |cause: &Arc<str>| {
+                is_by_amounts
+                    && (doubts.get(key).is_some() || is_dated(&Error::passed_on(cause.clone()), graph, inputs.summed))
+            };
+            let error = match value {
+                Some(Value::Error(cause)) if !is_dated(cause) => Some((inputs.group(key, false), cause.clone())),
+                _ => None,
+            };
+            self.set_error(errors, key, error);
+        }
+    }
+
+    /// The final side begins anew with an edit, so it must run then.
+    fn finish(&mut self, wave: KeyedWave) -> Option<Bytes> {
+        let moved = tells_moves(wave).then(|| std::mem::take(&mut self.moved));
+        (!self.report.is_empty() || wave.facts.is_edit_wave()).then(|| self.report.drain(moved))
+    }
+}

@@ -1,0 +1,182 @@
+//! The final side of `group_sum` and `pick`.
+
+use super::books::{clear_from, state_again};
+use super::grouping::restated_ms;
+use super::report::{Share, joined, moved_groups};
+use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Ledger, Operator, Output, PartView, Reach, Run, Shape};
+use crate::engine::plain::Facts;
+use crate::types::piece::{Original, Phase, Piece, Scalar};
+use crate::{Error, ExactSum, IntSum, Number, Result, RuleSet, Table, Value};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The groups of one part, or the one that a plain signal is.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct Groups<N: Number> {
+    all: KeyMap<Group<N>>,
+    /// By group and key.
+    errors: Table<(u64, u64), Arc<str>>,
+    /// The same for those that make a `close` wait, which show first.
+    unknowns: Table<(u64, u64), Arc<str>>,
+    /// Of a `pick`.
+    pub picked: Option<Value>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(bound = "")]
+struct Group<N: Number> {
+    /// Of its keys' values,
+    level: N::Sum,
+    key_count: i64,
+    /// and of its amounts.
+    total: N::Sum,
+    doubt: IntSum,
+}
+
+/// What a group passes on in a wave.
+struct Growth {
+    amounts: Vec<Piece>,
+    doubts: Vec<Piece>,
+}
+
+impl<N: Number> Groups<N> {
+    /// In an edit's wave the partial sides tell all values anew. Gives the groups that it has had.
+    fn begin(&mut self, facts: Facts) -> Vec<u64> {
+        if !facts.is_edit_wave() {
+            return Vec::new();
+        }
+        let (known, is_total) = (Vec::from_iter(self.all.keys()), facts.graph().is_total(facts.reactor()));
+        for &group in &known {
+            let Group { total, doubt, .. } = self.all.remove(group).filter(|_| is_total).unwrap_or_default();
+            self.all.insert(group, Group { total, doubt, ..Group::default() });
+        }
+        (self.errors, self.unknowns) = Default::default();
+        known
+    }
+
+    fn take(&mut self, group: u64, mut share: Share<N>, ledger: Option<&Ledger>, facts: Facts) -> Growth {
+        let (graph, id) = (facts.graph(), facts.reactor());
+        // Readers that count updates must still tell the keys apart.
+        let rename = |it: Piece| Piece { key: 0, via: it.via ^ xxh3_64(&it.key.to_le_bytes()), final_ms: 0, ..it };
+        let (mut amounts, mut doubts) = (share.amounts.into_pieces(rename), share.doubts.into_pieces(rename));
+        if let Some((from_ms, ledger)) = restated_ms(graph, id, facts.is_edit_wave()).zip(ledger) {
+            let mut kept = Amounts::default();
+            let lost = ledger.pull(group, from_ms..u64::MAX, &mut kept).dated;
+            let from_ms = lost.map_or(from_ms, |lost| lost.end.max(from_ms));
+            clear_from::<N>(from_ms, &kept.pieces, &mut amounts);
+            clear_from::<i64>(from_ms, &kept.doubts, &mut doubts);
+        }
+        share.errors.sort_by_key(|&(key, _)| key);
+        for (key, error) in share.errors {
+            self.errors.remove((group, key)).or_else(|| self.unknowns.remove((group, key)));
+            if let Some(cause) = error {
+                let is_unknown = Error::passed_on(cause.clone()).is_unknown();
+                if is_unknown { &mut self.unknowns } else { &mut self.errors }.insert((group, key), cause);
+            }
+        }
+        self.picked = share.picked.or(self.picked.take());
+        let mut sums = self.all.get(group).cloned().unwrap_or_default();
+        sums.level.add_sum(&share.level);
+        sums.key_count += share.key_count;
+        amounts.iter().for_each(|piece| piece.add_to::<N>(&mut sums.total));
+        doubts.iter().for_each(|piece| piece.add_to::<i64>(&mut sums.doubt));
+        // An edit must find each group that has a past.
+        let has_past = graph.is_total(id) && (self.all.get(group).is_some() || amounts.len() + doubts.len() > 0);
+        match has_past || sums != Group::default() || self.check(group).is_err() {
+            true => self.all.insert(group, sums),
+            false => self.all.remove(group),
+        };
+        Growth { amounts, doubts }
+    }
+
+    /// Fails with the error of the group's first key that has one, or else if any of its amounts is in doubt.
+    pub fn check(&self, group: u64) -> Result<()> {
+        let first = |errors: &Table<(u64, u64), Arc<str>>| {
+            let ((_, key), cause) = errors.at_or_after((group, 0)).filter(|((of, _), _)| *of == group)?;
+            Some(Error::passed_on(format!("key {key} of {cause}").into()))
+        };
+        let in_doubt = || self.all.get(group).filter(|it| it.doubt != IntSum::default()).map(|_| Error::in_doubt());
+        first(&self.unknowns).or_else(in_doubt).or_else(|| first(&self.errors)).map_or(Ok(()), Err)
+    }
+
+    /// Of a plain signal: takes a wave's reports, and gives its amounts.
+    pub fn gather(&mut self, facts: Facts) -> Vec<Piece> {
+        self.begin(facts);
+        let share = joined(facts.gathered()).pop().unwrap_or_default().1;
+        let (graph, id, ledger) = (facts.graph(), facts.reactor(), facts.ledger(facts.reactor()));
+        let mut amounts = self.take(0, *share, ledger, facts).amounts;
+        let restates = facts.is_edit_wave() && graph.rule_set() >= RuleSet::Five;
+        if let Some((from_ms, ledger)) = restates.then(|| graph.restates_from(id)).flatten().zip(ledger) {
+            let (times, mut kept) = (from_ms..graph.regathered_from(id).unwrap_or(u64::MAX), Amounts::default());
+            if !times.is_empty() {
+                let lost = ledger.pull(0, times.clone(), &mut kept).dated;
+                state_again(times.clone(), &kept.pieces, &mut amounts);
+                amounts.extend(lost.and_then(|it| Piece::unknown(it).in_phase(Phase::Restated).wired_in(times)));
+            }
+        }
+        amounts
+    }
+
+    /// The sum of the values of the group's keys.
+    pub fn level(&self, group: u64) -> Result<N> {
+        self.check(group)?;
+        self.all.get(group).map_or(Ok(N::default()), |sums| sums.level.get())
+    }
+}
+
+/// For a `group_sum` with a mapping.
+#[derive(Default)]
+pub(crate) struct GroupSums<N: Number> {
+    /// Of the open wave, by part and group.
+    shares: BTreeMap<u32, BTreeMap<u64, Box<Share<N>>>>,
+    /// Of the latest edit's wave: the groups that anything else has changed.
+    moved: BTreeSet<u64>,
+}
+
+impl<N: Number> Operator for GroupSums<N> {
+    type State = Groups<N>;
+
+    fn begin(&mut self, wave: KeyedWave) -> Reach {
+        let space = wave.graph().space(wave.facts.reactor()).expect("it has keys");
+        self.shares.clear();
+        for (group, share) in joined(wave.gathered()) {
+            self.shares.entry(space.part_of(group)).or_default().insert(group, share);
+        }
+        if wave.facts.is_edit_wave() && wave.graph().can_jump(wave.facts.reactor()) {
+            self.moved = moved_groups(wave.gathered()).collect();
+        }
+        Reach::Parts(self.shares.keys().copied().collect())
+    }
+
+    fn has_moved(&self, _: PartView, group: u64) -> bool {
+        self.moved.contains(&group)
+    }
+
+    fn run(&mut self, groups: &mut Groups<N>, part: PartView, out: &mut Output) {
+        let (facts, mut shares) = (part.wave.facts, self.shares.remove(&part.index).unwrap_or_default());
+        let (name, is_total) = (facts.graph().name(facts.reactor()), facts.graph().is_total(facts.reactor()));
+        groups.begin(facts).into_iter().for_each(|group| _ = shares.entry(group).or_default());
+        for (group, share) in shares {
+            let Growth { amounts, doubts } = groups.take(group, *share, out.ledger, facts);
+            amounts.into_iter().for_each(|piece| push(piece.of_key(group).in_phase(Phase::Now), out.amounts));
+            out.amounts.doubts.extend(doubts.into_iter().map(|doubt| doubt.of_key(group).in_phase(Phase::Now)));
+            let sum = |it: &Group<N>| if is_total { it.total.get() } else { it.level.get() };
+            let value = groups.all.get(group).map(|it| groups.check(group).and_then(|()| sum(it)?.into_value()));
+            out.set(group, value.map(|value| value.unwrap_or_else(|error| error.into_value(name))));
+        }
+    }
+}
+
+/// Readers take a sum of ints more quickly as a run.
+fn push(piece: Piece, amounts: &mut Amounts) {
+    if let Piece { key, at_ms: start_ms, original: Original::Even(Scalar::Int(int)), .. } = piece {
+        let run = Run { key, start_ms, step_ms: 1, shape: Shape::Point, is_taken_back: false, ints: &[int] };
+        if run.piece(0) == piece {
+            return amounts.push(run);
+        }
+    }
+    amounts.pieces.push(piece);
+}

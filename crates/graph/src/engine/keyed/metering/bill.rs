@@ -1,0 +1,497 @@
+//! `bill`, by key.
+
+use super::costs::{Charging, Costs, Unpriced};
+use super::doubts::{DoubtSums, doubt_in, doubts_of};
+use super::early::{Early, EarlyAmounts};
+use super::grain::{Summing, common};
+use super::intake::{first_error, value_of};
+use super::mapping::Standing;
+use super::plans::Plans;
+use super::pull::{ALWAYS, join};
+use super::waiting::{Waiting, kept_waiting};
+use super::{Bounds, Grain, Intake, Sought, Teller};
+use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
+use crate::engine::metering::pile::Pile;
+use crate::engine::metering::prices::{Barred, Price, Schedule, UnitCost, Version, barred, parts};
+use crate::engine::plain::widen;
+use crate::model::kinds::Kind;
+use crate::standard::Bill;
+use crate::storage::store::Lost;
+use crate::types::exact::widened;
+use crate::types::piece::Piece;
+use crate::{Error, ExactSum, Number, Result, RuleSet, SignalId, Value};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A key keeps this many amounts whose price is forgotten with their own dates.
+const PRICELESS_MAX: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct KeyedBill<N> {
+    setup: Option<(Setup, Plans)>,
+    /// From when the open wave may have changed the price of every key.
+    moved_ms: u64,
+    /// The bars by which that was worked out.
+    barred: Option<Barred>,
+    /// By part, how far its amounts reach, as far as is known here.
+    until_ms: Vec<u64>,
+    number: PhantomData<fn(N)>,
+}
+
+struct Setup {
+    intake: Intake,
+    grain: Grain,
+    costs: Costs,
+    plans: Vec<Arc<Schedule>>,
+    /// Whether the price rests on nothing but those and mappings.
+    has_only_plans: bool,
+    /// Whether any price that it rests on may be forgotten.
+    can_doubt: bool,
+    /// The keyed signals on which it may rest, of the bill's own space and of others.
+    own: Vec<SignalId>,
+    foreign: Vec<SignalId>,
+    /// The present price, if its error is the bill's. A lookup matters only at the times of amounts.
+    shown_price: Option<SignalId>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct Accounts<N: Number> {
+    all: KeyMap<Account<N::Sum>>,
+    until_ms: u64,
+    /// The doubts about the amounts that wait for a price, and those of its inputs.
+    awaited: DoubtSums,
+    doubts: DoubtSums,
+    unknown: BTreeMap<u64, Unknown<N>>,
+    #[serde(skip_serializing_if = "Outlasting::is_empty", deserialize_with = "crate::types::append::take_if_any")]
+    waiting: Outlasting,
+}
+
+/// What it keeps of amounts that may need a price after they have expired. The sums serve the keys that lack room.
+#[derive(Default, Serialize, Deserialize)]
+struct Outlasting {
+    sums: KeyMap<Waiting>,
+    early: EarlyAmounts,
+}
+
+impl Outlasting {
+    fn is_empty(&self) -> bool {
+        self.sums.is_empty() && self.early.is_empty()
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Account<S> {
+    owed: S,
+    /// All its amounts lie in these.
+    times: Range<u64>,
+}
+
+/// Prices one part's keys where that takes nothing but a plan's column. Its sums are those that [`Charging`] would tell.
+struct UsualCosts<'a> {
+    wave: KeyedWave<'a>,
+    plans: &'a mut Plans,
+    mapping: Option<Standing<'a>>,
+    summing: Summing<'a>,
+    sums: Vec<(u64, i64)>,
+}
+
+impl UsualCosts<'_> {
+    /// By the former prices. If the part `keeps_early` amounts, it leaves those alone.
+    #[inline]
+    fn of(&mut self, run: Run, keeps_early: bool) -> Option<&[(u64, i64)]> {
+        let plan = self.plans.of_key(self.wave, self.mapping.as_ref(), run.key, run.start_ms)?;
+        plan.column(self.wave, run, false)?;
+        (!(keeps_early && plan.borrows)).then_some(())?;
+        let prices = plan.column(self.wave, run, false)?;
+        self.summing.of(run, |steps| run.steps(steps.clone()).weighed(&prices[steps]))
+    }
+
+    /// As [`Setup::reprice`], for a key whose mappings the wave has left alone.
+    fn anew(&mut self, setup: &Setup, sought: &Sought, amounts: &mut Amounts) -> Option<&[(u64, i64)]> {
+        let (Intake { id, puller, .. }, wave) = (&setup.intake, self.wave);
+        (!setup.can_doubt && !wave.facts.is_edit_wave()).then_some(())?;
+        let plan = self.plans.of_key(wave, self.mapping.as_ref(), sought.key, sought.times.start)?;
+        self.sums.clear();
+        for times in
+            plan.moved(wave).iter().map(|it| common(it.clone(), sought.times.clone())).filter(|it| !it.is_empty())
+        {
+            amounts.clear();
+            let lost = puller.pull_inputs(*id, Version::Present, &Sought { times, ..*sought }, amounts);
+            (lost == Lost::default() && amounts.pieces.is_empty()).then_some(())?;
+            for run in amounts.runs() {
+                let changes = plan.column(wave, run, true)?;
+                self.sums.extend(self.summing.of(run, |steps| run.steps(steps.clone()).weighed(&changes[steps]))?);
+            }
+        }
+        Some(&self.sums)
+    }
+}
+
+impl<S> Account<S> {
+    /// Adds costs, each with its time, and tells them.
+    #[inline]
+    fn charge<N: Number<Sum = S>>(&mut self, key: u64, costs: &[(u64, i64)], grain: &Grain, told: &mut Amounts)
+    where
+        S: ExactSum<N>,
+    {
+        for &(time_ms, cost) in costs {
+            self.owed.add(N::from_int(cost));
+            if grain.is_wanted {
+                told.push_sum(key, time_ms, cost);
+            }
+        }
+    }
+
+    /// Notes the times of new amounts, also for the part.
+    #[inline]
+    fn reach(&mut self, times: Range<u64>, until_ms: &mut u64) {
+        if !times.is_empty() {
+            let start = if self.times.is_empty() { times.start } else { times.start.min(self.times.start) };
+            self.times = start..times.end.max(self.times.end);
+            *until_ms = times.end.max(*until_ms);
+        }
+    }
+}
+
+/// Why a key has no right value, whatever price comes.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+struct Unknown<N: Number> {
+    /// The amounts whose price is forgotten.
+    priceless: Pile<N>,
+    /// A time for which it needed amounts that were forgotten.
+    lost_ms: Option<u64>,
+    /// The times of both, for which it has told a doubt.
+    doubted: Option<Range<u64>>,
+    /// Those that a bar has added in the open wave.
+    #[serde(skip)]
+    held: Option<Range<u64>>,
+}
+
+impl Setup {
+    fn of(wave: KeyedWave) -> Self {
+        let (graph, id) = (wave.graph(), wave.facts.reactor());
+        let (costs, price) = (Costs::of(wave, id), graph.inputs(id)[0]);
+        let (plans, has_only_plans) = wave.facts.prices().plans(graph, &costs.schedule);
+        let can_doubt = !has_only_plans || plans.iter().any(|plan| plan.is_ever_forgotten());
+        let is_in_price = |&held: &SignalId| graph.is_price_source(held) || graph.is_price_by_waves(held);
+        let keyed = graph.held(id).into_iter().filter(|&held| graph.space(held).is_some()).filter(is_in_price);
+        let (own, foreign) = keyed.partition(|&held| graph.space(held) == graph.space(id));
+        let (intake, grain, shown_price) =
+            (Intake::of(wave), Grain::of(wave, id), Some(price).filter(|&it| !graph.looks_up(it)));
+        Self { intake, grain, costs, plans, has_only_plans, can_doubt, own, foreign, shown_price }
+    }
+
+    /// From when the open wave may have changed the price of every key.
+    fn moved_ms(&self, wave: KeyedWave, is_first: bool) -> u64 {
+        let has_new_mark = Price::new(wave.facts, &self.costs.schedule).has_new_mark();
+        let has_plain_news = wave.has_plain_news() || has_new_mark;
+        let has_news = has_plain_news || self.foreign.iter().any(|&id| !wave.touched(id).is_empty());
+        let mut moved_ms = if wave.facts.is_edit_wave() || (has_news && !self.has_only_plans) { 0 } else { u64::MAX };
+        for plan in self.plans.iter().take_while(|_| is_first || has_plain_news) {
+            let plan = Price::new(wave.facts, plan);
+            plan.keep_columns();
+            moved_ms = plan.moved().first().map_or(u64::MAX, |times| times.start).min(moved_ms);
+        }
+        moved_ms
+    }
+
+    /// Prices anew a key's amounts of the times whose price this wave has changed. Tells which were lost, and
+    /// apart from those, the lost times that had no price before.
+    fn reprice<N: Number>(
+        &self,
+        sought: &Sought,
+        early: Option<&Early>,
+        charging: &mut Charging<N>,
+        amounts: &mut Amounts,
+    ) -> (Lost, Option<Range<u64>>) {
+        let (price, mut lost, mut awaited) = (charging.price, Lost::default(), None);
+        for times in price.moved().iter().map(|it| common(it.clone(), sought.times.clone())).filter(|it| !it.is_empty())
+        {
+            let pull_from = |from_ms: u64, amounts: &mut Amounts| {
+                amounts.clear();
+                let sought = Sought { times: from_ms.min(times.end)..times.end, ..*sought };
+                self.intake.puller.pull_inputs(self.intake.id, Version::Present, &sought, amounts)
+            };
+            let mut gone = pull_from(times.start, amounts);
+            if let Some(early) = early.filter(|it| gone != Lost::default() && times.start < it.until_ms) {
+                gone = pull_from(early.until_ms, amounts);
+                amounts.pieces.extend(early.pieces_in(&times));
+            }
+            charging.charge_anew(amounts);
+            if price.has_bars() {
+                charging.unpriced.holding.note_pull(times, &gone);
+            }
+            for times in gone.dated.into_iter().chain(gone.undated) {
+                let all = Piece::span(times.start, times.end, 0);
+                let changed = parts(&all, price, [Version::Former, Version::Present]).filter(|(part, [old, new])| {
+                    old != new || (*old == UnitCost::Barred && price.may_have_moved(part, &price.own_moves()))
+                });
+                for (part, [old, _]) in changed {
+                    let hull = if old == UnitCost::Awaited { &mut awaited } else { &mut lost.dated };
+                    widen(hull, Some(part.window()), &ALWAYS);
+                }
+            }
+        }
+        let doubted = if self.can_doubt { price.doubted() } else { Vec::new() };
+        for times in doubted.into_iter().map(|it| common(it, sought.times.clone())).filter(|it| !it.is_empty()) {
+            widen(&mut lost.dated, Some(times), &ALWAYS);
+        }
+        (lost, awaited)
+    }
+}
+
+/// Notes the amounts that have begun or ceased to wait, and charges the `expired` ones. Gives their times if it cannot.
+fn follow_waiting<N: Number>(
+    all: &mut KeyMap<Waiting>,
+    awaited: &DoubtSums,
+    expired: Option<Range<u64>>,
+    bounds: Bounds,
+    charging: &mut Charging<N>,
+    kept: impl Fn(Range<u64>) -> Option<Vec<[Piece; 2]>>,
+) -> Option<Range<u64>> {
+    let (key, news) = (charging.teller.key(), std::mem::take(&mut charging.unpriced.waiting));
+    if news.is_empty() && expired.is_none() && all.get(key).is_none() {
+        return None;
+    }
+    let (mut own, doubt) = (all.remove(key).unwrap_or_default(), awaited.of(key));
+    let has_one_time = news.iter().all(|[amount, _]| amount.wired_times() == amount.window());
+    let adds_up = N::IS_EXACT && has_one_time && charging.price.facts.graph().rule_set() >= RuleSet::Five;
+    // Sums that have missed an amount are of no use.
+    let Some(bounds) = bounds.filter(|_| adds_up && own.doubt() == doubt) else { return expired };
+    news.iter().for_each(|pieces| own.add(pieces, bounds));
+    own.part(bounds, kept);
+    let lost = expired.filter(|times| !own.charge(times, bounds, charging));
+    if !own.is_empty() {
+        all.insert(key, own);
+    }
+    lost
+}
+
+impl<N: Number> Operator for KeyedBill<N> {
+    type State = Accounts<N>;
+
+    fn begin(&mut self, wave: KeyedWave) -> Reach {
+        let is_first = self.setup.is_none();
+        let (setup, _) = self.setup.get_or_insert_with(|| {
+            let setup = Setup::of(wave);
+            let plans = Plans::of(wave, &setup.costs.schedule);
+            (setup, plans)
+        });
+        if is_first {
+            self.until_ms = vec![u64::MAX; wave.graph().parts_of(setup.intake.id, false).len()];
+        }
+        (self.moved_ms, self.barred) = (setup.moved_ms(wave, is_first), barred());
+        // It begins with the bars of all its parts, and the price may move further for one that has fewer.
+        let may_move_more = self.barred.is_some() && wave.has_plain_news() && wave.graph().rule_set() >= RuleSet::Five;
+        if may_move_more || setup.intake.has_plain_amounts(wave) || setup.intake.has_plain_values(wave, true) {
+            return Reach::All;
+        }
+        let parts = (0..).zip(&self.until_ms).take_while(|_| self.moved_ms < u64::MAX);
+        Reach::Parts(parts.filter(|&(_, &until_ms)| until_ms > self.moved_ms).map(|(index, _)| index).collect())
+    }
+
+    /// Only a bill of ints migrates to a bill.
+    fn migrate(&self, kind_hash: u32, state: &[u8]) -> Result<Accounts<N>> {
+        if kind_hash != Kind::new::<Bill>("bill").hash() {
+            return Err(Error::new("it is that of another kind"));
+        }
+        let Accounts::<i64> { all: ints, until_ms, awaited, doubts, unknown, waiting } = postcard::from_bytes(state)?;
+        let mut all = KeyMap::default();
+        for (key, Account { owed, times }) in ints.iter() {
+            all.insert(key, Account { owed: widened::<N>(owed), times: times.clone() });
+        }
+        let widen = |(key, Unknown::<i64> { priceless, lost_ms, doubted, held })| {
+            (key, Unknown { priceless: priceless.widened(), lost_ms, doubted, held })
+        };
+        Ok(Accounts { all, until_ms, awaited, doubts, unknown: unknown.into_iter().map(widen).collect(), waiting })
+    }
+
+    fn prefetch(&self, accounts: &Accounts<N>, part: PartView, shown: &KeyMap<Value>) {
+        let (Setup { intake, grain, .. }, plans) = self.setup.as_ref().expect("the wave has begun");
+        let keys = intake.run_keys(part);
+        accounts.all.prefetch(keys.clone());
+        shown.prefetch(keys.clone());
+        plans.mapping().into_iter().for_each(|mapping| mapping.prefetch(part, keys.clone()));
+        grain.prefetch(part, keys);
+    }
+
+    fn run(&mut self, accounts: &mut Accounts<N>, part: PartView, out: &mut Output) {
+        let (setup, plans) = self.setup.as_mut().expect("the wave has begun");
+        if self.barred != barred() {
+            (self.moved_ms, self.barred) = (setup.moved_ms(part.wave, false), barred());
+            plans.forget();
+        }
+        let Setup { intake, grain, costs, .. } = &*setup;
+        let (wave, shown, name) = (part.wave, out.shown, part.wave.graph().name(intake.id));
+        let mut remapped = Vec::new();
+        for news in setup.own.iter().map(|&id| part.news(id)) {
+            remapped
+                .extend(news.changes.iter().map(|change| change.key).chain(news.changed.iter().map(|&(key, _)| key)));
+        }
+        remapped.sort_unstable();
+        let has_errors = intake.has_plain_values(wave, true);
+        let all = accounts.all.unordered().take_while(|_| has_errors || accounts.until_ms > self.moved_ms);
+        let moved = all.filter(|(_, account)| has_errors || account.times.end > self.moved_ms).map(|(key, _)| key);
+        let (more, [mut pulled, mut untold]) = (
+            Vec::from_iter(moved.chain(remapped.iter().copied().filter(|&key| shown.get(key).is_some()))),
+            <[Amounts; 2]>::default(),
+        );
+        let runs = intake.run_keys(part).len();
+        out.amounts.reserve(2 * runs, 2 * runs);
+        let (mapping, summing) = (plans.mapping().map(|it| it.standing(part)), grain.summing(part));
+        let mut usual = UsualCosts { wave, plans, mapping, summing, sums: Vec::new() };
+        let check_price = |key| first_error(setup.shown_price.map(|it| value_of(part, it, key)).as_deref().into_iter());
+        let retain_ms = || wave.graph().retain_ms(intake.id).unwrap_or(0);
+        let has_room =
+            accounts.waiting.early.make_room(|| wave.facts.arrival().clock_ms().saturating_sub(2 * retain_ms()));
+        let mut rows = accounts.all.rows_mut();
+        let mut charge = |run @ Run { key, .. }: Run| {
+            let is_known =
+                !accounts.unknown.contains_key(&key) && !accounts.awaited.has(key) && !accounts.doubts.has(key);
+            // A run whose price may have moved needs its key to be visited.
+            (N::IS_EXACT && is_known && run.times().end <= self.moved_ms && check_price(key).is_ok()).then_some(())?;
+            accounts.waiting.early.of(key).is_none_or(|early| early.until_ms <= run.start_ms).then_some(())?;
+            let costs = usual.of(run, has_room)?;
+            let account = rows.entry(key);
+            account.reach(run.times(), &mut accounts.until_ms);
+            account.charge::<N>(key, costs, grain, out.amounts);
+            out.set(key, account.owed.get().and_then(N::into_value).unwrap_or_else(|error| error.into_value(name)));
+            Some(())
+        };
+        let remaining = intake.skim(part, |run| charge(run).is_some());
+        intake.each_key(part, remaining, shown, more, |mut news| {
+            let (key, account) = (news.key, accounts.all.entry(news.key));
+            intake.rewire(part, None, &mut news);
+            account.reach(news.amounts.times(), &mut accounts.until_ms);
+            untold.clear();
+            let told = if grain.is_wanted { &mut *out.amounts } else { &mut untold };
+            let is_only_moved =
+                news.amounts.is_empty() && news.lost == Lost::default() && !accounts.unknown.contains_key(&key);
+            let moved =
+                Sought { part, key, times: account.times.start.max(self.moved_ms)..account.times.end, bounds: None };
+            let applies =
+                N::IS_EXACT && is_only_moved && !moved.times.is_empty() && remapped.binary_search(&key).is_err();
+            let early = &mut accounts.waiting.early;
+            if let Some(costs) =
+                (applies && early.of(key).is_none()).then(|| usual.anew(setup, &moved, &mut pulled)).flatten()
+            {
+                account.charge::<N>(key, costs, grain, told);
+            } else {
+                grain.with_bounds(wave, key, |bounds| {
+                    let mut charging = costs.charging(&wave, key, Teller::<N>::new(key, bounds, told));
+                    charging.charge(news.amounts, Version::Former);
+                    let is_remapped = || !account.times.is_empty() && remapped.binary_search(&key).is_ok();
+                    let (sought, mut expired) =
+                        (Sought { part, key, times: account.times.clone(), bounds: None }, None);
+                    let has_first = || !news.amounts.is_empty() && news.amounts.times().start <= sought.times.start;
+                    if wave.graph().rule_set() < RuleSet::Five || news.lost != Lost::default() {
+                        early.remove(key);
+                    } else if early.of(key).is_some() {
+                        early.add(key, news.amounts);
+                    } else if has_room && !sought.times.is_empty() && (has_first() || is_remapped()) {
+                        early.begin(intake, &sought, charging.price);
+                    }
+                    if account.times.end > self.moved_ms || is_remapped() {
+                        // A reader that takes each amount may hold an expired one for final.
+                        let own = early.of(key).filter(|it| bounds.is_some() || it.has_waited(charging.price));
+                        let (lost, awaited) = setup.reprice(&sought, own, &mut charging, &mut pulled);
+                        early.trim(key, sought.times.start, charging.price);
+                        join(&mut news.lost, lost);
+                        expired = awaited;
+                    }
+                    if !charging.unpriced.holding.is_empty() {
+                        accounts.unknown.entry(key).or_default().settle_held(&mut charging);
+                    }
+                    let kept = |times| kept_waiting(intake, costs, &Sought { part, key, times, bounds: None });
+                    let lost = follow_waiting(
+                        &mut accounts.waiting.sums,
+                        &accounts.awaited,
+                        expired,
+                        bounds,
+                        &mut charging,
+                        kept,
+                    );
+                    widen(&mut news.lost.dated, lost, &ALWAYS);
+                    let Unpriced { awaited, priceless, .. } = std::mem::take(&mut charging.unpriced);
+                    if !priceless.is_empty() || news.lost != Lost::default() || accounts.unknown.contains_key(&key) {
+                        let mut unknown = accounts.unknown.remove(&key).unwrap_or_default();
+                        unknown.follow(priceless, Vec::from_iter(doubts_of(&news.lost, wave)), &mut charging);
+                        accounts.unknown.extend(unknown.doubted.is_some().then_some((key, unknown)));
+                    }
+                    accounts.awaited.add_sum(key, awaited);
+                    accounts.doubts.add(key, &news.amounts.doubts);
+                    account.owed.add_sum(&charging.teller.finish());
+                });
+            }
+            let value = || {
+                let price = || Price::new(wave.facts, &costs.schedule).of_key(&wave, key);
+                accounts.unknown.get(&key).map_or(Ok(()), |unknown| unknown.check(price()))?;
+                check_price(key)?;
+                intake.check(part, key)?;
+                match (accounts.awaited.has(key), accounts.doubts.has(key)) {
+                    (true, _) => Err(price().unpriced()),
+                    (_, true) => Err(Error::in_doubt()),
+                    _ => account.owed.get()?.into_value(),
+                }
+            };
+            out.set(key, value().unwrap_or_else(|error| error.into_value(name)));
+        });
+        self.until_ms[part.index as usize] = accounts.until_ms;
+    }
+}
+
+impl<N: Number> Unknown<N> {
+    fn first_ms(&self) -> Option<u64> {
+        self.lost_ms.or(self.priceless.first_ms())
+    }
+
+    fn check(&self, price: Price) -> Result<()> {
+        self.first_ms().map_or(Ok(()), |at_ms| Err(price.unknown(at_ms, self.priceless.first())))
+    }
+
+    /// [`Self::follow`] must come after it.
+    fn settle_held(&mut self, charging: &mut Charging<N>) {
+        let settled = std::mem::take(&mut charging.unpriced.holding).settle(&mut self.priceless, charging.price);
+        for (part, cost) in settled.charges {
+            charging.book(part.of_key(charging.teller.key()), cost);
+        }
+        self.lost_ms = self.lost_ms.or(settled.unknown.first().map(|times| times.start));
+        settled.held.into_iter().chain(settled.unknown).for_each(|times| widen(&mut self.held, Some(times), &ALWAYS));
+    }
+
+    /// Takes what a wave could not price or find, and tells by how much the times in doubt have changed.
+    fn follow(&mut self, priceless: Vec<Piece>, lost: Vec<Piece>, charging: &mut Charging<N>) {
+        let (before, key) = (self.doubted.clone(), charging.teller.key());
+        priceless.iter().chain(&lost).for_each(|piece| widen(&mut self.doubted, Some(piece.window()), &ALWAYS));
+        widen(&mut self.doubted, self.held.take(), &ALWAYS);
+        self.lost_ms = self.lost_ms.or(lost.first().map(|lost| lost.from_ms));
+        for piece in priceless {
+            let from_ms = piece.from_ms;
+            // Amounts of different prices could cancel in a lump.
+            if !self.priceless.add_within(piece, PRICELESS_MAX) {
+                self.lost_ms.get_or_insert(from_ms);
+            }
+        }
+        if charging.costs.fallback.is_some() {
+            let (priceless, price) = (std::mem::take(&mut self.priceless).since(0), charging.price);
+            for (piece, cost) in priceless.iter().flat_map(|piece| price.estimates(piece)) {
+                if cost == UnitCost::Barred {
+                    self.priceless.add(piece)
+                } else {
+                    charging.book(piece.of_key(key), cost)
+                }
+            }
+            self.lost_ms = None;
+        }
+        self.doubted = self.doubted.take().filter(|_| self.first_ms().is_some());
+        if self.doubted != before {
+            let doubts = before.iter().map(|times| doubt_in(times).undone()).chain(self.doubted.iter().map(doubt_in));
+            doubts.for_each(|doubt| charging.teller.doubt(&doubt));
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The amounts from before a key's first price. They take a later one, which can come or change after they have expired.
+
+use super::{Intake, Sought};
+use crate::engine::keyed::{Amounts, KeyMap};
+use crate::engine::metering::prices::{Price, UnitCost, Version, parts};
+use crate::storage::store::Lost;
+use crate::types::piece::{Phase, Piece};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// For all keys of a part together, since a price may never come.
+const PIECES_MAX: usize = 8192;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct EarlyAmounts {
+    by_key: KeyMap<Early>,
+    count: usize,
+}
+
+/// All amounts of one key before a time.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Early {
+    pub until_ms: u64,
+    pieces: Vec<Piece>,
+}
+
+impl Early {
+    fn add(&mut self, amounts: &Amounts) {
+        let runs = amounts.runs().filter(|run| run.start_ms < self.until_ms).flat_map(|run| run.pieces());
+        let all = runs.chain(amounts.pieces.iter().cloned()).filter_map(|piece| piece.wired_in(0..self.until_ms));
+        self.pieces.extend(all.map(|piece| piece.in_phase(Phase::Now)).take(PIECES_MAX + 1));
+    }
+
+    /// Whether none had a price before this wave.
+    pub fn has_waited(&self, price: Price) -> bool {
+        let mut costs = self.pieces.iter().flat_map(|piece| parts(piece, price, [Version::Former]));
+        costs.all(|(_, [cost])| cost == UnitCost::Awaited)
+    }
+
+    pub fn pieces_in(&self, times: &Range<u64>) -> impl Iterator<Item = Piece> {
+        self.pieces.iter().filter_map(|piece| piece.wired_in(times.clone()))
+    }
+}
+
+impl EarlyAmounts {
+    pub fn is_empty(&self) -> bool {
+        self.by_key.is_empty()
+    }
+
+    #[inline]
+    pub fn of(&self, key: u64) -> Option<&Early> {
+        self.by_key.get(key)
+    }
+
+    /// Tells whether it takes further keys. If need be it drops those whose first price is from before this time.
+    pub fn make_room(&mut self, final_ms: impl FnOnce() -> u64) -> bool {
+        if self.count >= PIECES_MAX / 2 {
+            let final_ms = final_ms();
+            let spent = self.by_key.unordered().filter(|(_, it)| it.until_ms < final_ms).map(|(key, _)| key);
+            Vec::from_iter(spent).into_iter().for_each(|key| _ = self.remove(key));
+        }
+        self.count < PIECES_MAX / 2
+    }
+
+    pub fn remove(&mut self, key: u64) -> Option<Early> {
+        self.of(key)?;
+        self.by_key.remove(key).inspect(|it| self.count -= it.pieces.len())
+    }
+
+    fn insert(&mut self, key: u64, early: Early) {
+        if !early.pieces.is_empty() && self.count + early.pieces.len() <= PIECES_MAX {
+            self.count += early.pieces.len();
+            self.by_key.insert(key, early);
+        }
+    }
+
+    /// Takes a key whose amounts lie in the sought times, if it had no price of its own at their start.
+    pub fn begin(&mut self, intake: &Intake, sought: &Sought, price: Price) {
+        let Some(until_ms) = price.borrows_until_ms(sought.times.start) else { return };
+        let (mut early, mut amounts) = (Early { until_ms, pieces: Vec::new() }, Amounts::default());
+        let sought = Sought { times: sought.times.start..until_ms, ..*sought };
+        if intake.puller.pull_inputs(intake.id, Version::Present, &sought, &mut amounts) == Lost::default() {
+            early.add(&amounts);
+            self.insert(sought.key, early);
+        }
+    }
+
+    /// Takes a wave's amounts of a key that it has.
+    pub fn add(&mut self, key: u64, news: &Amounts) {
+        if let Some(mut early) = self.remove(key) {
+            early.add(news);
+            self.insert(key, early);
+        }
+    }
+
+    /// Once a key is priced anew, drops the amounts that have got a price of their own. The first is of this time.
+    pub fn trim(&mut self, key: u64, first_ms: u64, price: Price) {
+        let Some(early) = self.of(key) else { return };
+        let until_ms = price.borrows_until_ms(first_ms).unwrap_or(0);
+        if until_ms < early.until_ms {
+            let pieces = early.pieces_in(&(0..until_ms)).collect();
+            self.remove(key);
+            self.insert(key, Early { until_ms, pieces });
+        }
+    }
+}

@@ -1,0 +1,355 @@
+//! How finely a running total must tell its amounts.
+
+use super::Mapping;
+use super::mapping::Standing;
+use crate::engine::keyed::{Amounts, KeyedWave, PartView, Run};
+use crate::engine::metering::periods::Calendar;
+use crate::engine::metering::pile::quarter_hour_of;
+use crate::engine::metering::prices::Version;
+use crate::engine::plain::Edges;
+use crate::types::piece::Piece;
+use crate::types::traits::Purpose;
+use crate::{Data, ExactSum, Feed, Graph, IntSum, Number, RuleSet, SignalId, Sort};
+use itertools::Itertools;
+use std::cell::{Cell, RefCell, RefMut};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+/// Gives the times around one whose amounts may be told as one sum. `None` if each amount must stay as it is.
+pub(crate) type Bounds<'a> = Option<&'a dyn Fn(u64) -> Range<u64>>;
+
+/// What the readers of a total need, before and after the latest edit, also through others that pass its amounts on.
+#[derive(Default)]
+pub(crate) struct Grain {
+    /// Some reader takes its amounts.
+    pub is_wanted: bool,
+    /// Some reader can tell them from their sum over any time.
+    pub is_each: bool,
+    /// No edit has one date for dated amounts and another for undated ones.
+    pub has_one_time: bool,
+    /// Each with the time before which no amount reaches its reader.
+    calendars: Vec<(u64, Calendar)>,
+    cuts: Vec<u64>,
+    /// Some calendar keeps bounds that its zone's present rules do not tell.
+    is_by_quarter_hours: bool,
+    mappings: Vec<Mapping>,
+    /// Stretches that have been asked for, by their end, and some of those by the hour that was asked for.
+    known: RefCell<BTreeMap<u64, u64>>,
+    recent: Box<[Cell<(u64, u64)>]>,
+    /// Room for a [`Summing`].
+    sums: RefCell<Vec<(u64, i64)>>,
+}
+
+/// Tells one part's runs as sums, where that takes no search and cuts no step.
+pub(crate) struct Summing<'a> {
+    grain: &'a Grain,
+    mappings: Vec<Standing<'a>>,
+    /// Of the last run, each with its time.
+    sums: RefMut<'a, Vec<(u64, i64)>>,
+}
+
+impl Summing<'_> {
+    /// `sum` gives that of some steps. The result has each with the time of its first.
+    #[inline]
+    pub fn of(&mut self, run: Run, sum: impl Fn(Range<usize>) -> Option<i128>) -> Option<&[(u64, i64)]> {
+        if self.grain.is_each || self.mappings.iter().any(|mapping| mapping.of(run.key, run.start_ms).is_none()) {
+            return None;
+        }
+        self.sums.clear();
+        let mut step = 0;
+        while step < run.ints.len() {
+            let time_ms = run.time_ms(step);
+            let end = Some(run.steps_in(&(0..self.grain.stretch(time_ms).end)).end).filter(|&end| end > step)?;
+            self.sums.push((time_ms, sum(step..end)?.try_into().ok()?));
+            step = end;
+        }
+        Some(&self.sums)
+    }
+}
+
+const RECENT_LEN: usize = 1024;
+const KNOWN_MAX: usize = 100_000;
+
+impl Grain {
+    /// Of any total, also a plain one or one that gathers. The graph has been settled.
+    pub fn of(wave: KeyedWave, total: SignalId) -> Self {
+        let (graph, mut grain) = (wave.graph(), Self::default());
+        // Each with whether it lies beyond a reactor that gathers, and from when amounts reach it.
+        let (mut unvisited, mut seen) = (vec![(total, graph.gathers(total), 0)], BTreeSet::new());
+        while let Some((id, is_gathered, from_ms)) = unvisited.pop() {
+            grain.is_each |= graph.feeds_a_join(id);
+            for &reader in graph.readers(id).iter().filter(|&&reader| takes_amounts(graph, reader, id)) {
+                grain.is_wanted = true;
+                let (traits, has_price) =
+                    (graph.setup(reader).kind.traits, graph.read_over_time(reader).next().is_some());
+                // A quotient's growth between two bounds follows from the sums before them, which a group keeps.
+                let rounds = (graph.divides(reader) && !is_gathered)
+                    || (traits.weights.is_some() && graph.value_type(reader) == f64::TYPE);
+                grain.is_each |= graph.purposes(reader).any(|named| named == (id, Purpose::EachAmount));
+                let from_ms =
+                    if graph.rule_set() >= RuleSet::Five { from_ms.max(wired_from_ms(graph, reader, id)) } else { 0 };
+                match traits.sort {
+                    _ if !seen.insert((reader, is_gathered, from_ms)) => {}
+                    Sort::Following => grain.add_calendars(graph, reader, from_ms),
+                    // A group's sums cannot be cut later, when its own mapping changes.
+                    Sort::Relaying if graph.gathers(reader) && !(has_price && is_gathered) => {
+                        grain.mappings.extend(has_price.then(|| Mapping::of(wave, reader)));
+                        unvisited.push((reader, true, from_ms));
+                    }
+                    Sort::Adding | Sort::Relaying if !has_price && !rounds => {
+                        unvisited.push((reader, is_gathered, from_ms))
+                    }
+                    _ => grain.is_each = true,
+                }
+            }
+        }
+        let recent = vec![Cell::default(); RECENT_LEN].into();
+        let cuts = match graph.rule_set() >= RuleSet::Five && !graph.gathers(total) {
+            true => seen.into_iter().flat_map(|(reader, ..)| cuts_of(graph, reader)).sorted().dedup().collect(),
+            false => graph.cuts().to_vec(),
+        };
+        Self { recent, cuts, has_one_time: graph.has_one_time(), ..grain }
+    }
+
+    fn add_calendars(&mut self, graph: &Graph, reader: SignalId, from_ms: u64) {
+        for dated in [graph.dated_before(), graph.dated()] {
+            self.calendars.extend(Calendar::in_graph(graph, dated, reader).map(|calendar| (from_ms, calendar)));
+        }
+        self.is_by_quarter_hours |= graph.setup(reader).zone_updates > 0;
+    }
+
+    /// The times around this one that no reader's calendar or wiring cuts.
+    #[inline]
+    pub fn stretch(&self, time_ms: u64) -> Range<u64> {
+        let recent = &self.recent[(time_ms >> 22) as usize % RECENT_LEN];
+        if !(recent.get().0..recent.get().1).contains(&time_ms) {
+            recent.set(self.search(time_ms));
+        }
+        recent.get().0..recent.get().1
+    }
+
+    #[inline(never)]
+    fn search(&self, time_ms: u64) -> (u64, u64) {
+        let known = self.known.borrow().range(time_ms + 1..).next().map(|(&end_ms, &start_ms)| start_ms..end_ms);
+        let stretch = known.filter(|known| known.start <= time_ms).unwrap_or_else(|| self.find(time_ms));
+        (stretch.start, stretch.end)
+    }
+
+    pub fn prefetch(&self, part: PartView, keys: impl Iterator<Item = u64> + Clone) {
+        self.mappings.iter().take_while(|_| !self.is_each).for_each(|mapping| mapping.prefetch(part, keys.clone()));
+    }
+
+    pub fn summing<'a>(&'a self, part: PartView<'a>) -> Summing<'a> {
+        let mappings = self.mappings.iter().take_while(|_| !self.is_each).map(|it| it.standing(part)).collect();
+        Summing { grain: self, mappings, sums: self.sums.borrow_mut() }
+    }
+
+    fn find(&self, time_ms: u64) -> Range<u64> {
+        let next = self.cuts.partition_point(|&cut_ms| cut_ms <= time_ms);
+        let uncut = *self.cuts[..next].last().unwrap_or(&0)..*self.cuts.get(next).unwrap_or(&u64::MAX);
+        let periods = self.calendars.iter().map(|&(from_ms, ref calendar)| {
+            if time_ms < from_ms { 0..from_ms } else { common(from_ms..u64::MAX, period_of(calendar, time_ms)) }
+        });
+        let stretch = periods.chain(self.is_by_quarter_hours.then(|| quarter_hour_of(time_ms))).fold(uncut, common);
+        let mut known = self.known.borrow_mut();
+        if known.len() >= KNOWN_MAX {
+            known.clear();
+        }
+        known.insert(stretch.end, stretch.start);
+        stretch
+    }
+
+    /// Gives one key's bounds, which include its changes of mapping, before and after the open wave.
+    pub fn with_bounds<T>(&self, wave: KeyedWave, key: u64, work: impl FnOnce(Bounds) -> T) -> T {
+        let unmoved = Cell::new((0, 0));
+        let bounds = |time_ms: u64| {
+            if !(unmoved.get().0..unmoved.get().1).contains(&time_ms) {
+                let versions = self.mappings.iter().flat_map(|it| [(it, Version::Former), (it, Version::Present)]);
+                let times =
+                    versions.map(|(it, version)| it.at(wave, key, time_ms, version).times).fold(0..u64::MAX, common);
+                unmoved.set((times.start, times.end));
+            }
+            common(self.stretch(time_ms), unmoved.get().0..unmoved.get().1)
+        };
+        work(if self.is_each { None } else { Some(&bounds) })
+    }
+}
+
+/// One reactor's share of the graph's [cuts](Graph::cuts).
+fn cuts_of(graph: &Graph, id: SignalId) -> impl Iterator<Item = u64> {
+    let wires = [graph.dated_before(), graph.dated()].into_iter().flat_map(move |dated| dated.wires(id));
+    let bounds = wires.flat_map(|wire| [wire.from_ms, wire.until_ms, wire.undated.start, wire.undated.end]);
+    bounds.chain(graph.restated(id).iter().map(|&(_, from_ms)| from_ms))
+}
+
+/// The first time of which the reader takes amounts of this input, before or after the latest edit.
+fn wired_from_ms(graph: &Graph, reader: SignalId, input: SignalId) -> u64 {
+    let wires = [graph.dated_before(), graph.dated()].into_iter().flat_map(|dated| dated.wires(reader));
+    let times = wires.filter(|wire| wire.input == input).flat_map(|wire| [wire.from_ms..wire.until_ms, wire.undated]);
+    times.filter(|times| !times.is_empty()).map(|times| times.start).min().unwrap_or(0)
+}
+
+fn takes_amounts(graph: &Graph, reader: SignalId, id: SignalId) -> bool {
+    let is_wired =
+        || [graph.dated_before(), graph.dated()].iter().any(|it| it.wires(reader).iter().any(|it| it.input == id));
+    // Version 4 told each amount to any kind of a user's, though one that reads only a value hears none.
+    let is_heard = || {
+        graph.rule_set() < RuleSet::Five
+            || Edges::of(graph, reader).edges.iter().any(|edge| edge.signal == Some(id) && edge.hears.amounts)
+    };
+    let reads_updates = |(input, port): (_, &crate::model::author::ports::Port)| {
+        input == id
+            && (port.reads_each_update
+                || (graph.has_own_kind(reader) && is_heard())
+                || graph.setup(reader).kind.traits.counts_updates)
+    };
+    let is_fed = graph.feed(reader, id) == Feed::Amounts;
+    is_fed && ((graph.has_dated_wiring(reader) && is_wired()) || graph.ported(reader).any(reads_updates))
+}
+
+/// A time that no calendar has is an error for its reader, whatever the bounds.
+pub(super) fn period_of(calendar: &Calendar, time_ms: u64) -> Range<u64> {
+    // A reader has no periods before its wiring.
+    if time_ms < calendar.first_ms {
+        0..calendar.first_ms
+    } else {
+        calendar.around(time_ms).unwrap_or(time_ms..u64::MAX)
+    }
+}
+
+pub(crate) fn common(one: Range<u64>, other: Range<u64>) -> Range<u64> {
+    one.start.max(other.start)..one.end.min(other.end)
+}
+
+/// Tells one key's amounts. Those that follow each other between two bounds become one sum, which lies at the time of the first.
+pub(crate) struct Teller<'a, N: Number> {
+    key: u64,
+    bounds: Bounds<'a>,
+    out: &'a mut Amounts,
+    stretch: Range<u64>,
+    first_ms: u64,
+    sum: N::Sum,
+    doubt: IntSum,
+    total: N::Sum,
+}
+
+impl<'a, N: Number> Teller<'a, N> {
+    pub fn new(key: u64, bounds: Bounds<'a>, out: &'a mut Amounts) -> Self {
+        let (sum, doubt, total) = Default::default();
+        Self { key, bounds, out, stretch: 0..0, first_ms: 0, sum, doubt, total }
+    }
+
+    pub fn key(&self) -> u64 {
+        self.key
+    }
+
+    pub fn amounts(&mut self, amounts: &Amounts) {
+        amounts.runs().for_each(|run| self.run(run));
+        amounts.pieces.iter().for_each(|piece| self.piece(piece));
+        amounts.doubts.iter().for_each(|doubt| self.doubt(doubt));
+    }
+
+    pub fn run(&mut self, run: Run) {
+        if self.bounds.is_none() {
+            run.add_to::<N>(&mut self.total);
+            return self.out.push(run);
+        }
+        self.cut(run, |sum, steps| run.steps(steps).add_to::<N>(sum), |step| run.piece(step));
+    }
+
+    /// Whether it tells only sums of ints, so that nobody sees where it has cut an amount.
+    pub fn adds_up(&self) -> bool {
+        N::IS_EXACT && self.bounds.is_some()
+    }
+
+    /// Each step times its price. `N` is `i64`, and `amount` gives a step as it is to be cut, unless it is nothing.
+    pub fn priced_run(&mut self, run: Run, prices: &[i64], amount: impl Fn(usize) -> Option<Piece>) {
+        let piece = |step: usize| amount(step).unwrap_or_else(|| run.piece(step)).times(prices[step]);
+        if self.bounds.is_none() {
+            let steps = (0..prices.len()).filter(|&step| run.ints[step] != 0 && prices[step] != 0);
+            return steps.for_each(|step| self.piece(&piece(step)));
+        }
+        let add = |sum: &mut N::Sum, steps: Range<usize>| {
+            let cost = run.steps(steps.clone()).weighed(&prices[steps.clone()]);
+            match cost.and_then(|cost| N::sum_of_tally(|| cost)) {
+                Some(cost) => sum.add_sum(&cost),
+                None => steps.for_each(|step| piece(step).add_to::<N>(sum)),
+            }
+        };
+        self.cut(run, add, piece);
+    }
+
+    /// Takes the steps between two bounds together, and one that a bound cuts as a piece.
+    fn cut(&mut self, run: Run, add: impl Fn(&mut N::Sum, Range<usize>), piece: impl Fn(usize) -> Piece) {
+        let mut step = 0;
+        while step < run.ints.len() {
+            self.move_to(run.time_ms(step));
+            let end = run.steps_in(&(0..self.stretch.end)).end;
+            if end > step {
+                add(&mut self.sum, step..end)
+            } else {
+                self.piece(&piece(step))
+            }
+            step = end.max(step + 1);
+        }
+    }
+
+    pub fn piece(&mut self, piece: &Piece) {
+        crate::types::work::step();
+        if self.bounds.is_none() || piece.arrival.is_some() {
+            piece.add_to::<N>(&mut self.total);
+            return self.out.pieces.push(piece.clone());
+        }
+        self.each_part(piece, |teller, part| part.add_to::<N>(&mut teller.sum));
+    }
+
+    pub fn doubt(&mut self, doubt: &Piece) {
+        if self.bounds.is_none() || doubt.arrival.is_some() {
+            return self.out.doubts.push(doubt.clone().of_key(self.key));
+        }
+        self.each_part(doubt, |teller, part| part.add_to::<i64>(&mut teller.doubt));
+    }
+
+    fn each_part(&mut self, piece: &Piece, add: impl Fn(&mut Self, Piece)) {
+        let mut from_ms = piece.from_ms;
+        while from_ms < piece.to_ms {
+            self.move_to(from_ms);
+            piece.clip(from_ms..self.stretch.end).into_iter().for_each(|part| add(self, part));
+            from_ms = self.stretch.end;
+        }
+    }
+
+    #[inline]
+    fn move_to(&mut self, time_ms: u64) {
+        if let Some(bounds) = self.bounds.filter(|_| !self.stretch.contains(&time_ms)) {
+            self.flush();
+            (self.stretch, self.first_ms) = (bounds(time_ms), time_ms);
+        }
+    }
+
+    fn flush(&mut self) {
+        let (key, start_ms, sum) = (self.key, self.first_ms, std::mem::take(&mut self.sum));
+        let place = || Piece::point(start_ms, 0).of_key(key);
+        self.total.add_sum(&sum);
+        match as_int::<N>(&sum) {
+            Some(int) => self.out.push_sum(key, start_ms, int),
+            None => Piece::of_sum::<N>(&place(), &sum, |piece| self.out.pieces.push(piece)),
+        }
+        if self.doubt != IntSum::default() {
+            Piece::of_sum::<i64>(&place(), &std::mem::take(&mut self.doubt), |doubt| self.out.doubts.push(doubt));
+        }
+    }
+
+    /// Gives the sum of all that it has taken.
+    pub fn finish(mut self) -> N::Sum {
+        self.flush();
+        self.total
+    }
+}
+
+/// `None` for floats, and for a sum that fits no value.
+#[inline]
+pub(super) fn as_int<N: Number>(sum: &N::Sum) -> Option<i64> {
+    let number = N::IS_EXACT.then(|| sum.get().ok())??;
+    if let crate::types::piece::Scalar::Int(int) = number.into() { Some(int) } else { None }
+}

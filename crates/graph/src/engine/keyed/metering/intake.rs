@@ -1,0 +1,335 @@
+//! Collects what a keyed reactor is to count in a wave, key by key.
+
+use super::pull::{ALWAYS, join};
+use super::wiring::{Lead, Wiring};
+use super::{Bounds, Puller, Sought};
+use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, News, PartView, Run};
+use crate::engine::metering::prices::Version;
+use crate::engine::plain::taps::Supply;
+use crate::engine::plain::{pieces, widen};
+use crate::storage::store::Lost;
+use crate::types::piece::Piece;
+use crate::{Change, Error, Result, SignalId, Sort, Value};
+use itertools::Itertools;
+use rustc_hash::FxHashSet;
+use std::borrow::Cow;
+use std::cell::RefCell;
+use std::sync::Arc;
+
+/// Of one reactor. It may be kept from wave to wave.
+pub(crate) struct Intake {
+    pub id: SignalId,
+    pub puller: Puller,
+    wiring: Arc<Wiring>,
+    /// Its present inputs.
+    keyed: Vec<SignalId>,
+    plain: Vec<SignalId>,
+    /// Those of its meters that can show an error.
+    fallible: Vec<SignalId>,
+    /// Its present value, which changes for very many keys at once, is no part of the reactor's.
+    price_lookup: Option<SignalId>,
+    /// Room for one key's amounts.
+    room: RefCell<Amounts>,
+}
+
+/// One reason to visit a key, with the place of its lead.
+enum Item<'a> {
+    Nothing,
+    Run(usize, Run<'a>),
+    Piece(usize, &'a Piece),
+    Doubt(usize, &'a Piece),
+    Change(usize, &'a Change<Value>),
+}
+
+/// The runs of a wave that are yet to be counted.
+pub(crate) struct Remaining<'a> {
+    items: Vec<(u64, Item<'a>)>,
+    /// A key is also visited if an input has gone from one value to another.
+    follows_values: bool,
+}
+
+/// What a key has in the open wave.
+pub(crate) struct KeyNews<'a> {
+    pub key: u64,
+    /// By the wiring before this wave.
+    pub amounts: &'a mut Amounts,
+    /// A new key gets all amounts of its plain inputs, and these were gone.
+    pub lost: Lost,
+}
+
+impl Intake {
+    /// Of the reactor that runs.
+    pub fn of(wave: KeyedWave) -> Self {
+        let (graph, id, puller) = (wave.graph(), wave.facts.reactor(), Puller::default());
+        let (keyed, plain) = graph.inputs(id).iter().partition(|&&input| graph.space(input).is_some());
+        let meters = graph.ported(id).filter(|(_, port)| !port.reads_past).map(|(input, _)| input);
+        let fallible = meters.filter(|&input| !graph.is_source(input)).collect();
+        let price_lookup =
+            graph.read_over_time(id).find(|&it| graph.looks_up(it) && !graph.inputs(id)[1..].contains(&it));
+        Self {
+            id,
+            price_lookup,
+            wiring: puller.wiring(wave, id),
+            puller,
+            keyed,
+            plain,
+            fallible,
+            room: RefCell::default(),
+        }
+    }
+
+    /// For a kind that tells its inputs apart.
+    #[must_use]
+    pub fn of_only(mut self, input: SignalId) -> Self {
+        self.keyed.retain(|&other| other == input);
+        Self { wiring: self.wiring.of_only(input).into(), ..self }
+    }
+
+    /// Whether no keyed signal gives it amounts.
+    pub fn is_plain(&self) -> bool {
+        self.wiring.leads(Version::Present).iter().all(|lead| !lead.is_keyed)
+    }
+
+    /// Adds what the present wiring lets through in the times.
+    pub fn pull(&self, sought: &Sought, out: &mut Amounts) -> Lost {
+        let mut lost = Lost::default();
+        for lead in self.wiring.leads(Version::Present) {
+            join(&mut lost, self.puller.pull_lead(lead, sought, out));
+        }
+        lost
+    }
+
+    fn leads(&self, wave: KeyedWave) -> &[Lead] {
+        self.wiring.leads(if wave.facts.is_edit_wave() { Version::Former } else { Version::Present })
+    }
+
+    /// Whether the part begins in this wave, with the [past wirings](crate::Graph::forebears) of one that it replaces.
+    pub fn succeeds(&self, part: PartView) -> bool {
+        part.is_added() && !self.wiring.leads(Version::Former).is_empty()
+    }
+
+    /// Whether a plain signal has amounts for all keys.
+    pub fn has_plain_amounts(&self, wave: KeyedWave) -> bool {
+        self.leads(wave).iter().any(|lead| !lead.is_keyed && wave.facts.has_news(lead.input))
+    }
+
+    /// Whether a plain input has another value, as far as errors or as far as numbers matter.
+    pub fn has_plain_values(&self, wave: KeyedWave, only_errors: bool) -> bool {
+        let values = self.plain.iter().map(|&id| (wave.facts.value(id), wave.facts.previous(id)));
+        values.filter(|(new, old)| new != old).any(|(new, old)| !only_errors || new.is_error() || old.is_error())
+    }
+
+    /// The keys of the open wave's runs, whose rows are worth fetching ahead.
+    pub fn run_keys<'a>(&'a self, part: PartView<'a>) -> impl ExactSizeIterator<Item = u64> + Clone + 'a {
+        self.first_amounts(part).run_keys()
+    }
+
+    /// Those of the first lead that has runs. Few reactors have two.
+    pub fn first_amounts<'a>(&self, part: PartView<'a>) -> &'a Amounts {
+        let mut all = self.leads(part.wave).iter().filter_map(|lead| led_by(lead, part));
+        all.find(|amounts| amounts.step_count() > 0).unwrap_or(Amounts::NONE)
+    }
+
+    /// For a reactor whose value follows from those of its inputs.
+    pub fn all<'a>(&self, part: PartView<'a>) -> Remaining<'a> {
+        Remaining { follows_values: true, ..self.skim(part, |_| false) }
+    }
+
+    /// Offers each run that the wiring leaves as it is to `take`, which counts it as it would be counted among all of its
+    /// key's news, or else declines it. No key of those has an input in error, and the wave is not an edit's.
+    #[inline]
+    pub fn skim<'a>(&self, part: PartView<'a>, mut take: impl FnMut(Run) -> bool) -> Remaining<'a> {
+        let (mut items, mut declined) = (Vec::new(), FxHashSet::default());
+        let has_errors = |&id: &SignalId| match self.plain.contains(&id) {
+            true => part.wave.facts.value(id).is_error(),
+            false => part.has_errors(id),
+        };
+        let has_errors = self.fallible.iter().any(has_errors);
+        // A key's first run also brings it all amounts of a plain input.
+        let is_calm = !part.wave.facts.is_edit_wave() && self.leads(part.wave).iter().all(|lead| lead.is_keyed);
+        for (place, lead) in self.leads(part.wave).iter().enumerate() {
+            for run in led_by(lead, part).unwrap_or(Amounts::NONE).runs() {
+                // A key's runs stay in order.
+                let is_usual = is_calm && lead.passes_whole(run) && !declined.contains(&run.key);
+                if !(is_usual && (!has_errors || self.check(part, run.key).is_ok()) && take(run)) {
+                    declined.insert(run.key);
+                    items.push((run.key, Item::Run(place, run)));
+                }
+            }
+        }
+        Remaining { items, follows_values: false }
+    }
+
+    /// Whether the key can have had no amount, by any wiring.
+    pub fn is_blank(&self, part: PartView, key: u64) -> bool {
+        self.has_blank_inputs(self.id, &self.wiring, part, key)
+    }
+
+    fn has_blank_inputs(&self, id: SignalId, wiring: &Wiring, part: PartView, key: u64) -> bool {
+        let leads = [Version::Former, Version::Present].into_iter().flat_map(|it| wiring.leads(it));
+        let graph = part.wave.graph();
+        // Such a kind gives a value to each key that has had an amount, and makes amounts only of those that it takes.
+        let adds = |id| !graph.is_source(id) && !graph.is_users(id) && graph.setup(id).kind.traits.sort == Sort::Adding;
+        let is_unfed =
+            |input| id == self.id && self.has_blank_inputs(input, &self.puller.wiring(part.wave, input), part, key);
+        let is_blank = |id| adds(id) && (part.lacks(id, key) || is_unfed(id));
+        let mut inputs = leads.map(|lead| (lead.is_keyed, lead.input)).dedup();
+        graph.dated().removed_until_ms(id) == 0 && inputs.all(|(is_keyed, input)| is_keyed && is_blank(input))
+    }
+
+    /// Visits, rising, each key that has amounts left or whose input has come, gone, failed or recovered, and those
+    /// among `more`. In an edit's wave, and if a plain input has amounts, those are all keys. `known` are those that it
+    /// has had.
+    pub fn each_key<'a, T>(
+        &self,
+        part: PartView<'a>,
+        Remaining { mut items, follows_values }: Remaining<'a>,
+        known: &KeyMap<T>,
+        more: impl IntoIterator<Item = u64>,
+        mut each: impl FnMut(KeyNews),
+    ) {
+        let (wave, leads, arrival) = (part.wave, self.leads(part.wave), part.wave.facts.arrival());
+        items.extend(more.into_iter().map(|key| (key, Item::Nothing)));
+        for &input in &self.keyed {
+            let (News { changed, unsound, .. }, only_new) = (part.news(input), self.price_lookup == Some(input));
+            let unsound = unsound.iter().map(|&place| &changed[place as usize]);
+            let changed = changed.iter().take_while(|_| follows_values).chain(unsound);
+            items.extend(changed.filter(|it| !only_new || it.1.is_none()).map(|&(key, _)| (key, Item::Nothing)));
+        }
+        if wave.facts.is_edit_wave() || part.is_new {
+            items
+                .extend(self.keyed.iter().flat_map(|&input| part.values(input).keys()).map(|key| (key, Item::Nothing)));
+        }
+        for input in leads.iter().filter(|lead| lead.is_keyed && self.succeeds(part)).map(|lead| lead.input).dedup() {
+            items.extend(part.values(input).keys().map(|key| (key, Item::Nothing)));
+        }
+        let mut plain = Amounts::default();
+        for (place, lead) in leads.iter().enumerate() {
+            if !lead.is_keyed {
+                wave.facts
+                    .each_change_of(lead.input, lead.tap.supply, &mut |it| lead.pass_piece(0, it, &ALWAYS, &mut plain));
+                continue;
+            }
+            if !matches!(lead.tap.supply, Supply::Track(_)) {
+                let changes = part.news(lead.input).changes.iter();
+                items.extend(changes.map(|change| (change.key, Item::Change(place, change))));
+            }
+            if let Some(amounts) = led_by(lead, part) {
+                items.extend(amounts.pieces.iter().map(|piece| (piece.key, Item::Piece(place, piece))));
+                items.extend(amounts.doubts.iter().map(|doubt| (doubt.key, Item::Doubt(place, doubt))));
+            }
+        }
+        if wave.facts.is_edit_wave() || !plain.is_empty() {
+            items.extend(known.keys().map(|key| (key, Item::Nothing)));
+        }
+        items.sort_by_key(|&(key, _)| key);
+        let (amounts, has_plain) = (&mut *self.room.borrow_mut(), leads.iter().any(|lead| !lead.is_keyed));
+        for items in items.chunk_by(|one, next| one.0 == next.0) {
+            let (key, mut lost) = (items[0].0, Lost::default());
+            amounts.clear();
+            for (_, item) in items {
+                match *item {
+                    Item::Nothing => {}
+                    Item::Run(place, run) => leads[place].pass_run(run, &ALWAYS, amounts),
+                    Item::Piece(place, piece) => leads[place].pass_piece(key, piece, &ALWAYS, amounts),
+                    Item::Doubt(place, doubt) => leads[place].pass_doubt(key, doubt, &ALWAYS, amounts),
+                    Item::Change(place, change) => {
+                        pieces::of_change(change, arrival)
+                            .for_each(|it| leads[place].pass_piece(key, &it, &ALWAYS, amounts));
+                    }
+                }
+            }
+            if has_plain && known.get(key).is_none() {
+                let sought = Sought { part, key, times: ALWAYS, bounds: None };
+                let leads = leads.iter().filter(|lead| !lead.is_keyed);
+                leads.for_each(|lead| join(&mut lost, self.puller.pull_lead(lead, &sought, amounts)));
+            } else {
+                amounts.pieces.extend(plain.pieces.iter().map(|piece| piece.clone().of_key(key)));
+            }
+            each(KeyNews { key, amounts, lost });
+        }
+    }
+
+    /// In an edit's wave, adds what the former or the present wiring lets through, from where the two differ and at
+    /// least from the start of the times on, until their end.
+    pub fn restate(&self, version: Version, sought: &Sought, out: &mut Amounts) -> Lost {
+        let mut lost = Lost::default();
+        for lead in self.wiring.leads(version).iter().take_while(|_| sought.part.wave.facts.is_edit_wave()) {
+            let [times, needed] = [&self.wiring.changed, &self.wiring.recounted].map(|all| {
+                let own = all.iter().find(|&&(input, _)| input == lead.input);
+                own.map_or(u64::MAX, |&(_, from_ms)| from_ms).min(sought.times.start)..sought.times.end
+            });
+            let gone = self.puller.pull_lead(lead, &Sought { times, ..*sought }, out);
+            widen(&mut lost.dated, gone.dated, &needed);
+            widen(&mut lost.undated, gone.undated, &needed);
+        }
+        lost
+    }
+
+    /// Brings a key's news from the former wiring to the present one.
+    pub fn rewire(&self, part: PartView, bounds: Bounds, KeyNews { key, amounts, lost }: &mut KeyNews) {
+        if part.wave.facts.is_edit_wave() && !self.wiring.changed.is_empty() {
+            let (sought, mut former) =
+                (Sought { part, key: *key, times: u64::MAX..u64::MAX, bounds }, Amounts::default());
+            join(lost, self.restate(Version::Former, &sought, &mut former));
+            former.undo();
+            amounts.extend(&former);
+            join(lost, self.restate(Version::Present, &sought, amounts));
+        }
+    }
+
+    /// Fails if one of its present meters shows an error for the key.
+    pub fn check(&self, part: PartView, key: u64) -> Result<()> {
+        let value = |&id: &SignalId| match self.plain.contains(&id) {
+            true => Some(part.wave.facts.value(id)),
+            false => part.has_errors(id).then(|| part.values(id).get(key))?,
+        };
+        first_error(self.fallible.iter().filter_map(value))
+    }
+
+    /// The samples that came after their tracks had forgotten their time.
+    pub(super) fn left_out<'a>(&self, part: PartView<'a>) -> impl Iterator<Item = &'a Change<Value>> {
+        self.wiring.leads(Version::Present).iter().filter(|lead| lead.is_keyed).flat_map(move |lead| {
+            let of = if let Supply::Track(of) = lead.tap.supply { Some(of) } else { None };
+            let all = of.zip(part.source(lead.input)).into_iter().flat_map(|(of, source)| source.tracks().left_out(of));
+            all.filter(|change| change.at_ms.is_some_and(|at_ms| lead.tap.dated.contains(&at_ms)))
+        })
+    }
+}
+
+/// What a keyed input has of this supply in the open wave.
+pub(crate) fn amounts_of(input: SignalId, supply: Supply, part: PartView<'_>) -> Option<&Amounts> {
+    match supply {
+        Supply::Track(of) => part.source(input)?.tracked(of),
+        _ => Some(&part.news(input).amounts),
+    }
+}
+
+fn led_by<'a>(lead: &Lead, part: PartView<'a>) -> Option<&'a Amounts> {
+    lead.is_keyed.then(|| amounts_of(lead.input, lead.tap.supply, part))?
+}
+
+/// An unknown input shows before any other error.
+pub(super) fn first_error<'a>(values: impl Iterator<Item = &'a Value>) -> Result<()> {
+    let errors = values
+        .filter_map(|value| if let Value::Error(cause) = value { Some(Error::passed_on(cause.clone())) } else { None });
+    errors.min_by_key(Error::gives_way).map_or(Ok(()), Err)
+}
+
+/// What a reactor reads of an input for one key. An absent total is 0, and an absent level an error.
+pub(crate) fn value_of(part: PartView<'_>, id: SignalId, key: u64) -> Cow<'_, Value> {
+    let graph = part.wave.graph();
+    let absent = || crate::engine::keyed::absent_value(graph, id).expect("it has keys");
+    match graph.space(id) {
+        Some(_) => part.values(id).get(key).map_or_else(|| Cow::Owned(absent()), Cow::Borrowed),
+        None => Cow::Borrowed(part.wave.facts.value(id)),
+    }
+}
+
+/// The same before the open wave.
+pub(super) fn value_before(part: PartView<'_>, id: SignalId, key: u64) -> Cow<'_, Value> {
+    match crate::engine::keyed::absent_value(part.wave.graph(), id) {
+        Some(absent) => part.before(id, key).map_or(Cow::Owned(absent), Cow::Borrowed),
+        None => Cow::Borrowed(part.wave.facts.previous(id)),
+    }
+}

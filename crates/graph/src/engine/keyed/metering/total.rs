@@ -1,0 +1,115 @@
+//! `total`, `register` and `energy`, by key.
+
+use super::doubts::{DoubtSums, doubts_of};
+use super::{Grain, Intake, Teller};
+use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
+use crate::types::piece::Piece;
+use crate::{Aside, Cause, Data, Error, ExactSum, Number, SetAside, Value};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+
+/// Of the readings that one part has left out.
+const LISTED_MAX: usize = 100;
+
+pub(crate) struct KeyedTotal<N> {
+    leaves_out_forgotten: bool,
+    setup: Option<(Intake, Grain)>,
+    number: PhantomData<fn(N)>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct Totals<N: Number> {
+    sums: KeyMap<N::Sum>,
+    /// For each key that it could not count all amounts of, the doubts that it has told.
+    unknown: BTreeMap<u64, Vec<Piece>>,
+    /// Those of its inputs.
+    doubts: DoubtSums,
+    aside: SetAside,
+}
+
+impl<N> KeyedTotal<N> {
+    pub fn new(leaves_out_forgotten: bool) -> Self {
+        Self { leaves_out_forgotten, setup: None, number: PhantomData }
+    }
+}
+
+impl<N: Number> Operator for KeyedTotal<N> {
+    type State = Totals<N>;
+
+    fn begin(&mut self, wave: KeyedWave) -> Reach {
+        let (intake, _) = self.setup.get_or_insert_with(|| (Intake::of(wave), Grain::of(wave, wave.facts.reactor())));
+        if intake.has_plain_amounts(wave) || intake.has_plain_values(wave, true) { Reach::All } else { Reach::None }
+    }
+
+    fn prefetch(&self, totals: &Totals<N>, part: PartView, shown: &KeyMap<Value>) {
+        let (intake, grain) = self.setup.as_ref().expect("the wave has begun");
+        let keys = intake.run_keys(part);
+        totals.sums.prefetch(keys.clone());
+        shown.prefetch(keys.clone());
+        grain.prefetch(part, keys);
+    }
+
+    fn run(&mut self, Totals { sums, unknown, doubts, aside }: &mut Totals<N>, part: PartView, out: &mut Output) {
+        let (intake, grain) = self.setup.as_ref().expect("the wave has begun");
+        let (wave, shown, name) = (part.wave, out.shown, part.wave.graph().name(intake.id));
+        let mut left_out = BTreeMap::new();
+        for change in intake.left_out(part) {
+            if let (Some(at_ms), Some(value)) = (change.at_ms, change.new.clone().or(change.old.clone())) {
+                let wave = wave.facts.arrival().wave;
+                aside.push(Aside { wave, key: change.key, at_ms, value, cause: Cause::Forgotten }, LISTED_MAX);
+                left_out.insert(change.key, Piece::point(at_ms, 1));
+            }
+        }
+        let has_errors = intake.has_plain_values(wave, true);
+        let more = Vec::from_iter(shown.keys_if(has_errors).chain(left_out.keys().copied()));
+        let mut untold = Amounts::default();
+        let amounts = intake.first_amounts(part);
+        if grain.is_each {
+            out.amounts.reserve(amounts.run_keys().len(), amounts.step_count());
+        }
+        let (mut summing, mut rows) = (grain.summing(part), sums.rows_mut());
+        let remaining = intake.skim(part, |run @ Run { key, .. }| {
+            if !N::IS_EXACT || unknown.contains_key(&key) || doubts.has(key) {
+                return false;
+            }
+            if grain.is_each {
+                out.amounts.push(run);
+            } else if grain.is_wanted {
+                let Some(sums) = summing.of(run, |steps| Some(run.steps(steps).total())) else { return false };
+                sums.iter().for_each(|&(time_ms, sum)| out.amounts.push_sum(key, time_ms, sum));
+            }
+            let sum = rows.entry(key);
+            run.add_to::<N>(sum);
+            out.set(key, sum.get().and_then(Data::into_value).unwrap_or_else(|error| error.into_value(name)));
+            true
+        });
+        intake.each_key(part, remaining, shown, more, |mut news| {
+            let (key, sum) = (news.key, sums.entry(news.key));
+            grain.with_bounds(wave, key, |bounds| {
+                intake.rewire(part, bounds, &mut news);
+                doubts.add(key, &news.amounts.doubts);
+                for doubt in doubts_of(&news.lost, wave).chain(left_out.remove(&key)) {
+                    news.amounts.doubts.push(doubt.clone());
+                    unknown.entry(key).or_default().push(doubt);
+                }
+                if self.leaves_out_forgotten {
+                    news.amounts.doubts.extend(unknown.remove(&key).into_iter().flatten().map(Piece::undone));
+                }
+                untold.clear();
+                let mut teller = Teller::<N>::new(key, bounds, if grain.is_wanted { out.amounts } else { &mut untold });
+                teller.amounts(news.amounts);
+                sum.add_sum(&teller.finish());
+            });
+            let known = unknown.get(&key).map_or(Ok(()), |doubts| Err(Error::left_out(doubts[0].from_ms)));
+            let total = known.and_then(|()| intake.check(part, key));
+            let total = total.and_then(|()| if doubts.has(key) { Err(Error::in_doubt()) } else { sum.get() });
+            out.set(key, total.and_then(Data::into_value).unwrap_or_else(|error| error.into_value(name)));
+        });
+    }
+
+    fn set_aside(state: &Totals<N>) -> Option<&SetAside> {
+        Some(&state.aside)
+    }
+}

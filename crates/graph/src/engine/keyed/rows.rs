@@ -1,0 +1,103 @@
+//! The [rows](crate::engine::rows) of one part.
+
+use super::circuit::{KeyedSignal, Role};
+use super::growth::Tabulator;
+use super::part::{Body, HeldPart};
+use super::{KeyedCircuit, KeyedWave};
+use crate::Part;
+use crate::engine::metering::prices::barring;
+use crate::engine::plain::Facts;
+use crate::engine::rows::Sheet;
+use crate::storage::store::Lost;
+use itertools::Itertools;
+
+impl HeldPart {
+    /// Rising. A key whose readings are all withdrawn has no value, but may still have a past.
+    fn all_keys(&self) -> impl Iterator<Item = u64> {
+        let source = if let Body::Source(source) = &self.body { Some(source) } else { None };
+        let held = source.and_then(|source| source.held()).into_iter().flat_map(|held| held.keys());
+        self.values.keys().merge(source.into_iter().flat_map(|source| source.series().keys())).merge(held).dedup()
+    }
+}
+
+impl KeyedCircuit {
+    pub fn owns(&self, Part { signal, index, is_partial }: Part) -> bool {
+        let place = KeyedSignal::place(&self.signals, signal, is_partial);
+        place.is_some_and(|place| self.signals[place].owned.binary_search(&index).is_ok())
+    }
+
+    /// The [skews](crate::storage::store::Series::skew_ms) of the parts that are held.
+    pub fn skews_ms(&self) -> impl Iterator<Item = u64> {
+        let parts = self.signals.iter().flat_map(|signal| &signal.parts).flatten();
+        parts.filter_map(|part| match &part.body {
+            Body::Source(source) => Some(source.series().skew_ms()),
+            _ => part.ledger.as_ref().map(|ledger| ledger.skew_ms()),
+        })
+    }
+
+    /// Writes an owned part's keys from this one on. Gives the first for which the sheet has no room.
+    pub fn write_rows(&self, part: Part, facts: Facts, first_key: u64, sheet: &mut Sheet) -> Option<u64> {
+        let place = KeyedSignal::place(&self.signals, part.signal, part.is_partial).expect("its owner is asked");
+        let (before, signal) = (&self.signals[..place], &self.signals[place]);
+        let own = signal.parts[part.index as usize].as_deref().expect("its owner is asked");
+        // A running total that is 0 may be absent, and yet have steps that are not.
+        let aligned = if let Role::Reactor(reactor) = &signal.role { &reactor.aligned[..] } else { &[] };
+        let inputs = aligned.iter().filter_map(|&place| before[place].parts[part.index as usize].as_deref());
+        let keys = match sheet.query.key.filter(|_| !part.is_partial) {
+            Some(key) => vec![key],
+            None => inputs
+                .clone()
+                .chain([own])
+                .map(HeldPart::all_keys)
+                .kmerge()
+                .dedup()
+                .filter(|&key| key >= first_key)
+                .collect(),
+        };
+        let is_known = |&key: &u64| {
+            let has_key = |part: &HeldPart| match &part.body {
+                Body::Source(source) if source.series().len(Some(key)) > 0 => true,
+                Body::Source(source)
+                    if source.held().is_some_and(|it| it.within(key, 0..=u64::MAX).next().is_some()) =>
+                {
+                    true
+                }
+                _ => part.values.get(key).is_some(),
+            };
+            sheet.query.key.is_none() || part.is_partial || inputs.clone().chain([own]).any(has_key)
+        };
+        let mut keys = Vec::from_iter(keys.into_iter().filter(is_known)).into_iter();
+        let plain = if let Role::Reactor(reactor) = &signal.role { &reactor.plain[..] } else { &[] };
+        // A group's own sums are among the parts that it sees.
+        let view = KeyedWave { facts, signals: &self.signals[..=place], plain }.part(part.index);
+        let tabulator = std::cell::LazyCell::new(|| Tabulator::new(view));
+        for key in keys.by_ref() {
+            match (&signal.role, &own.body) {
+                (_, Body::Source(source)) => {
+                    sheet.read_source(source.series(), source.held(), key, key);
+                    sheet.lose(key, source.series().lost());
+                    sheet.lose(key, Lost { dated: None, undated: source.unkept() });
+                }
+                (Role::Reactor(reactor), Body::Reactor(running)) if sheet.query.step_ms.is_none() => {
+                    let name = facts.graph().name(part.signal);
+                    let rows = reactor.operator.statements(
+                        &running.state,
+                        key,
+                        sheet.query.asked(facts.arrival().clock_ms()),
+                        name,
+                    );
+                    sheet.push_statements(key, rows, own.values.get(key), name);
+                }
+                (_, Body::Reactor(running)) => barring(&running.quarantine.price_kinds, || match part.is_partial {
+                    true => tabulator.write_shares(key, sheet),
+                    false => tabulator.write_own(key, sheet),
+                }),
+                _ => unreachable!("its owner is asked"),
+            }
+            if !sheet.end_key() {
+                break;
+            }
+        }
+        keys.next()
+    }
+}

@@ -1,0 +1,451 @@
+//! One part of a keyed source: its facts, its tracks, and which update gives each key its value.
+
+use super::queue::Writes;
+use super::{Amounts, KeyMap, News, Run};
+use crate::engine::metering::prices::NewestReadings;
+use crate::engine::metering::tracks::Tracks;
+use crate::engine::plain::source_rules;
+use crate::model::source::Rules;
+use crate::model::source::dates::{stamp, time_of};
+use crate::model::source::expiry::expired_until_ms;
+use crate::model::source::logbook::{Intake, Logbook, datum_of};
+use crate::model::source::readings::Arrived;
+use crate::standard::fresh::outages::Outages;
+use crate::storage::store::{Sample, Series};
+use crate::types::amounts::empty_for_next_wave;
+use crate::types::piece::Arrival;
+use crate::{
+    Cause, Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, RuleSet,
+    Sender, SetAside, Settlement, SignalId, Tracking, Value, WaveTime,
+};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+/// A late run merges all unsealed data of its key that follow it. So further ones of a wave are sorted and followed together.
+const LATE_RUNS_MAX: u32 = 32;
+
+/// What is the same for all parts of a source.
+pub(super) struct SourceRules {
+    rules: Rules,
+    merge: Merge,
+    initial: Value,
+    name: String,
+    tracks: Vec<Tracking>,
+    /// `None` for a price or a mapping, whose readings hold until the next and so never expire.
+    retain_ms: Option<u64>,
+    /// The sources whose amounts it prices or maps, rising.
+    pub meters: Vec<SignalId>,
+    /// Each value of a mapping holds until the next, so none waits for its end.
+    drops_ends: bool,
+    rule_set: RuleSet,
+    /// The times of the latest.
+    edit: Option<Box<Settlement>>,
+}
+
+impl SourceRules {
+    pub fn of(graph: &Graph, id: SignalId) -> Self {
+        let (rules, tracks) = (Rules { remember: u32::MAX, ..source_rules(graph, id) }, graph.tracks(id).to_vec());
+        let retain_ms = graph.retain_ms(id).filter(|_| !graph.is_price_source(id));
+        let (merge, initial, name) = (graph.merge(id), graph.initial(id).clone(), graph.name(id).into());
+        let meters = graph.meters_of_price(id).to_vec();
+        let drops_ends = graph.is_mapping(id) && graph.rule_set() >= RuleSet::Five;
+        let edit = graph.settlement().map(|it| Settlement { judgement: Default::default(), ..*it }.into());
+        Self { rules, merge, initial, name, tracks, retain_ms, meters, drops_ends, rule_set: graph.rule_set(), edit }
+    }
+
+    /// Those who read prices and mappings go by their changes.
+    fn takes_runs(&self) -> bool {
+        self.merge == Merge::Last && self.retain_ms.is_some()
+    }
+
+    /// Readings from before this time are set aside.
+    fn horizon_ms(&self, time: WaveTime) -> u64 {
+        self.retain_ms.map_or(0, |retain_ms| time.clock_ms().saturating_sub(retain_ms))
+    }
+}
+
+/// One write to a part.
+pub(super) struct Writing<'a> {
+    pub source: &'a SourceRules,
+    pub wave: u64,
+    pub time: WaveTime,
+    /// See [`Intake::expired_ms`] and [`Intake::meters`].
+    pub expired_ms: u64,
+    pub meters: &'a [&'a Series],
+    pub news: &'a mut News,
+}
+
+impl Writing<'_> {
+    fn intake(&mut self) -> Intake<'_> {
+        Intake {
+            rules: self.source.rules,
+            wave: self.wave,
+            clock_ms: self.time.clock_ms(),
+            expired_ms: self.expired_ms,
+            meters: self.meters,
+            changes: &mut self.news.changes,
+        }
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct SourcePart {
+    book: Logbook,
+    tracks: Tracks,
+    /// Each key's last undated update, with its stamp. Version 4 has none of a `sum` source.
+    undated: KeyMap<(u64, Value)>,
+    /// It has had undated updates before this time that its series lacks.
+    unkept_until_ms: u64,
+    /// Of a `sum` source.
+    int_sums: KeyMap<IntSum>,
+    float_sums: KeyMap<FloatSum>,
+    /// Its facts from before this time have expired. Of a price or a mapping, it is the amounts that have.
+    first_ms: u64,
+    /// Until it has had any, the newest reading of a key without intervals is one that counts.
+    has_withdrawals: bool,
+    /// Of the first part of the [timekeeper](Graph::timekeeper).
+    #[serde(skip_serializing_if = "Outages::is_empty", deserialize_with = "crate::types::append::take_if_any")]
+    pub(super) outages: Outages,
+    #[serde(skip)]
+    must_note_horizon: bool,
+    /// It has held intervals since before it became a mapping.
+    #[serde(skip)]
+    must_drop_ends: bool,
+    /// The keys of a `sum` source whose values still have a former `initial`.
+    #[serde(skip)]
+    retuned: Vec<u64>,
+    /// The rest is of the open wave: what it has added to each track and taken back,
+    #[serde(skip)]
+    tracked: Vec<(Tracking, Amounts)>,
+    /// the values that its runs have left,
+    #[serde(skip)]
+    given: Vec<(u64, Option<Value>)>,
+    /// and how many of its changes the tracks have followed.
+    #[serde(skip)]
+    followed: usize,
+    /// Where runs came after changes: how many readings the runs had by then, and how many changes there were.
+    #[serde(skip)]
+    turns: Vec<(usize, usize)>,
+    /// By key.
+    #[serde(skip)]
+    late_runs: FxHashMap<u64, u32>,
+    #[serde(skip)]
+    pub(super) newest: NewestReadings,
+}
+
+impl SourcePart {
+    pub fn series(&self) -> &Series {
+        &self.book.series
+    }
+
+    pub fn held(&self) -> Option<&crate::model::source::HeldFacts> {
+        Some(&self.book.unusual.as_ref()?.held)
+    }
+
+    fn held_intervals(&self) -> impl Iterator<Item = &crate::storage::store::Datum> {
+        let all = self.held().into_iter().flat_map(|held| held.keys().flat_map(|key| held.within(key, 0..=u64::MAX)));
+        all.filter(|datum| datum.span_ms > 0)
+    }
+
+    pub fn tracks(&self) -> &Tracks {
+        &self.tracks
+    }
+
+    /// What the open wave has added to a track, and taken back.
+    pub fn tracked(&self, of: Tracking) -> Option<&Amounts> {
+        self.tracked.iter().find(|(tracking, _)| *tracking == of).map(|(_, amounts)| amounts)
+    }
+
+    /// Its dated news and its updates, in the order written.
+    pub fn each_update<'a>(
+        &self,
+        news: &'a News,
+        mut each: impl FnMut(std::result::Result<Run<'a>, &'a Change<Value>>),
+    ) {
+        let (mut turns, mut steps, mut told) = (self.turns.iter().peekable(), 0, 0);
+        for mut run in news.amounts.runs() {
+            while let Some(&(turn, end)) = turns.next_if(|&&(turn, _)| turn < steps + run.ints.len()) {
+                if turn > steps {
+                    each(Ok(run.steps(0..turn - steps)));
+                    (run, steps) = (run.steps(turn - steps..run.ints.len()), turn);
+                }
+                news.changes[std::mem::replace(&mut told, end)..end].iter().map(Err).for_each(&mut each);
+            }
+            steps += run.ints.len();
+            each(Ok(run));
+        }
+        news.changes[told..].iter().map(Err).for_each(each);
+    }
+
+    /// The wave times of the undated updates that no reader has needed it to keep.
+    pub fn unkept(&self) -> Option<std::ops::Range<u64>> {
+        Some(0..self.unkept_until_ms).filter(|times| !times.is_empty())
+    }
+
+    pub(super) fn aside(&self) -> Option<&SetAside> {
+        Some(&self.book.unusual.as_ref()?.aside)
+    }
+
+    /// The time of the clocks at which the first held fact is due.
+    pub(super) fn due_ms(&self) -> Option<u64> {
+        let is_outdated = self.must_note_horizon || self.must_drop_ends || !self.retuned.is_empty();
+        if is_outdated { Some(0) } else { self.book.first_due_ms() }
+    }
+
+    /// Of a price or a mapping. Amounts stay expired when the clocks go back, but those that are dated from then on are new.
+    pub(super) fn expired_ms(&self, source: &SourceRules, time: WaveTime) -> Option<u64> {
+        (source.rules.expiry.is_some() && source.rule_set >= RuleSet::Five).then_some(())?;
+        let now_ms = self.book.expiry_ms(&source.rules, time.clock_ms()).unwrap_or(0);
+        Some(self.first_ms.min(time.clock_ms()).max(now_ms))
+    }
+
+    pub(super) fn has_followed_clocks(&self, source: &SourceRules, time: WaveTime) -> bool {
+        self.expired_ms(source, time).is_none_or(|expired_ms| expired_ms == self.first_ms)
+    }
+
+    pub(super) fn kept(&self, has_values: bool) -> Kept {
+        let series = &self.book.series;
+        let has_updates = has_values || !series.dated.is_blank() || self.due_ms().is_some();
+        Kept {
+            has_updates,
+            from_ms: series.kept_from_ms().max(self.unkept_until_ms),
+            errors: self.outages.spells().collect(),
+            ..Kept::default()
+        }
+    }
+
+    pub(super) fn convert(&mut self, convert: &dyn Fn(&Value) -> Result<Value>) -> Result<()> {
+        for (key, (stamp, value)) in self.undated.clone().iter() {
+            self.undated.insert(key, (*stamp, convert(value)?));
+        }
+        self.tracks = Tracks::default();
+        self.book.convert(&convert)
+    }
+
+    /// Starts the tracks that the graph now needs. A new `initial` shows in the next wave.
+    pub(super) fn start(&mut self, source: &SourceRules, values: &KeyMap<Value>) {
+        if source.merge == Merge::Sum && source.rule_set >= RuleSet::Five {
+            let retuned = values.unordered().filter(|&(key, value)| *value != self.total(key, source));
+            self.retuned = retuned.map(|(key, _)| key).collect();
+        }
+        let sample = |(key, (stamp, value)): (u64, &(u64, Value))| {
+            Sample::undated(key, value.clone(), Arrival { wave: 1, time_ms: time_of(*stamp), behind_ms: 0 })
+        };
+        let (standing, series) = (|| Vec::from_iter(self.undated.iter().map(sample)), &mut self.book.series);
+        // It begins to keep undated updates, and each key's last one holds on.
+        if source.rules.keeps_undated && series.lost().undated.map_or(0, |lost| lost.end) < self.unkept_until_ms {
+            series
+                .begin_after(0..self.unkept_until_ms, if source.merge == Merge::Sum { Vec::new() } else { standing() });
+        }
+        self.tracks.set(&source.tracks, (source.rules.rule_set, source.edit.as_deref()), series, standing);
+        self.must_note_horizon = source.rules.expiry.is_some() && !self.book.has_noted_horizon();
+        self.must_drop_ends = source.drops_ends && self.held_intervals().next().is_some();
+        self.tracked = self.tracks.sorts().map(|of| (of, Amounts::default())).collect();
+    }
+
+    pub(super) fn release(&mut self, mut writing: Writing) {
+        self.must_note_horizon = false;
+        self.retuned.sort_unstable();
+        writing.news.jumped.clone_from(&self.retuned);
+        for key in std::mem::take(&mut self.retuned) {
+            self.given.push((key, Some(self.total(key, writing.source))));
+        }
+        self.book.note_horizon(&writing.intake());
+        if std::mem::take(&mut self.must_drop_ends) {
+            for held in Vec::from_iter(self.held_intervals().cloned()) {
+                self.book.unusual().held.remove(held.place());
+                let (key, at_ms, value, revision) = (held.key, held.time_ms, held.value, held.tag);
+                let fact = Fact { key, at_ms, until_ms: None, value, revision, is_replaced: false };
+                self.take(fact, Sender::default(), &mut writing);
+            }
+        }
+        self.book.release(&mut writing.intake());
+    }
+
+    pub(super) fn write_fact(&mut self, fact: Fact, sender: Sender, mut writing: Writing) {
+        self.take(fact, sender, &mut writing);
+    }
+
+    pub(super) fn prefetch(&self, writes: Writes) {
+        let keys = writes.iter().map(|(run, ..)| run.key);
+        self.book.series.dated.prefetch(keys.clone());
+        self.tracks.prefetch(keys);
+    }
+
+    pub(super) fn write_runs(&mut self, writes: Writes, mut writing: Writing) {
+        if writing.source.takes_runs() {
+            let (runs, steps) = (writes.iter().len(), writes.iter().map(|(run, ..)| run.ints.len()).sum());
+            let lists = self.tracked.iter_mut().map(|(_, amounts)| amounts).chain([&mut writing.news.amounts]);
+            lists.for_each(|amounts| amounts.reserve(runs, steps));
+            self.given.reserve(runs);
+        }
+        for (run, revision, sender) in writes.iter() {
+            if !self.take_run(run, revision, &mut writing) {
+                run.facts(revision).for_each(|fact| self.take(fact, sender, &mut writing));
+            }
+        }
+    }
+
+    fn take(&mut self, fact: Fact, sender: Sender, writing: &mut Writing) {
+        let fact = Fact { until_ms: fact.until_ms.filter(|_| !writing.source.drops_ends), ..fact };
+        self.has_withdrawals |= fact.value.is_none();
+        match fact.until_ms.map_or(fact.at_ms, |until_ms| until_ms.saturating_sub(1))
+            < writing.source.horizon_ms(writing.time)
+        {
+            true if fact.is_replaced => {}
+            true => self.book.set_aside(&datum_of(fact), Cause::Forgotten, &writing.intake()),
+            false => self.book.take(fact, writing.source.merge == Merge::Sum, sender, &mut writing.intake()),
+        }
+    }
+
+    /// The usual case, which needs no work for each reading. Tells whether it applies.
+    fn take_run(&mut self, run: Run, revision: u64, writing: &mut Writing) -> bool {
+        let Writing { source, wave, time, news, .. } = writing;
+        let is_usual = source.takes_runs() && run.start_ms >= source.horizon_ms(*time);
+        let is_usual = is_usual && self.undated.get(run.key).is_none();
+        let is_unsorted = self.late_runs.get(&run.key) == Some(&LATE_RUNS_MAX);
+        let is_usual = is_usual && !is_unsorted;
+        let arrived = match is_usual.then(|| self.book.judge_run(run, revision, time.clock_ms())).flatten() {
+            None => return false,
+            Some(Arrived::Again) => return true,
+            Some(Arrived::Revised { old, final_ms }) => {
+                self.book.revise(run, revision, old, final_ms, &mut writing.intake());
+                return true;
+            }
+            Some(arrived) => arrived,
+        };
+        if arrived == Arrived::Late && source.rules.rule_set >= RuleSet::Five {
+            *self.late_runs.entry(run.key).or_default() += 1;
+        }
+        let arrival = Arrival::new(*wave, *time);
+        self.turns
+            .extend((self.followed < news.changes.len()).then(|| (news.amounts.step_count(), news.changes.len())));
+        self.follow(&news.changes, arrival);
+        self.book.add_run(run, revision);
+        self.tracks.add_run(&self.book.series, run, arrived == Arrived::Newest, arrival, &mut self.tracked);
+        news.amounts.push(run);
+        let value =
+            if arrived == Arrived::Newest { run.ints.last().copied().map(Value::Int) } else { self.newest(run.key) };
+        self.given.push((run.key, value));
+        true
+    }
+
+    fn follow(&mut self, changes: &[Change<Value>], arrival: Arrival) {
+        if self.followed < changes.len() {
+            self.tracks.follow(&self.book.series, &changes[self.followed..], arrival);
+            self.followed = changes.len();
+        }
+    }
+
+    pub(super) fn write_undated(&mut self, key: u64, value: Value, Writing { source, wave, time, news, .. }: Writing) {
+        if source.rules.keeps_undated {
+            self.book.series.push_undated(key, value.clone(), Arrival::new(wave, time));
+            self.book.series.note_skew(key, Arrival::new(wave, time), source.rule_set);
+        } else {
+            self.unkept_until_ms = time.time_ms + 1;
+        }
+        if source.merge != Merge::Sum || source.rule_set >= RuleSet::Five {
+            self.undated.insert(key, (stamp(None, time.time_ms), value.clone()));
+        }
+        news.changes.push(Reading { value, key, at_ms: None }.into());
+    }
+
+    /// Comes after a wave's writes, and gives the value of each key that they concern.
+    pub(super) fn settle(&mut self, mut writing: Writing, given: &mut Vec<(u64, Option<Value>)>) {
+        self.book.settle_crowds(&mut writing.intake());
+        let Writing { source, wave, time, news, .. } = writing;
+        self.follow(&news.changes, Arrival::new(wave, time));
+        for (of, amounts) in &mut self.tracked {
+            self.tracks.pieces(*of).iter().for_each(|piece| amounts.push_piece(piece.clone()));
+        }
+        if !news.jumped.is_empty() {
+            let written = std::collections::BTreeSet::from_iter(news.changes.iter().map(|change| change.key));
+            news.jumped.retain(|key| !written.contains(key));
+        }
+        given.append(&mut self.given);
+        empty_for_next_wave(&mut self.given);
+        for changes in news.changes.chunk_by(|one, next| one.key == next.key) {
+            let key = changes[0].key;
+            self.newest.forget(key);
+            if source.merge == Merge::Last && self.are_superseded(changes) {
+                continue;
+            }
+            given.push((
+                key,
+                match source.merge {
+                    Merge::Sum => Some(self.add_up(changes, source)),
+                    _ => self.newest_after(&changes[changes.len() - 1], source),
+                },
+            ));
+        }
+    }
+
+    /// Takes one key's events, and gives its value.
+    fn add_up(&mut self, changes: &[Change<Value>], source: &SourceRules) -> Value {
+        match source.initial {
+            Value::Float(_) => add_up::<f64>(self.float_sums.entry(changes[0].key), changes, source),
+            _ => add_up::<i64>(self.int_sums.entry(changes[0].key), changes, source),
+        }
+    }
+
+    fn total(&self, key: u64, source: &SourceRules) -> Value {
+        match source.initial {
+            Value::Float(_) => add_up::<f64>(&mut self.float_sums.get(key).cloned().unwrap_or_default(), &[], source),
+            _ => add_up::<i64>(&mut self.int_sums.get(key).copied().unwrap_or_default(), &[], source),
+        }
+    }
+
+    /// Whether one key's changes are all of times before that of a reading which counts.
+    fn are_superseded(&self, changes: &[Change<Value>]) -> bool {
+        let head = self.book.series.dated.head(changes[0].key);
+        let is_earlier = |change: &Change<Value>| change.at_ms.is_some_and(|at_ms| at_ms + 1 < head.end_ms());
+        !self.has_withdrawals && head.span_ms_max == 0 && changes.iter().all(is_earlier)
+    }
+
+    /// Given the key's last change, which spares the search if it is of its newest time.
+    fn newest_after(
+        &mut self,
+        &Change { key, at_ms, ref new, .. }: &Change<Value>,
+        source: &SourceRules,
+    ) -> Option<Value> {
+        let (series, head) = (&self.book.series, self.book.series.dated.head(key));
+        let is_newest = |&at_ms: &u64| at_ms + 1 == head.end_ms() && head.span_ms_max == 0;
+        let (Some(at_ms), Some(new), None) = (at_ms.filter(is_newest), new, self.undated.get(key)) else {
+            return self.newest(key);
+        };
+        if let &Value::Int(int) = new
+            && !source.takes_runs()
+            && at_ms >= series.whole_from_ms(key)
+        {
+            self.newest.note(key, at_ms, int);
+        }
+        Some(new.clone())
+    }
+
+    fn newest(&self, key: u64) -> Option<Value> {
+        let dated = self.book.series.newest_dated(key).map(|it| (stamp(Some(it.time_ms), 0), it.value));
+        dated.into_iter().chain(self.undated.get(key).cloned()).max_by_key(|&(stamp, _)| stamp).map(|(_, value)| value)
+    }
+
+    pub(super) fn end_wave(&mut self, source: &SourceRules, time: WaveTime) {
+        self.tracked.iter_mut().for_each(|(_, amounts)| amounts.end_wave());
+        self.followed = 0;
+        self.turns.clear();
+        self.late_runs = FxHashMap::default();
+        self.tracks.end_wave();
+        self.book.expire(&source.rules, time);
+        self.first_ms = self.expired_ms(source, time).unwrap_or(self.first_ms);
+        let first_ms = source.retain_ms.map_or(0, |retain_ms| expired_until_ms(time.clock_ms(), retain_ms));
+        if first_ms > self.first_ms {
+            self.first_ms = first_ms;
+            self.book.expire_before(first_ms, time);
+        }
+    }
+}
+
+fn add_up<N: Number>(sum: &mut N::Sum, changes: &[Change<Value>], source: &SourceRules) -> Value {
+    changes.iter().flat_map(|change| &change.new).flat_map(N::from_value).for_each(|event| sum.add(event));
+    let mut total = sum.clone();
+    total.add(N::from_value(&source.initial).unwrap_or_default());
+    total.get().and_then(Data::into_value).unwrap_or_else(|error| error.into_value(&source.name))
+}

@@ -1,0 +1,36 @@
+//! The statements of an `invoice`. One [`Terms`] serves any number of keys, each of which has a [`Book`] with a [`Page`] for
+//! each period.
+//!
+//! A page keeps a few numbers for each line, and no amounts. What those cannot tell is asked of the [`Past`].
+
+mod book;
+mod gaps;
+mod grid;
+mod page;
+mod readings;
+mod sources;
+mod terms;
+
+pub(crate) use book::Book;
+pub(crate) use grid::by_quarters;
+pub(crate) use page::Page;
+pub(crate) use readings::Readings;
+pub(crate) use sources::Source;
+pub(crate) use terms::{Input, Terms};
+
+use crate::SignalId;
+use crate::types::amounts::Amounts;
+use std::ops::Range;
+
+/// The facts behind one book, as they are after the open wave.
+pub(crate) trait Past {
+    /// Adds the input's amounts in these times, and maybe others. Tells the times for which some are lost.
+    fn amounts(&self, input: &Input, times: Range<u64>, out: &mut Amounts) -> Option<Range<u64>>;
+
+    fn readings(&self, source: SignalId) -> Readings<'_>;
+
+    /// Whether it will bring these times in later waves, as amounts of no input, since they are too long for one.
+    fn puts_off(&self, _times: &Range<u64>) -> bool {
+        false
+    }
+}

@@ -1,0 +1,47 @@
+//! The sources that an `invoice` has had as its meter or its plan, and how its totals read them.
+
+use crate::engine::metering::tracks::is_no_meter;
+use crate::storage::store::Sample;
+use crate::types::piece::Scalar;
+use crate::{Graph, RuleSet, SignalId, Tracking};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+pub(crate) struct Source {
+    /// It outlasts an edit, and is another for a later source of the same name.
+    pub hash: u64,
+    /// `None` once it is removed.
+    pub id: Option<SignalId>,
+    /// From when it has had its name, until the last period whose params have that name.
+    pub times: Range<u64>,
+    /// The invoice's own param.
+    pub(super) no_meter: Option<f64>,
+    /// What the totals behind the invoice make of its readings, each in its times.
+    pub(super) trackings: Vec<(Tracking, Range<u64>)>,
+}
+
+impl Source {
+    pub(super) fn is_no_meter(&self, Sample { time_ms, value, .. }: &Sample) -> bool {
+        (self.no_meter.is_some() && Scalar::of_value(value).map(Scalar::to_float) == self.no_meter)
+            || self.trackings.iter().any(|(of, times)| times.contains(time_ms) && is_no_meter(of.no_meter(), value))
+    }
+}
+
+/// See [`Source::trackings`].
+pub(super) fn trackings(graph: &Graph, invoice: SignalId, meter: SignalId) -> Vec<(Tracking, Range<u64>)> {
+    if graph.rule_set() < RuleSet::Five || graph.tracks(meter).is_empty() {
+        return Vec::new();
+    }
+    let (mut found, mut removed_ms, mut seen, mut unvisited) = (Vec::new(), 0, BTreeSet::new(), vec![invoice]);
+    while let Some(id) = unvisited.pop() {
+        removed_ms = graph.dated().removed_until_ms(id).max(removed_ms);
+        for wire in graph.dated().wires(id).into_iter().filter(|wire| wire.from_ms < wire.until_ms) {
+            found.extend(wire.tracking.filter(|_| wire.input == meter).map(|of| (of, wire.from_ms..wire.until_ms)));
+            unvisited.extend((graph.has_dated_wiring(wire.input) && seen.insert(wire.input)).then_some(wire.input));
+        }
+    }
+    // A reader that was removed has left its track.
+    let removed_ms = found.iter().map(|(_, times)| times.start).fold(removed_ms, u64::min);
+    found.extend(graph.tracks(meter).iter().take_while(|_| removed_ms > 0).map(|&of| (of, 0..removed_ms)));
+    found
+}

@@ -1,0 +1,505 @@
+//! Which of a cumulative meter's readings to believe.
+
+use super::rule::{Made, Rule, Steady, Tip, is_no_meter};
+use super::size::Size;
+use super::walk::stamp;
+use crate::storage::store::Sample;
+use crate::types::amounts::Run;
+use crate::types::piece::{Arrival, Piece, Scalar};
+use crate::{ExactSum, Number, Value};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+const QUARTER_MS: u64 = 900_000;
+const QUARTERS_A_DAY: u64 = 96;
+/// A rise is doubtful if it is more than this many of the meter's largest.
+const REACH_RISES: u64 = 100;
+/// Unless the time that it took makes it no more than this many times as fast as the fastest.
+const REACH_PACES: u64 = 10;
+/// Before the first rise, it is doubtful if it is more than this for each day, and more than half of the reading.
+const FIRST_REACH: i64 = 10_000;
+/// A fall by no more than one such part of the reading is a dip, even beyond the meter's reach.
+const DIP_PARTS: u8 = 10;
+/// A new meter may be a few bad readings until it has advanced by more than this many of the largest rises.
+const PROVEN_RISES: u64 = 3;
+/// Until then, a rise of over this many of the old meter's largest may be that meter's return.
+const RETURN_RISES: u64 = 10;
+/// A return takes back up to this many amounts one by one, and more as one.
+const LISTED_MAX: usize = 16;
+
+/// What sort of dial a meter has.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Face {
+    pub rollover: Option<i64>,
+    pub is_net: bool,
+    pub no_meter: NoMeter,
+}
+
+/// The reading which says that a meter has been taken out. Stored, so variants may only be appended.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum NoMeter {
+    None,
+    /// Version 4 lets it confirm a doubted reading before it.
+    Confirming(i64),
+    /// What that version has counted must still be taken back by a correction, so those readings keep its rule.
+    ConfirmingOnly(i64, BTreeSet<Confirmed>),
+}
+
+/// A doubted reading that version 4 may have counted, since a removal followed it.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Confirmed {
+    key: u64,
+    removal_stamp: u64,
+    at_ms: u64,
+    value_bits: u64,
+}
+
+impl NoMeter {
+    fn code(&self) -> Option<i64> {
+        match *self {
+            Self::None => None,
+            Self::Confirming(code) | Self::ConfirmingOnly(code, _) => Some(code),
+        }
+    }
+
+    /// Whether a removal settles whatever doubt it [ends](Dial::doubt_before).
+    pub fn confirms(&self, doubt: Option<Confirmed>) -> bool {
+        let Self::ConfirmingOnly(_, confirmed) = self else { return true };
+        doubt.is_some_and(|doubt| confirmed.contains(&doubt))
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(super) struct Dial<N: Number> {
+    verdict: Verdict,
+    /// The last reading that was believed.
+    high: Option<Shown<N>>,
+    pace: Pace,
+    /// A value that waits for the next to go on from it, as it was shown first and last.
+    doubt: Option<Box<[Shown<N>; 2]>>,
+    former: Option<Box<FormerMeter<N>>>,
+}
+
+/// How the last reading was taken.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum Verdict {
+    #[default]
+    Believed,
+    Doubted,
+    Ignored,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Shown<N> {
+    value: N,
+    at_ms: u64,
+    arrival: Option<Arrival>,
+}
+
+/// How fast a meter may rise. Unlike its largest rise, this stays as it is when a late reading fills a gap.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Pace {
+    /// The most that it has risen for each quarter hour.
+    fastest: f64,
+    /// The fewest quarter hours between two readings that were believed.
+    interval: Option<u64>,
+}
+
+/// What a change of meter has left behind, in case it was none.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct FormerMeter<N> {
+    high: Shown<N>,
+    pace: Pace,
+    /// The new meter's first reading.
+    start: Shown<N>,
+    /// What that has added, unless it is too much to list.
+    added: Option<Vec<Rise<N>>>,
+}
+
+/// A difference that need not fit a value.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Turn<N> {
+    from: N,
+    to: N,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Rise<N> {
+    turn: Turn<N>,
+    /// Before `at_ms`.
+    span_ms: u64,
+    at_ms: u64,
+    arrival: Option<Arrival>,
+}
+
+impl<N: Number> Shown<N> {
+    fn of(sample: &Sample) -> Option<Self> {
+        Some(Self { value: N::from_value(&sample.value).ok()?, at_ms: sample.at_ms(), arrival: sample.arrival })
+    }
+
+    fn quarters_to(self, later: Self) -> u64 {
+        (later.at_ms.saturating_sub(self.at_ms) / QUARTER_MS).max(1)
+    }
+
+    fn up_to(self, other: Self) -> Turn<N> {
+        Turn { from: self.value, to: other.value }
+    }
+}
+
+impl Pace {
+    /// So many of its largest rises.
+    fn rises(self, count: u64) -> Size {
+        self.over(count * self.interval.unwrap_or(0))
+    }
+
+    fn over(self, quarters: u64) -> Size {
+        Size::Rounded(self.fastest * quarters as f64)
+    }
+
+    /// No rise of ints up to this, within so many quarter hours, is faster than the fastest.
+    #[inline]
+    fn rise_max(self, quarters: u64) -> i64 {
+        let near = (self.fastest * quarters as f64).min((1_u64 << 50) as f64) as i64;
+        near - i64::from(near as f64 / quarters as f64 > self.fastest)
+    }
+
+    /// How far the dial may get from a reading within so many quarter hours.
+    fn reach<N: Number>(self, from: Shown<N>, quarters: u64) -> Size {
+        if self.fastest > 0.0 {
+            return self.rises(REACH_RISES).max(self.over(REACH_PACES * quarters));
+        }
+        let days = (quarters / QUARTERS_A_DAY).max(1) as i64;
+        Size::of(N::from_int(FIRST_REACH * days)).max(Size::of(from.value).part(2))
+    }
+}
+
+impl<N: Number> Turn<N> {
+    fn size(self) -> Size {
+        Size::between(self.from, self.to)
+    }
+
+    fn between(self, earlier: Shown<N>, Shown { at_ms, arrival, .. }: Shown<N>) -> Rise<N> {
+        let is_dated = earlier.arrival.or(arrival).is_none();
+        Rise { turn: self, span_ms: if is_dated { at_ms.saturating_sub(earlier.at_ms) } else { 0 }, at_ms, arrival }
+    }
+
+    /// The fewest values that add up to it.
+    fn parts(mut self) -> impl Iterator<Item = N> {
+        std::iter::from_fn(move || {
+            if let Some(rest) = self.to.minus(self.from) {
+                self.from = self.to;
+                return (rest != N::default()).then_some(rest);
+            }
+            let (part, mut reached) = (if self.to > self.from { N::GREATEST } else { N::LEAST }, N::Sum::default());
+            [self.from, part].into_iter().for_each(|term| reached.add(term));
+            self.from = reached.get().expect("it lies between two readings");
+            Some(part)
+        })
+    }
+}
+
+impl<N: Number> Rise<N> {
+    fn pieces(self, key: u64) -> impl Iterator<Item = Piece> {
+        let Self { turn, span_ms, at_ms, arrival } = self;
+        let parts = turn.parts().filter_map(|part| Scalar::of_value(&part.into_value().ok()?));
+        parts.enumerate().map(move |(nth, part)| {
+            let piece =
+                arrival.map_or_else(|| Piece::span(at_ms - span_ms, at_ms, part), |it| Piece::undated(it, part));
+            Piece { key, is_rise: span_ms > 0, is_rest: nth > 0, ..piece }
+        })
+    }
+}
+
+impl Face {
+    fn can_show<N: Number>(&self, value: N) -> bool {
+        self.rollover.is_none_or(|rollover| (N::default()..N::from_int(rollover)).contains(&value))
+    }
+
+    /// The limit, or one such part of the dial if that is less.
+    fn capped<N: Number>(&self, limit: Size, parts: u8) -> Size {
+        self.rollover.map_or(limit, |rollover| limit.min(Size::of(N::from_int(rollover)).part(parts)))
+    }
+
+    /// How far the dial turns forward from one reading to another, through 0 if it has a rollover.
+    fn forward<N: Number>(&self, from: Shown<N>, to: Shown<N>) -> Option<Turn<N>> {
+        match to.value >= from.value {
+            true => Some(from.up_to(to)),
+            false => Some(Turn { from: N::from_int(-self.rollover?), to: to.value.minus(from.value)? }),
+        }
+    }
+
+    /// The same either way, whichever is shorter.
+    fn shortest<N: Number>(&self, from: Shown<N>, to: Shown<N>) -> Turn<N> {
+        let back = self.forward(to, from).map(|Turn { from, to }| Turn { from: to, to: from });
+        let ways = self.forward(from, to).into_iter().chain(back);
+        ways.reduce(|on, back| if back.size().abs() < on.size() { back } else { on }).unwrap_or(from.up_to(to))
+    }
+}
+
+impl<N: Number> Dial<N> {
+    /// Whether it has believed no reading since it began, or since a meter was taken out.
+    pub fn is_blank(&self) -> bool {
+        self.high.is_none() && self.verdict == Verdict::Ignored
+    }
+
+    /// Whether it had a doubt, and may have begun anew by the next state.
+    pub fn ends_in_doubt(&self, next: &Self) -> bool {
+        self.doubt.is_some() && next.pace.interval.is_none()
+    }
+
+    /// What a removal with this [stamp] would confirm, if it came next.
+    pub fn doubt_before(&self, key: u64, removal_stamp: u64) -> Option<Confirmed> {
+        let Shown { value, at_ms, .. } = self.doubt.as_ref()?[0];
+        let value_bits = match value.into() {
+            Scalar::Int(int) => int as u64,
+            Scalar::Float(float) => float.to_bits(),
+        };
+        Some(Confirmed { key, removal_stamp, at_ms, value_bits })
+    }
+
+    /// Given its last reading: from when its rise is not known, if that reading is doubted or off the dial.
+    pub fn doubted_from_ms(&self, face: &Face, last: &Sample) -> Option<u64> {
+        let is_off = Shown::<N>::of(last).is_none_or(|shown| !face.can_show(shown.value));
+        self.high.filter(|_| is_off || self.doubt.is_some()).map(|high| high.at_ms)
+    }
+
+    /// What a removal that [confirms](NoMeter::confirms) adds: the doubted reading, if the dial can have got there.
+    fn last_rise(&self, face: &Face) -> Option<Rise<N>> {
+        let (high, [last, _]) = (self.high?, **self.doubt.as_ref()?);
+        let is_possible = |turn: &Turn<N>| last.value > high.value || turn.size() <= face.capped::<N>(turn.size(), 2);
+        let turn =
+            if face.is_net { face.shortest(high, last) } else { face.forward(high, last).filter(is_possible)? };
+        (last.value != N::default()).then(|| turn.between(high, last))
+    }
+}
+
+/// Whether none is negative, and each is up to so much above the one before. This takes several at a time.
+#[inline]
+fn rises_within(from: i64, ints: &[i64], rise_max: i64) -> bool {
+    let signs =
+        |before: i64, int: i64| int | int.wrapping_sub(before) | rise_max.wrapping_sub(int.wrapping_sub(before));
+    ints.iter().zip(&ints[1..]).fold(rise_max | signs(from, ints[0]), |any, (&before, &int)| any | signs(before, int))
+        >= 0
+}
+
+impl<N: Number> Rule for Dial<N> {
+    type Params = Face;
+
+    fn step(&mut self, face: &Face, sample: &Sample, made: &mut Made) {
+        (made.own, made.own_ms) = (0, 0);
+        if is_no_meter(face.no_meter.code(), &sample.value) {
+            let removed = std::mem::replace(self, Self { verdict: Verdict::Ignored, ..Self::default() });
+            let doubt = removed.doubt_before(sample.key, stamp(sample));
+            let rise = removed.last_rise(face).filter(|_| face.no_meter.confirms(doubt));
+            return made.pieces.extend(rise.into_iter().flat_map(|rise| rise.pieces(sample.key)));
+        }
+        self.verdict = match (Shown::of(sample).filter(|shown| face.can_show(shown.value)), self.high) {
+            (None, _) => Verdict::Ignored,
+            (_, None) => Verdict::Believed,
+            // A code for "no value" comes again unchanged, so a repeat confirms nothing.
+            (Some(shown), _) if self.doubt.as_ref().is_some_and(|it| it[0].value == shown.value) => Verdict::Doubted,
+            (Some(shown), Some(high)) => {
+                let doubt = self.doubt.take().map(|doubt| *doubt);
+                let mut judge = Judge { dial: self, face, high, doubt, shown, key: sample.key, made };
+                let verdict = if face.is_net { judge.both_ways() } else { judge.one_way() };
+                self.doubt = (verdict == Verdict::Doubted).then(|| Box::new([shown; 2]));
+                verdict
+            }
+        };
+        self.coast(sample);
+    }
+
+    fn coast(&mut self, last: &Sample) {
+        match (self.verdict, Shown::of(last), &mut self.doubt) {
+            (Verdict::Believed, shown @ Some(_), _) => self.high = shown,
+            (Verdict::Doubted, Some(shown), Some(doubt)) => doubt[1] = shown,
+            _ => {}
+        }
+    }
+
+    fn steady_len(&self, face: &Face, run: Run) -> Steady {
+        let (Self { verdict: Verdict::Believed, high: Some(high), pace, doubt: None, former: None }, true) =
+            (self, N::IS_EXACT)
+        else {
+            return Steady::default();
+        };
+        let step_ms = run.start_ms.saturating_sub(high.at_ms);
+        let (quarters, ints) =
+            ((step_ms / QUARTER_MS).max(1), if step_ms == run.step_ms { run.ints } else { &run.ints[..1] });
+        let is_timely = high.arrival.is_none() && step_ms > 0 && pace.interval.is_some_and(|it| it <= quarters);
+        let (Ok(Value::Int(from)), true) = (high.value.into_value(), is_timely) else {
+            return Steady::default();
+        };
+        // Such a rise is within reach, and changes no pace. A dial at 0 may be blank.
+        let (end, half) = face.rollover.map_or((i64::MAX, i64::MAX), |rollover| (rollover, rollover / 2));
+        let rise_max = pace.rise_max(quarters).min(half - 1);
+        // A steady dial rises, and so meets the code for no meter only if that lies ahead.
+        let end = face.no_meter.code().filter(|&code| code >= from).map_or(end, |code| code.min(end));
+        if from > 0 && ints[ints.len() - 1] < end && rises_within(from, ints, rise_max) {
+            return Steady { len: ints.len(), from, step_ms };
+        }
+        let mut before = from;
+        let is_odd = |&int: &i64| {
+            let rise = int.checked_sub(std::mem::replace(&mut before, int));
+            int == 0 || int >= end || !rise.is_some_and(|rise| (0..=rise_max).contains(&rise))
+        };
+        Steady { len: ints.iter().position(is_odd).unwrap_or(ints.len()), from, step_ms }
+    }
+
+    fn to_mark(&self) -> Self {
+        Self { high: self.high.filter(|_| self.verdict != Verdict::Believed), ..self.clone() }
+    }
+
+    #[inline]
+    fn to_tip(&self) -> Option<Tip> {
+        let Self { verdict: Verdict::Believed, high: Some(high), pace, doubt: None, former: None } = self else {
+            return None;
+        };
+        let (Scalar::Int(int), None) = (high.value.into(), high.arrival) else { return None };
+        Some([int as u64, high.at_ms, pace.fastest.to_bits(), pace.interval?])
+    }
+
+    #[inline]
+    fn of_tip([int, at_ms, fastest, interval]: Tip) -> Option<Self> {
+        let high = Some(Shown { value: N::from_int(int as i64), at_ms, arrival: None });
+        Some(Self {
+            high,
+            pace: Pace { fastest: f64::from_bits(fastest), interval: Some(interval) },
+            ..Self::default()
+        })
+    }
+
+    fn open_from_ms(&self) -> u64 {
+        self.former.as_ref().map(|former| former.high).or(self.high).map_or(u64::MAX, |high| high.at_ms)
+    }
+
+    fn final_ms(&self) -> u64 {
+        let listed = self.former.as_ref().filter(|former| former.added.is_some());
+        listed.map(|former| former.start).or(self.high).map_or(u64::MAX, |since| since.at_ms)
+    }
+}
+
+/// Judges one reading of a dial that has believed an earlier one.
+struct Judge<'a, N: Number> {
+    dial: &'a mut Dial<N>,
+    face: &'a Face,
+    high: Shown<N>,
+    doubt: Option<[Shown<N>; 2]>,
+    shown: Shown<N>,
+    key: u64,
+    made: &'a mut Made,
+}
+
+impl<N: Number> Judge<'_, N> {
+    fn one_way(&mut self) -> Verdict {
+        let &mut Self { high, shown, .. } = self;
+        let rise = self.rise_to(shown).filter(|_| shown.value >= high.value || shown.value != N::default());
+        if let Some(rise) = rise.filter(|_| !self.is_rather_a_return()) {
+            return self.advance(high, rise);
+        }
+        if rise.is_none() && self.is_dip() {
+            return Verdict::Ignored;
+        }
+        if self.is_near_former() {
+            self.bring_former_back();
+            return self.one_way();
+        }
+        let goes_on = |&[doubted, _]: &[Shown<N>; 2]| match doubted.value > high.value {
+            true => doubted.up_to(shown).size() <= high.up_to(doubted).size().times(REACH_RISES as u8),
+            false => shown.value < high.value,
+        };
+        let Some([first, last]) = self.doubt.filter(|[it, _]| it.value < shown.value).filter(goes_on) else {
+            return Verdict::Doubted;
+        };
+        if let Some(jump) = (first.value > high.value).then(|| high.up_to(first)).or_else(|| self.rise_to(first)) {
+            self.count(jump.between(high, first));
+        } else {
+            let former = FormerMeter { high, pace: self.dial.pace, start: last, added: Some(Vec::new()) };
+            self.dial.former = Some(Box::new(former));
+        }
+        self.advance(last, last.up_to(shown))
+    }
+
+    fn both_ways(&mut self) -> Verdict {
+        let &mut Self { face, high, shown, .. } = self;
+        let turn = face.shortest(high, shown);
+        let is_blank = shown.value == N::default() && turn.size().abs() > self.dial.pace.rises(RETURN_RISES);
+        if turn.size().abs() <= self.reach(shown) && !is_blank {
+            return self.advance(high, turn);
+        }
+        let is_nearer = |&[it, _]: &[Shown<N>; 2]| face.shortest(it, shown).size().abs() < turn.size().abs();
+        let Some([first, last]) = self.doubt.filter(is_nearer) else { return Verdict::Doubted };
+        // A fall beyond reach is a new meter.
+        let jump = face.shortest(high, first);
+        if jump.size() > Size::default() || jump.size().abs() <= self.reach(first) {
+            self.count(jump.between(high, first));
+        }
+        self.advance(last, face.shortest(last, shown))
+    }
+
+    fn reach(&self, to: Shown<N>) -> Size {
+        self.dial.pace.reach(self.high, self.high.quarters_to(to))
+    }
+
+    fn rise_to(&self, to: Shown<N>) -> Option<Turn<N>> {
+        self.face.forward(self.high, to).filter(|rise| rise.size() <= self.face.capped::<N>(self.reach(to), 2))
+    }
+
+    fn is_dip(&self) -> bool {
+        let (near, size) = (self.dial.pace.reach(self.high, 0), Size::of(self.high.value));
+        let fall_max = match self.shown.value < self.high.value {
+            true => near.max(size.part(DIP_PARTS)).min(size.under_half()),
+            false => self.face.capped::<N>(near, DIP_PARTS),
+        };
+        self.face.forward(self.shown, self.high).is_some_and(|fall| fall.size() <= fall_max)
+    }
+
+    fn is_near_former(&self) -> bool {
+        let is_near = |it: &FormerMeter<N>| it.high.up_to(self.shown).size().abs() <= it.pace.reach(it.high, 0);
+        self.shown.value > self.high.value && self.dial.former.as_deref().is_some_and(is_near)
+    }
+
+    /// Bad readings that pass for a new meter widen the reach, and may so bring the old meter's next reading within it.
+    fn is_rather_a_return(&self) -> bool {
+        self.dial.former.as_ref().is_some_and(|former| {
+            let [rise, from_old] = [self.high, former.high].map(|from| from.up_to(self.shown).size());
+            let is_proven = former.start.up_to(self.high).size() > self.dial.pace.rises(PROVEN_RISES);
+            let is_likelier = from_old.abs() < rise && rise > former.pace.rises(RETURN_RISES);
+            !is_proven && is_likelier && self.is_near_former()
+        })
+    }
+
+    /// So it was a long dip, and what that has added is taken back from the times to which it went.
+    fn bring_former_back(&mut self) {
+        let Some(FormerMeter { high, pace, start, added }) = self.dial.former.take().map(|it| *it) else { return };
+        if let Some(added) = added {
+            self.made.pieces.extend(added.into_iter().flat_map(|rise| rise.pieces(self.key)).map(Piece::undone));
+        } else {
+            let is_dated = start.arrival.or(self.high.arrival).is_none();
+            let [from, to] = if is_dated { [start, self.high] } else { [self.shown; 2] };
+            self.count(self.high.up_to(start).between(from, to));
+        }
+        (self.high, self.doubt, self.dial.high, self.dial.pace) = (high, None, Some(high), pace);
+    }
+
+    fn count(&mut self, rise: Rise<N>) {
+        if let Some(former) = self.dial.former.as_mut().filter(|_| rise.turn.from != rise.turn.to) {
+            former.added.take_if(|added| added.len() == LISTED_MAX);
+            former.added.iter_mut().for_each(|added| added.push(rise));
+        }
+        self.made.pieces.extend(rise.pieces(self.key));
+    }
+
+    fn advance(&mut self, from: Shown<N>, turn: Turn<N>) -> Verdict {
+        let (quarters, Pace { fastest, interval }) = (from.quarters_to(self.shown), &mut self.dial.pace);
+        *fastest = fastest.max(turn.size().abs().rounded().min(f64::MAX) / quarters as f64);
+        *interval = Some(interval.map_or(quarters, |interval| interval.min(quarters)));
+        self.dial.former.take_if(|former| self.shown.value >= former.high.value);
+        let earlier = self.made.pieces.len();
+        self.count(turn.between(from, self.shown));
+        self.made.own = self.made.pieces.len() - earlier;
+        self.made.own_ms = self.shown.at_ms.saturating_sub(from.at_ms);
+        Verdict::Believed
+    }
+}

@@ -1,0 +1,289 @@
+//! What a signal's samples amount to as a dial or as a power, and when each of its meters last reported.
+//!
+//! A *track* belongs to the signal and not to a reader, so it never learns that a meter has moved. It keeps no copy of
+//! the samples, but reads them from the [`Series`].
+
+mod dial;
+mod doubted;
+mod newest;
+mod power;
+mod rule;
+mod size;
+#[cfg(test)]
+mod tests;
+mod walk;
+
+use crate::storage::store::{Lost, Sample, Series};
+use crate::types::amounts::{Amounts, Run};
+use crate::types::piece::{Arrival, Piece};
+use crate::{Change, RuleSet, Tracking, Value};
+use dial::{Dial, Face, NoMeter};
+use itertools::Itertools;
+use newest::Added;
+pub(crate) use newest::Newest;
+use power::Hold;
+pub(crate) use rule::{Gain, is_no_meter};
+use serde::{Deserialize, Serialize};
+pub(crate) use size::Size;
+use walk::{Entry, Landmarks};
+
+/// All tracks of one signal.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Tracks(Vec<Track>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Track {
+    of: Tracking,
+    notes: Notes,
+    /// These two are of the open wave.
+    #[serde(skip)]
+    pieces: Vec<Piece>,
+    #[serde(skip)]
+    left_out: Vec<Change<Value>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Notes {
+    None,
+    IntDial(Landmarks<Dial<i64>>),
+    FloatDial(Landmarks<Dial<f64>>),
+    Hold(Landmarks<Hold>),
+    Newest(Newest),
+}
+
+/// Runs the body if the track's amounts depend on the order of its samples.
+macro_rules! if_ordered {
+    ($notes:expr, |$marks:ident| $body:expr) => {
+        match $notes {
+            Notes::IntDial($marks) => $body,
+            Notes::FloatDial($marks) => $body,
+            Notes::Hold($marks) => $body,
+            Notes::None | Notes::Newest(_) => Default::default(),
+        }
+    };
+}
+
+impl Tracks {
+    /// Starts the tracks that it lacks. `standing` gives each key's last undated update, which the series may not have.
+    pub fn set(
+        &mut self,
+        wanted: &[Tracking],
+        (rule_set, edit): (RuleSet, Option<&crate::Settlement>),
+        series: &Series,
+        standing: impl Fn() -> Vec<Sample>,
+    ) {
+        let (count, confirms) = (self.0.len(), rule_set < RuleSet::Five);
+        for track in self.0.iter_mut().filter(|_| !confirms) {
+            match &mut track.notes {
+                Notes::IntDial(marks) => marks.stop_confirming(series),
+                Notes::FloatDial(marks) => marks.stop_confirming(series),
+                _ => {}
+            }
+        }
+        for &of in wanted {
+            let Err(place) = self.0.binary_search_by_key(&of, |track| track.of) else { continue };
+            let mut notes = match of {
+                Tracking::Dial { rollover, is_net, is_float, no_meter } => {
+                    let form = |code| {
+                        if confirms { NoMeter::Confirming(code) } else { NoMeter::ConfirmingOnly(code, [].into()) }
+                    };
+                    let no_meter = no_meter.map_or(NoMeter::None, form);
+                    match (Face { rollover, is_net, no_meter }) {
+                        face if is_float => Notes::FloatDial(Landmarks::new(face)),
+                        face => Notes::IntDial(Landmarks::new(face)),
+                    }
+                }
+                Tracking::Held { gap_ms, no_meter } => Notes::Hold(Landmarks::new((gap_ms, no_meter))),
+                Tracking::Mean { .. } => Notes::None,
+                Tracking::Newest => {
+                    Notes::Newest(Newest::of(series, standing(), edit.filter(|_| rule_set >= RuleSet::Five)))
+                }
+            };
+            if_ordered!(&mut notes, |marks| marks.survey(series));
+            self.0.reserve_exact(1);
+            self.0.insert(place, Track { of, notes, pieces: Vec::new(), left_out: Vec::new() });
+        }
+        if self.0.len() > count {
+            self.note_added(series, series.keys(), |newest, key, of| newest.added(key, of).is_none());
+        }
+    }
+
+    /// Takes all of a wave's changes, after the series has and before any of it expires.
+    pub fn follow(&mut self, series: &Series, changes: &[Change<Value>], arrival: Arrival) {
+        let entries = Entry::all_of(changes, arrival);
+        self.0.iter_mut().for_each(|track| track.follow(series, changes, &entries, arrival));
+        self.note_added(series, entries.iter().map(|entry| entry.sample.key).dedup(), |_, _, _| true);
+    }
+
+    /// Takes readings that the series has just taken, of times of which their key had none, and gives each track's
+    /// amounts to the list of its place. All earlier changes must have been followed, and the key has none undated.
+    pub fn add_run(
+        &mut self,
+        series: &Series,
+        run: Run,
+        is_newest: bool,
+        arrival: Arrival,
+        out: &mut [(Tracking, Amounts)],
+    ) {
+        for (track, (_, out)) in self.0.iter_mut().zip(out) {
+            if let Notes::IntDial(marks) = &mut track.notes {
+                marks.add_run(series, run, is_newest, out);
+                continue;
+            }
+            let changes = Vec::from_iter(run.changes());
+            track.follow(series, &changes, &Entry::all_of(&changes, arrival), arrival);
+        }
+        self.note_added(series, [run.key].into_iter(), |_, _, _| true);
+    }
+
+    /// Fetches what [`add_run`](Self::add_run) will need of these keys.
+    pub fn prefetch(&self, keys: impl Iterator<Item = u64> + Clone) {
+        self.0.iter().for_each(|track| if_ordered!(&track.notes, |marks| marks.prefetch(keys.clone())));
+    }
+
+    /// Keeps what these keys' last samples added, if anything asks for the newest.
+    fn note_added(
+        &mut self,
+        series: &Series,
+        keys: impl Iterator<Item = u64>,
+        is_due: impl Fn(&Newest, u64, Tracking) -> bool,
+    ) {
+        if self.newest().is_none() {
+            return;
+        }
+        for (key, place) in keys.cartesian_product(0..self.0.len()) {
+            let Track { of, ref notes, .. } = self.0[place];
+            if !self.newest().is_some_and(|newest| is_due(newest, key, of)) {
+                continue;
+            }
+            let last = series.newest(key);
+            let added = || last.as_ref().map(|last| if_ordered!(notes, |marks| marks.added_by(series, last)));
+            if if_ordered!(notes, |_marks| true)
+                && let gain = added().unwrap_or(Some(Gain::default()))
+                && let Some(newest) = self.newest_mut()
+            {
+                newest.note_added(key, Added { of, by: last.as_ref().map_or(0, walk::stamp), gain });
+            }
+        }
+    }
+
+    /// In the order of their places.
+    pub fn sorts(&self) -> impl Iterator<Item = Tracking> {
+        self.0.iter().map(|track| track.of)
+    }
+
+    /// Adds the key's amounts that touch these times, uncut, and maybe some more.
+    pub fn pull(&self, of: Tracking, series: &Series, key: u64, times: std::ops::Range<u64>, out: &mut Amounts) {
+        if matches!(of, Tracking::Mean { .. } | Tracking::Held { .. }) {
+            series.kept_of(key, times.clone(), &mut |kept| match kept {
+                Ok(run) => out.pieces.extend((0..run.ints.len()).filter_map(|step| power::mean(of, &run.sample(step)))),
+                Err(sample) => out.pieces.extend(power::mean(of, &sample)),
+            });
+        }
+        if_ordered!(self.notes(of), |marks| marks.pull(series, key, times, out));
+    }
+
+    /// The times in which a dial's rise is in doubt, given its newest sample. It leaves out those that end before `from_ms`.
+    pub fn doubted(&self, of: Tracking, series: &Series, newest: &Sample, from_ms: u64) -> Vec<std::ops::Range<u64>> {
+        match self.notes(of) {
+            Notes::IntDial(marks) => marks.doubted(series, newest, from_ms),
+            Notes::FloatDial(marks) => marks.doubted(series, newest, from_ms),
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn end_wave(&mut self) {
+        self.0.iter_mut().for_each(|track| (track.pieces, track.left_out) = Default::default());
+    }
+
+    fn track(&self, of: Tracking) -> Option<&Track> {
+        self.0.iter().find(|track| track.of == of)
+    }
+
+    fn notes(&self, of: Tracking) -> &Notes {
+        self.track(of).map_or(&Notes::None, |track| &track.notes)
+    }
+
+    /// What the open wave has added and taken back.
+    pub fn pieces(&self, of: Tracking) -> &[Piece] {
+        self.track(of).map_or(&[], |track| &track.pieces)
+    }
+
+    /// The open wave's changes that cannot be put in order, since the series has forgotten what came after them.
+    pub fn left_out(&self, of: Tracking) -> &[Change<Value>] {
+        self.track(of).map_or(&[], |track| &track.left_out)
+    }
+
+    /// Visits the amounts that stand and touch these times, uncut. Tells the times of those that it can no longer make.
+    pub fn amounts(
+        &self,
+        of: Tracking,
+        series: &Series,
+        times: std::ops::Range<u64>,
+        each: &mut dyn FnMut(Piece),
+    ) -> Lost {
+        let mut give = |piece: Piece| {
+            if piece.clip(times.clone()).is_some() || piece.arrival.is_some_and(|it| times.contains(&it.time_ms)) {
+                each(Piece { final_ms: 0, ..piece });
+            }
+        };
+        if matches!(of, Tracking::Mean { .. } | Tracking::Held { .. }) {
+            series.kept(times.clone(), &mut |sample| power::mean(of, &sample).into_iter().for_each(&mut give));
+        }
+        if_ordered!(self.notes(of), |marks| {
+            series.keys().flat_map(|key| marks.amounts(series, key, times.clone())).for_each(give);
+        });
+        Self::lost_of(of, series)
+    }
+
+    pub fn lost_of(of: Tracking, series: &Series) -> Lost {
+        Self::lost(of, if matches!(of, Tracking::Mean { .. }) { series.lost() } else { series.lost_in_order() })
+    }
+
+    /// The amounts that are lost with these samples. What a held one amounts to has dates, even if it has none itself.
+    pub fn lost(of: Tracking, samples: Lost) -> Lost {
+        let (Tracking::Held { .. }, Some(undated)) = (of, &samples.undated) else { return samples };
+        Lost { dated: Some(0..undated.end.max(samples.dated.map_or(0, |dated| dated.end))), ..samples }
+    }
+
+    pub fn newest(&self) -> Option<&Newest> {
+        if let Notes::Newest(newest) = self.notes(Tracking::Newest) { Some(newest) } else { None }
+    }
+
+    pub fn newest_mut(&mut self) -> Option<&mut Newest> {
+        self.0
+            .iter_mut()
+            .find_map(|track| if let Notes::Newest(newest) = &mut track.notes { Some(newest) } else { None })
+    }
+
+    /// What the key's last sample has added, unless that is forgotten.
+    pub fn last_gain(&self, of: Tracking, series: &Series, key: u64, rule_set: RuleSet) -> Option<Gain> {
+        let Some(last) = series.newest(key) else { return Some(Gain::default()) };
+        match power::mean(of, &last) {
+            Some(mean) => Some(Gain { pieces: vec![mean], span_ms: 0 }),
+            // An interval of 0 has no piece. What the sample before has held until then is not its own.
+            None if rule_set >= RuleSet::Five && matches!(of, Tracking::Held { .. }) && last.until_ms.is_some() => {
+                Some(Gain::default())
+            }
+            None => self.newest().and_then(|newest| newest.added(key, of)).map_or(Some(Gain::default()), |it| it.gain),
+        }
+    }
+}
+
+impl Track {
+    fn follow(&mut self, series: &Series, changes: &[Change<Value>], entries: &[Entry], arrival: Arrival) {
+        let Self { of, notes, pieces, left_out } = self;
+        for Entry { sample, is_removed } in entries {
+            pieces.extend(power::mean(*of, sample).map(|piece| if *is_removed { piece.undone() } else { piece }));
+        }
+        if let Notes::Newest(newest) = notes {
+            changes.iter().for_each(|change| newest.take(change, series, arrival));
+        }
+        if_ordered!(notes, |marks| {
+            let is_forgotten = |it: &&Change<Value>| it.at_ms.is_some_and(|at| at < series.whole_from_ms(it.key));
+            left_out.extend(changes.iter().filter(is_forgotten).cloned());
+            let by_key = entries.chunk_by(|one, next| one.sample.key == next.sample.key);
+            by_key.for_each(|entries| marks.follow(series, entries, pieces));
+        });
+    }
+}

@@ -1,0 +1,344 @@
+//! Finds a meter's state at any time, and what a late sample does to its amounts.
+//!
+//! The state is marked only after a sample that a [`Rule`] cannot coast over. So the state at any time follows from the
+//! mark and the sample before it. A change is followed from there, with the old and the new state side by side, until
+//! the two are equal.
+
+use super::rule::{Gain, Made, Rule, Steady, Tip};
+use crate::storage::row_map::RowMap;
+use crate::storage::store::{KnownBy, Sample, Series, Stretch, samples};
+use crate::types::amounts::{Amounts, Run, Shape};
+use crate::types::piece::{Arrival, Piece};
+use crate::{Change, Table, Value};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// Orders a key's samples. Those with one stamp are a *group*, and only the end of a group is marked.
+pub(super) fn stamp(sample: &Sample) -> u64 {
+    sample.time_ms << 1 | u64::from(sample.arrival.is_some())
+}
+
+fn since(series: &Series, key: u64, from: u64) -> impl Iterator<Item = Sample> {
+    series.since(key, from >> 1).skip_while(move |sample| stamp(sample) < from)
+}
+
+pub(super) fn last_before(series: &Series, key: u64, until: u64) -> Option<Sample> {
+    series.before(key, (until >> 1) + (until & 1)).find(|sample| stamp(sample) < until)
+}
+
+/// A change is followed through so many further samples one by one.
+const SINGLE_STEPS: usize = 3;
+
+/// Takes back what one step has made and gives what another has, unless they are the same.
+fn give_difference(was: &mut Made, is: &mut Made, out: &mut dyn FnMut(Piece)) {
+    if was.pieces != is.pieces {
+        was.pieces.drain(..).rev().map(Piece::undone).chain(is.pieces.drain(..)).for_each(out);
+    }
+    [was, is].into_iter().for_each(|made| made.pieces.clear());
+}
+
+/// A sample that the open wave has added or removed.
+pub(super) struct Entry {
+    pub sample: Sample,
+    pub is_removed: bool,
+}
+
+impl Entry {
+    /// By key and stamp, and then as they came.
+    pub fn all_of(changes: &[Change<Value>], arrival: Arrival) -> Vec<Self> {
+        let mut entries = Vec::with_capacity(changes.len());
+        for change @ &Change { key, at_ms, until_ms, .. } in changes {
+            let (time_ms, arrival) = (at_ms.unwrap_or(arrival.time_ms), at_ms.is_none().then_some(arrival));
+            for (value, is_removed) in [(&change.old, true), (&change.new, false)] {
+                let sample = value.clone().map(|value| Sample { key, time_ms, until_ms, value, arrival, number: 0 });
+                entries.extend(sample.map(|sample| Self { sample, is_removed }));
+            }
+        }
+        entries.sort_by_key(|entry| (entry.sample.key, stamp(&entry.sample)));
+        entries
+    }
+
+    /// Makes its group what it was before.
+    fn undo(&self, group: &mut Vec<Sample>) {
+        let Self { sample, is_removed } = self;
+        if *is_removed {
+            let number = |it: &Sample| crate::Data::from_value(&it.value).unwrap_or(0.0);
+            let place = group.partition_point(|it| (number(it), it.until_ms) < (number(sample), sample.until_ms));
+            group.insert(place, sample.clone());
+        } else if let Some(place) = group.iter().rposition(|it| Sample { number: 0, ..it.clone() } == *sample) {
+            group.remove(place);
+        }
+    }
+}
+
+/// By key and stamp: the state after each group that the rule cannot coast over.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(super) struct Landmarks<R: Rule> {
+    pub params: R::Params,
+    marks: Table<(u64, u64), R>,
+    /// The most by which an undated sample's date has been before its place in the order.
+    lag_ms: u64,
+    /// For some keys, the state after the last sample. It only spares looking that up.
+    #[serde(skip)]
+    tips: RowMap<Tip>,
+}
+
+impl<R: Rule> Landmarks<R> {
+    pub fn new(params: R::Params) -> Self {
+        Self { params, marks: Table::default(), lag_ms: 0, tips: RowMap::default() }
+    }
+
+    /// Marks all that the series has.
+    pub fn survey(&mut self, series: &Series) {
+        for key in series.keys() {
+            let mut state = R::default();
+            for (stamp, group) in &series.since(key, 0).chunk_by(stamp) {
+                let group = Vec::from_iter(group);
+                self.lag_ms = group.iter().map(|it| it.time_ms.saturating_sub(it.at_ms())).fold(self.lag_ms, u64::max);
+                self.pass(&mut state, (key, stamp), &group, &mut Made::default());
+            }
+        }
+    }
+
+    fn mark_up_to(&self, key: u64, stamp: u64) -> Option<(u64, R)> {
+        self.marks.at_or_before((key, stamp)).filter(|(at, _)| at.0 == key).map(|(at, state)| (at.1, state))
+    }
+
+    /// Each mark, with its key and stamp.
+    pub fn all(&self) -> impl Iterator<Item = ((u64, u64), R)> {
+        self.marks.iter()
+    }
+
+    /// The key's marks from this time on, each with its stamp.
+    pub fn since(&self, key: u64, from_ms: u64) -> impl Iterator<Item = (u64, R)> {
+        self.marks.range((key, from_ms.saturating_mul(2))..=(key, u64::MAX)).map(|(at, state)| (at.1, state))
+    }
+
+    /// Given the last sample of a group.
+    pub fn state_after(&self, last: &Sample) -> R {
+        let (_, mut state) = self.mark_up_to(last.key, stamp(last)).unwrap_or_default();
+        state.coast(last);
+        state
+    }
+
+    pub fn state_before(&self, series: &Series, key: u64, until: u64) -> R {
+        last_before(series, key, until).map(|last| self.state_after(&last)).unwrap_or_default()
+    }
+
+    /// Steps through a group, and leaves a mark there only if it needs one.
+    fn pass(&mut self, state: &mut R, place: (u64, u64), group: &[Sample], made: &mut Made) {
+        match Self::steps_beyond_coasting(&self.params, state, group, made) {
+            true => self.marks.insert(place, state.clone()),
+            false => self.marks.remove(place),
+        };
+    }
+
+    /// Steps through a group, and tells whether that needs a mark.
+    fn steps_beyond_coasting(params: &R::Params, state: &mut R, group: &[Sample], made: &mut Made) -> bool {
+        let mut coasted = state.clone();
+        group.last().into_iter().for_each(|last| coasted.coast(last));
+        group.iter().for_each(|sample| state.step(params, sample, made));
+        coasted != *state
+    }
+
+    /// Fetches the states of keys that are about to get readings.
+    pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
+        self.tips.prefetch(keys);
+    }
+
+    /// Gives what one key's entries add and take back.
+    pub fn follow(&mut self, series: &Series, entries: &[Entry], out: &mut Vec<Piece>) {
+        let (key, start) = (entries[0].sample.key, out.len());
+        self.tips.remove(key);
+        let lags = entries.iter().map(|Entry { sample, .. }| sample.time_ms.saturating_sub(sample.at_ms()));
+        self.lag_ms = lags.fold(self.lag_ms, u64::max);
+        let (floor, whole_from_ms) = (series.floor(key), series.whole_from_ms(key));
+        let first = floor.as_ref().map_or(whole_from_ms << 1, |floor| stamp(floor) + 1);
+        let mut entries = &entries[entries.partition_point(|entry| stamp(&entry.sample) < first)..];
+        while !entries.is_empty() {
+            self.follow_stretch(series, &mut entries, out);
+        }
+        let final_ms = floor.map_or(0, |floor| self.forget_before(&floor));
+        out[start..].iter_mut().for_each(|piece| piece.final_ms = final_ms);
+    }
+
+    /// Gives what readings add and take back that the series has just taken.
+    pub fn add_run(&mut self, series: &Series, run: Run, is_newest: bool, out: &mut Amounts) {
+        let tip = self.tips.get(run.key).filter(|_| is_newest).and_then(|&tip| R::of_tip(tip));
+        let mut state = tip.unwrap_or_else(|| self.state_before(series, run.key, run.start_ms << 1));
+        let old = (!is_newest).then(|| state.clone());
+        Self::step_through(&self.params, &mut state, run, out, |state, sample, made| {
+            let place = (run.key, stamp(&sample));
+            if Self::steps_beyond_coasting(&self.params, state, &[sample], made) {
+                self.marks.insert_new(place, state.to_mark());
+            }
+        });
+        match state.to_tip().filter(|_| is_newest) {
+            Some(tip) => self.tips.insert(run.key, tip),
+            None => self.tips.remove(run.key),
+        };
+        let Some(old) = old else { return };
+        let after_ms = run.time_ms(run.ints.len() - 1) + 1;
+        self.catch_up(series.stretches(run.key, after_ms..=u64::MAX), [old, state], &mut |piece| out.push_piece(piece));
+    }
+
+    /// Goes on over readings that have not changed, until the old state and the new are equal.
+    fn catch_up(
+        &mut self,
+        readings: impl Iterator<Item = Stretch>,
+        [mut old, mut new]: [R; 2],
+        out: &mut dyn FnMut(Piece),
+    ) {
+        let [mut was, mut is] = <[Made; 2]>::default();
+        for stretch in readings {
+            let (run, mut row) = (Run::of(&stretch), 0);
+            while row < stretch.len() {
+                if old == new {
+                    return;
+                }
+                let steady = |state: &R| run.map(|run| state.steady_len(&self.params, run.steps(row..stretch.len())));
+                let alike = steady(&old).zip(steady(&new)).filter(|(a, b)| (a.from, a.step_ms) == (b.from, b.step_ms));
+                let len = alike.map_or(0, |(old, new)| old.len.min(new.len));
+                row += len.max(1);
+                let sample = Sample::of(stretch.get(row - 1)).expect("it counts");
+                if len > 0 {
+                    [&mut old, &mut new].into_iter().for_each(|state| state.coast(&sample));
+                    continue;
+                }
+                old.step(&self.params, &sample, &mut was);
+                self.pass(&mut new, (sample.key, stamp(&sample)), &[sample], &mut is);
+                give_difference(&mut was, &mut is, out);
+            }
+        }
+    }
+
+    /// Takes whole columns where the rule is steady, and else one sample with `step`.
+    fn step_through(
+        params: &R::Params,
+        state: &mut R,
+        mut run: Run,
+        out: &mut Amounts,
+        mut step: impl FnMut(&mut R, Sample, &mut Made),
+    ) {
+        let mut made = Made::default();
+        while !run.ints.is_empty() {
+            let Steady { len, from, step_ms } = state.steady_len(params, run);
+            if len == 0 {
+                step(state, run.sample(0), &mut made);
+                made.pieces.drain(..).for_each(|piece| out.push_piece(piece));
+            } else {
+                let later = run.ints.iter().zip(&run.ints[1..len]).map(|(before, int)| int - before);
+                let rises = std::iter::once(run.ints[0] - from).chain(later);
+                out.push_with(Run { start_ms: run.start_ms - step_ms, step_ms, shape: Shape::Rise, ..run }, rises);
+                state.coast(&run.sample(len - 1));
+            }
+            run = run.steps(len.max(1)..run.ints.len());
+        }
+    }
+
+    /// As [`amounts`](Self::amounts), by columns where it can. Some may be taken back again.
+    pub fn pull(&self, series: &Series, key: u64, times: Range<u64>, out: &mut Amounts) {
+        if series.has_undated_of(key) {
+            return out.pieces.extend(self.amounts(series, key, times));
+        }
+        let from_ms = series.whole_from_ms(key).max(times.start);
+        let mut state = self.state_before(series, key, from_ms.saturating_mul(2));
+        let step = |state: &mut R, sample: Sample, made: &mut Made| state.step(&self.params, &sample, made);
+        for stretch in series.stretches(key, from_ms..=u64::MAX) {
+            if stretch.first.time_ms.min(state.open_from_ms()) >= times.end {
+                break;
+            }
+            if let Some(run) = Run::of(&stretch) {
+                let (needed, len) = (stretch.count_before_ms(times.end) + 1, stretch.len());
+                Self::step_through(&self.params, &mut state, run.steps(0..needed.min(len)), out, step);
+                if needed < len && state.open_from_ms() < times.end {
+                    Self::step_through(&self.params, &mut state, run.steps(needed..len), out, step);
+                } else if needed < len {
+                    break;
+                }
+            } else {
+                let mut made = Made::default();
+                samples(stretch.data()).for_each(|sample| step(&mut state, sample, &mut made));
+                out.pieces.extend(made.pieces);
+            }
+        }
+    }
+
+    /// Goes on from the first entry until the entries make no more difference, and takes those that it passes.
+    fn follow_stretch(&mut self, series: &Series, entries: &mut &[Entry], out: &mut Vec<Piece>) {
+        let (key, from) = (entries[0].sample.key, stamp(&entries[0].sample));
+        let mut new = self.state_before(series, key, from);
+        let (mut old, mut samples, mut group) = (new.clone(), since(series, key, from).peekable(), Vec::new());
+        let ([mut was, mut is], mut steps) = (<[Made; 2]>::default(), 0);
+        loop {
+            let next_entry = entries.first().map(|entry| stamp(&entry.sample));
+            let Some(at) = samples.peek().map(stamp).into_iter().chain(next_entry).min() else { return };
+            if next_entry != Some(at) && old == new {
+                return;
+            }
+            group.extend(samples.peeking_take_while(|sample| stamp(sample) == at));
+            self.pass(&mut new, (key, at), &group, &mut is);
+            let count = entries.iter().take_while(|entry| stamp(&entry.sample) == at).count();
+            entries.split_off(..count).into_iter().flatten().rev().for_each(|entry| entry.undo(&mut group));
+            group.drain(..).for_each(|sample| old.step(&self.params, &sample, &mut was));
+            give_difference(&mut was, &mut is, &mut |piece| out.push(piece));
+            steps = if count > 0 { 0 } else { steps + 1 };
+            // Only a change of pace lasts long, and columns get over that quickly.
+            if steps == SINGLE_STEPS && entries.is_empty() && old != new && !series.has_undated_of(key) {
+                let mut rest = series.stretches(key, (at >> 1) + 1..=u64::MAX).peekable();
+                if rest.peek().is_some_and(|next| next.first.known_by == KnownBy::Span) {
+                    return self.catch_up(rest, [old, new], &mut |piece| out.push(piece));
+                }
+            }
+        }
+    }
+
+    /// Drops the marks that no state needs any more. Gives the time before which no amount will be taken back.
+    fn forget_before(&mut self, floor: &Sample) -> u64 {
+        let (needed, mut state) = self.mark_up_to(floor.key, stamp(floor)).unwrap_or_default();
+        let spare = Vec::from_iter(self.marks.range((floor.key, 0)..(floor.key, needed)).map(|(place, _)| place));
+        spare.into_iter().for_each(|place| self.marks.remove_held(place));
+        state.coast(floor);
+        state.final_ms().min(floor.at_ms()).saturating_sub(self.lag_ms)
+    }
+
+    /// The key's amounts that stand in these times, and maybe some more.
+    pub fn amounts(&self, series: &Series, key: u64, times: Range<u64>) -> Vec<Piece> {
+        let from = series.floor(key).map_or(0, |floor| stamp(&floor) + 1).max(times.start.saturating_mul(2));
+        let mut samples = since(series, key, from).peekable();
+        let mut state = samples.peek().map(|_| self.state_before(series, key, from)).unwrap_or_default();
+        let (mut made, mut standing) = (Made::default(), Vec::new());
+        for sample in samples {
+            // After the clocks were set back, an undated sample may have an earlier date.
+            if sample.time_ms.saturating_sub(self.lag_ms).min(state.open_from_ms()) >= times.end {
+                break;
+            }
+            state.step(&self.params, &sample, &mut made);
+            for piece in made.pieces.drain(..) {
+                if !piece.is_taken_back {
+                    standing.push(piece);
+                } else if let Some(place) = standing.iter().rposition(|it| it.clone().undone() == piece) {
+                    standing.remove(place);
+                }
+            }
+        }
+        standing
+    }
+
+    /// Given a key's last sample. `None` if that has expired, and with it the one before.
+    pub fn added_by(&self, series: &Series, last: &Sample) -> Option<Gain> {
+        if series.floor(last.key).is_some_and(|floor| stamp(&floor) >= stamp(last)) {
+            return None;
+        }
+        let (mut state, mut made) = (self.state_before(series, last.key, stamp(last)), Made::default());
+        since(series, last.key, stamp(last)).for_each(|sample| state.step(&self.params, &sample, &mut made));
+        Some(Gain { pieces: made.pieces.split_off(made.pieces.len() - made.own), span_ms: made.own_ms })
+    }
+
+    #[cfg(test)]
+    pub fn count(&self) -> usize {
+        self.marks.len()
+    }
+}

@@ -1,0 +1,97 @@
+//! What an engine sets aside for a query, so that no wave waits for its rows.
+//!
+//! That is the saved state of the parts that the query needs, which shares its chunks with the engine. Each part is
+//! restored by itself when its turn comes.
+
+use super::{Holders, RowPage, SeriesQuery};
+use crate::engine::plain::ByRules;
+use crate::{Engine, Error, Graph, Result, SignalId, SignalState, WaveTime};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Where a page begins: the number of a part among the engine's, and a key. It means the same to twins.
+pub type PagePlace = (u32, u64);
+
+pub struct Extract(Held);
+
+enum Held {
+    Ready(Result<RowPage>),
+    Saved(Box<Saved>),
+}
+
+struct Saved {
+    query: SeriesQuery,
+    graph: Arc<Graph>,
+    wave: (u64, WaveTime),
+    holders: Vec<SignalId>,
+    states: BTreeMap<SignalId, SignalState>,
+    /// With the holder that it owns.
+    restored: Option<(SignalId, Engine)>,
+}
+
+fn past_rules() -> Error {
+    Error::new("the rules of an earlier release keep no series")
+}
+
+impl Engine {
+    /// Between two waves, sets aside this engine's share of the answer. It must be among the [`Holders`].
+    #[doc(hidden)]
+    pub fn extract(&self, query: &SeriesQuery) -> Extract {
+        let (ByRules::Present(circuit), graph) = (&self.0, self.graph()) else {
+            return Extract(Held::Ready(Err(past_rules())));
+        };
+        let Holders::Owners(mut holders) = query.holders(graph) else {
+            // Only a playback has such an engine, and no wave waits for that.
+            return Extract(Held::Ready(circuit.rows(query, query.signal, 0).map(|(page, _)| page)));
+        };
+        holders.retain(|&holder| circuit.has_part_or_plain(holder));
+        let is_needed = |&id: &SignalId| query.step_ms.is_some() || graph.part(id).is_none();
+        let used = holders.iter().flat_map(|&holder| graph.uses(holder)).map(|(id, _)| id).filter(is_needed);
+        let mut states = BTreeMap::new();
+        let wanted = BTreeSet::from_iter(used.chain(holders.iter().copied()));
+        circuit.save_some(&wanted, |id, state| _ = states.insert(id, state.into()));
+        let (query, graph, wave) = (query.clone(), graph.clone(), circuit.last_wave());
+        Extract(Held::Saved(Box::new(Saved { query, graph, wave, holders, states, restored: None })))
+    }
+}
+
+impl Extract {
+    /// The first begins at the default place. Also tells where the next does.
+    pub fn page(&mut self, (nth, first_key): PagePlace) -> Result<(RowPage, Option<PagePlace>)> {
+        let Saved { query, graph, wave, holders, states, restored } = match &mut self.0 {
+            Held::Ready(page) => return Ok((page.clone()?, None)),
+            Held::Saved(saved) => &mut **saved,
+        };
+        let Some(&holder) = holders.get(nth as usize) else { return Ok(Default::default()) };
+        restored.take_if(|(owned, _)| *owned != holder);
+        let (_, engine) = match restored {
+            Some(known) => known,
+            None => {
+                let engine = Engine::new(graph.clone(), &[holder], &mut |id| states.get(&id).cloned());
+                restored.insert((holder, engine.map_err(|error| Error::new(error.to_string()))?))
+            }
+        };
+        let circuit = engine.present().ok_or_else(past_rules)?;
+        circuit.set_last_wave(*wave);
+        let (page, next_key) = circuit.rows(query, holder, first_key)?;
+        let next_holder = Some((nth + 1, 0)).filter(|&(next, _)| (next as usize) < holders.len());
+        Ok((page, next_key.map(|key| (nth, key)).or(next_holder)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{GraphSpec, Kinds};
+
+    #[test]
+    fn no_rows_are_made_between_two_waves_however_few() {
+        let spec = r#"{"keys": {"m": {"expected": 1, "retain_days": 1}}, "sources": [{"name": "a", "per": "m"}, {"name": "b"}]}"#;
+        let graph = Arc::new(Graph::new(&GraphSpec::from_json(spec).unwrap(), &Kinds::standard()).unwrap());
+        let engine = Engine::new(graph.clone(), &Vec::from_iter(graph.units()), &mut |_| None::<SignalState>).unwrap();
+        for signal in graph.ids() {
+            let query = SeriesQuery::new(&graph, signal, Some(7), 0..1, None).unwrap();
+            assert!(matches!(engine.extract(&query).0, Held::Saved(_)));
+        }
+    }
+}

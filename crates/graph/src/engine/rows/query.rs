@@ -1,0 +1,111 @@
+//! What a client asks of one signal's past, and who can answer.
+
+use super::coarse::has_own_sums;
+use super::steps::Ruler;
+use crate::types::error::excerpt;
+use crate::{Graph, GraphError, SignalId};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+const STEPS_MAX: u64 = 100_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SeriesQuery {
+    pub signal: SignalId,
+    pub key: Option<u64>,
+    pub times: Range<u64>,
+    /// Only for growth.
+    pub step_ms: Option<u64>,
+    /// It asks a gathering kind's input, since that kind's own sums are too coarse. A [`Gathering`](super::Gathering) adds up its pages.
+    pub is_scattered: bool,
+}
+
+/// Which statements a query is for.
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub(crate) clock_ms: u64,
+    /// Their periods begin from the first time on, and before the second.
+    pub(crate) starts_ms: [u64; 2],
+}
+
+/// The engines that have what a query needs.
+pub enum Holders {
+    /// The owners of these signals or parts.
+    Owners(Vec<SignalId>),
+    /// One that owns all upstream of the signal.
+    Upstream,
+}
+
+impl SeriesQuery {
+    /// A running total that is no source has one step, unless `step_ms` is given.
+    pub fn new(
+        graph: &Graph,
+        signal: SignalId,
+        key: Option<u64>,
+        times: Range<u64>,
+        step_ms: Option<u64>,
+    ) -> Result<Self, GraphError> {
+        let refuse = |cause: &str| Err(GraphError::new(format!("{:?} {cause}", excerpt(graph.name(signal)))));
+        let (is_source, is_total) = (graph.is_source(signal), graph.is_total(signal));
+        if times.start > times.end {
+            return Err(GraphError::new(format!("from_ms {} is after to_ms {}", times.start, times.end)));
+        }
+        let length_ms = times.end - times.start;
+        if !is_source && !is_total && !graph.closes_periods(signal) {
+            return refuse("is a level, which has no series: ask for a source, a running total or a close");
+        }
+        if let Some(problem) = graph.rounding_problem(signal) {
+            return refuse(&format!("has no series, since {problem}"));
+        }
+        if key.is_some() && !is_source && !graph.is_keyed(signal) {
+            return refuse("has no keys: leave the key out");
+        }
+        match step_ms {
+            Some(_) if !is_total => refuse("is no running total, so it has no steps: leave step_ms out"),
+            Some(0) => Err(GraphError::new("step_ms must be at least 1")),
+            Some(step_ms) if length_ms.div_ceil(step_ms) > STEPS_MAX => Err(GraphError::new(format!(
+                "a series may have {STEPS_MAX} steps, not {}: ask for longer steps or a shorter time",
+                length_ms.div_ceil(step_ms)
+            ))),
+            _ => {
+                let step_ms = step_ms.or((is_total && !is_source).then_some(length_ms.max(1)));
+                let query = Self { signal, key, times, step_ms, is_scattered: false };
+                Ok(Self {
+                    is_scattered: graph.gathers(signal) && !has_own_sums(graph, signal, &query.ruler()),
+                    ..query
+                })
+            }
+        }
+    }
+
+    pub(crate) fn asked(&self, clock_ms: u64) -> Asked {
+        Asked { clock_ms, starts_ms: [self.times.start.min(u64::MAX - 1), self.times.end] }
+    }
+
+    pub(super) fn ruler(&self) -> Ruler {
+        Ruler { times: self.times.clone(), step_ms: self.step_ms.unwrap_or(u64::MAX) }
+    }
+
+    /// Whether its answer has rows for each key.
+    pub fn is_by_key(&self, graph: &Graph) -> bool {
+        self.key.is_none() && graph.is_keyed(self.signal)
+    }
+
+    pub fn holders(&self, graph: &Graph) -> Holders {
+        Holders::Owners(match self.key {
+            _ if self.is_scattered => graph.parts_of(self.signal, true).collect(),
+            _ if self.step_ms.is_some() && !graph.is_source(self.signal) && !graph.has_parts(self.signal) => {
+                return Holders::Upstream;
+            }
+            Some(key) => vec![graph.id_of_key(self.signal, key)],
+            None => graph.holders_of(self.signal).collect(),
+        })
+    }
+}
+
+impl Graph {
+    #[doc(hidden)]
+    pub fn closes_periods(&self, reactor: SignalId) -> bool {
+        self.setup(reactor).kind.traits.has_statements
+    }
+}

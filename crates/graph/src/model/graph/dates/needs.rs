@@ -1,0 +1,633 @@
+//! The facts that an edit needs, and whether the signals still have them.
+
+use super::chronicle::Amendment;
+use super::steps::{Steps, Succession};
+use super::{Dated, Era, Judgement, PriceForm, Settlement, Spell, UNLISTED, Wire};
+use crate::engine::metering::QUARTER_HOUR_MS;
+use crate::types::error::excerpt;
+use crate::{Feed, Graph, GraphError, RuleSet, SignalId, SignalState, Sort, WaveTime};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+/// What a signal's state tells of its past.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept {
+    pub has_updates: bool,
+    /// Its updates, and the amounts of its tracks, can be told again from this time on.
+    pub from_ms: u64,
+    /// The same for the dated ones alone.
+    pub dated_from_ms: u64,
+    /// A source's undated updates all lie before this time, as do the readings that a `window`, `peak` or `count` has
+    /// taken for final. A reactor that adds up [levels](super::levels) tells of those here.
+    pub undated_until_ms: u64,
+    /// A source's dated updates lie before this.
+    pub dated_until_ms: u64,
+    /// When it was an error, as a plain price. Any [outages](super::outages) that it has noted follow.
+    pub errors: Vec<Spell>,
+    /// And its [size](super::Errors::bits).
+    pub bits: u8,
+}
+
+impl Kept {
+    /// What two parts of a signal tell together.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        let latest = |of: fn(&Self) -> u64| [&self, &other].into_iter().filter(|it| it.has_updates).map(of).max();
+        Self {
+            has_updates: self.has_updates || other.has_updates,
+            from_ms: latest(|it| it.from_ms).unwrap_or(0),
+            dated_from_ms: latest(|it| it.dated_from_ms).unwrap_or(0),
+            dated_until_ms: self.dated_until_ms.max(other.dated_until_ms),
+            undated_until_ms: self.undated_until_ms.max(other.undated_until_ms),
+            bits: self.bits.max(other.bits),
+            errors: [self.errors, other.errors].concat(),
+        }
+    }
+}
+
+/// A reactor cannot be worked out anew from a time without something.
+struct Need {
+    reactor: SignalId,
+    from_ms: u64,
+    of: Needed,
+}
+
+#[derive(Clone, Copy)]
+enum Needed {
+    /// What this signal keeps.
+    Kept(SignalId),
+    /// That this signal has had no such updates since the time to which the clocks have gone back.
+    Ahead(SignalId, Hindering),
+    /// Its updates, which nothing keeps.
+    Unkept(SignalId),
+    /// The values of a price in the waves.
+    Waves(SignalId),
+    /// The amounts of this signal of the old graph, which the edit removes.
+    Removed(SignalId),
+    /// Those of an input that an earlier edit has removed, which lay before this time.
+    Gone(u64),
+    /// How it counted this input, which an earlier release may have changed unrecorded until that time.
+    Untraced(SignalId, u64),
+    /// What no state has, for this reason.
+    Unknowable(&'static str),
+}
+
+/// The updates that stand in an edit's way.
+#[derive(Clone, Copy)]
+enum Hindering {
+    Forgotten,
+    ForgottenDated,
+    Dated,
+    Undated,
+}
+
+/// As far as a wrong time zone takes the clocks. Whoever makes an edit must agree to more, by giving it a date.
+const PUT_OFF_MS_MAX: u64 = 26 * 3_600_000;
+
+const OWN_KIND: &str = "it is of your own kind, whose past cannot be worked out again";
+const REMOVED_PRICE: &str = "its price of that time needs a signal that has been removed";
+const BY_WAVES: &str = "it is a price that goes by the waves, whose past values stand";
+
+impl Graph {
+    /// The signals of the `old` graph whose [`Kept`] it takes to [judge](Self::judge) the latest edit, rising.
+    #[doc(hidden)]
+    pub fn asked(&self, old: &Graph) -> Vec<SignalId> {
+        let mut asked = self.maybe_unused(old);
+        let keyed = Vec::from_iter(asked.iter().flat_map(|&was| old.keyed_origins(was)));
+        let feeding = Vec::from_iter(old.feeding(asked.iter().copied()));
+        asked.extend([old.origins(asked.iter().copied()), keyed, feeding].concat());
+        asked.extend(self.asked_for_outages(old));
+        asked.extend(self.redated_levels(old).concat());
+        asked.extend(self.asked_for_moves(old).map(|(_, was)| was));
+        asked.extend(self.newly_divided(old).map(|(_, source)| source));
+        asked.extend(self.dates.annals.leaving.values().map(|&(was, _)| was));
+        self.each_need(0, |Need { reactor, of, .. }| match of {
+            Needed::Ahead(id, Hindering::Dated) => {
+                asked.extend([id, reactor].into_iter().filter_map(|it| self.predecessor(it, old)))
+            }
+            Needed::Kept(id) | Needed::Unkept(id) | Needed::Waves(id) => asked.extend(self.predecessor(id, old)),
+            Needed::Untraced(id, _) | Needed::Ahead(id, _) => asked.extend(self.predecessor(id, old)),
+            Needed::Removed(_) | Needed::Gone(_) | Needed::Unknowable(_) => {}
+        });
+        asked.into_iter().collect()
+    }
+
+    /// Refuses the latest edit if it needs facts from before this `time` that are not kept.
+    #[doc(hidden)]
+    pub fn judge(
+        &self,
+        old: &Graph,
+        time: impl Into<WaveTime>,
+        kept: impl Fn(SignalId) -> Kept,
+    ) -> Result<Judgement, GraphError> {
+        self.check_unwired_pasts(old)?;
+        let time = time.into();
+        let reach_ms = |was| {
+            let all = old.origins([was].into_iter()).into_iter().chain([was]);
+            all.map(|id| kept(id).dated_until_ms).max().unwrap_or(0)
+        };
+        let mut refusal = self.parted_ids().find(|&id| self.has_lost_a_mapping(id)).map(|id| {
+            let problem = "a late reading would have no group without its former mapping: keep that source, \
+                           or first let the new one hold for all times, with from_ms 0";
+            GraphError::about(self.role(id), self.name(id), problem)
+        });
+        if let Some((id, source)) = self.newly_divided(old).find(|&(_, source)| kept(source).from_ms > 0) {
+            let lack = format!("its first divisor needs readings of {:?} that have expired", excerpt(old.name(source)));
+            let problem = format!("{lack}: add another reactor with that divisor");
+            refusal.get_or_insert(GraphError::about(self.role(id), self.name(id), problem));
+        }
+        let counted_until_ms = |need: &Need| {
+            // A reading counts from a minute before its time.
+            let ahead_ms = match need.of {
+                Needed::Removed(was) => reach_ms(was),
+                Needed::Gone(until_ms) => until_ms,
+                _ => 0,
+            };
+            // Without a date, only dated amounts get another price.
+            let is_priced_anew = self.edited_from_ms().is_none() && self.read_over_time(need.reactor).next().is_some();
+            match need.of {
+                Needed::Removed(_) if is_priced_anew => ahead_ms,
+                // Of a key's updates, only those are missed that have expired.
+                Needed::Ahead(id, _) if self.has_parts(id) => {
+                    let retain_ms = self.predecessor(id, old).and_then(|was| old.retain_ms(was));
+                    time.time_ms.saturating_sub(retain_ms.unwrap_or(0))
+                }
+                _ => time.time_ms.max(time.clock_ms()).max(ahead_ms),
+            }
+        };
+        let put_off_ms = self.put_off_until_ms(old, time, &kept, counted_until_ms);
+        self.each_need(put_off_ms.unwrap_or(time.clock_ms()), |need| {
+            if refusal.is_none() && need.from_ms < counted_until_ms(&need) {
+                refusal = self.lack(old, &need, &kept).map(|lack| {
+                    let problem = format!("the edit cannot hold from {}, as {lack}", date(need.from_ms));
+                    GraphError::about(self.role(need.reactor), self.name(need.reactor), problem)
+                });
+            }
+        });
+        if let Some((until_ms, id)) =
+            put_off_ms.and_then(|ms| Some((ms, self.bereft(old, time.clock_ms()..ms, reach_ms)?)))
+        {
+            let problem = format!(
+                "with the clocks set back, the edit can only hold from {}, and live readings need what it removes or \
+                 replaces until then: keep that, and remove it after that date",
+                date(until_ms)
+            );
+            refusal.get_or_insert(GraphError::about(self.role(id), self.name(id), problem));
+        }
+        let removed = self.dates.annals.amendments.values().flat_map(|amendment| &amendment.removed);
+        let removed_until_ms = BTreeSet::from_iter(removed.map(|it| it.0)).into_iter().map(reach_ms).max().unwrap_or(0);
+        let put_off = Vec::from_iter(put_off_ms.map(|until_ms| (UNLISTED, (time.clock_ms(), 0)..(until_ms, 0))));
+        let errors = [self.errors_at_changes(&kept), self.judge_outages(old, &kept), put_off].concat();
+        let bits = self.dates.annals.leaving.values().map(|&(was, _)| (was, kept(was).bits)).collect();
+        refusal.map_or(Ok(()), Err)?;
+        self.check_moves(old, &kept)?;
+        self.check_redated_levels(old, time.time_ms, &kept)?;
+        let judgement = Judgement { unused: self.unused(old, &kept), removed_until_ms, errors, bits };
+        self.check_replacements(old, &judgement.unused)?;
+        let settlement = Settlement { wave: 0, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement };
+        self.check_divided_inputs(old, time.time_ms, |was| !settlement.is_unused(was))?;
+        self.check_whole_periods(&settlement).map(|()| settlement.judgement)
+    }
+
+    /// The errors of the removed parts of prices that last until some price has another definition.
+    fn errors_at_changes(&self, kept: &impl Fn(SignalId) -> Kept) -> Vec<(SignalId, Spell)> {
+        let (annals, mut changes) = (&self.dates.annals, BTreeSet::from([u64::MAX]));
+        changes.extend(self.edited_from_ms());
+        for chronicle in annals.chronicles.values().filter(|_| !annals.leaving.is_empty()) {
+            changes.extend(chronicle.prices.iter().flat_map(Succession::times));
+            changes.extend(chronicle.definition.iter().flat_map(Succession::times));
+        }
+        let lasts = |spell: &Spell| {
+            !super::outages::is_outage(spell)
+                && !super::moves::is_other_price(spell)
+                && changes.range(spell.start.0..).next().is_some_and(|&at_ms| at_ms <= spell.end.0)
+        };
+        let signals = BTreeSet::from_iter(annals.leaving.values().map(|&(was, _)| was)).into_iter();
+        signals.flat_map(|was| kept(was).errors.into_iter().filter(lasts).map(move |spell| (was, spell))).collect()
+    }
+
+    /// A running total may have had amounts though its value never changed. If some of those may be forgotten, it
+    /// counts as used, since a wiring for all times would lack them.
+    fn unused(&self, old: &Graph, kept: &impl Fn(SignalId) -> Kept) -> Vec<SignalId> {
+        // A mapping or a price may give a total a key, or end its error, before it has had any amount. And a sum that
+        // an edit with a date has added has amounts before its value changes.
+        let (asked, mut idle) = (self.maybe_unused(old), BTreeSet::new());
+        for was in old.feeding(asked.iter().copied()) {
+            let is_unfed =
+                || old.dated().removed_until_ms(was) == 0 && old.ever_metered(was).all(|it| idle.contains(&it));
+            let is_idle = match old.is_fed(was).then(|| old.setup(was).kind.traits.sort) {
+                Some(Sort::Relaying) => is_unfed(),
+                Some(_) => is_unfed() || !kept(was).has_updates,
+                None => !kept(was).has_updates,
+            };
+            idle.extend(is_idle.then_some(was));
+        }
+        let mut unused = Vec::from_iter(asked.into_iter().filter(|&was| idle.contains(&was)));
+        let mut partial = BTreeSet::new();
+        for was in old.totals_behind(unused.iter().copied()) {
+            let lacks_some = |input: SignalId| match old.tells_again(was, input) {
+                true => partial.contains(&input),
+                false => match self.find(old.name(input)) {
+                    Some(id) => self.kept_from_ms(id, kept(input)) > 0,
+                    None => kept(input).has_updates,
+                },
+            };
+            if old.dated().removed_until_ms(was) > 0 || old.ever_metered(was).any(lacks_some) {
+                partial.insert(was);
+            }
+        }
+        let has_expired = |was| {
+            let kept_ms = old.keyed_origins(was).into_iter().map(|source| kept(source).from_ms).max();
+            kept_ms.is_some_and(|kept_ms| kept_ms > old.first_wired_ms(was))
+        };
+        unused.retain(|&was| !partial.contains(&was) && !has_expired(was));
+        unused
+    }
+
+    /// No amount of a total lies before this time.
+    fn first_wired_ms(&self, total: SignalId) -> u64 {
+        let mut firsts = BTreeMap::new();
+        for id in self.feeding([total].into_iter()).into_iter().filter(|&id| self.is_fed(id) && self.rests_on_keys(id))
+        {
+            let first_ms =
+                |wire: Wire| wire.from_ms.min(wire.undated.start).max(*firsts.get(&wire.input).unwrap_or(&0));
+            firsts.insert(id, self.dated().wires(id).into_iter().map(first_ms).min().unwrap_or(0));
+        }
+        firsts.remove(&total).unwrap_or(0)
+    }
+
+    fn kept_from_ms(&self, id: SignalId, Kept { has_updates, from_ms, undated_until_ms, .. }: Kept) -> u64 {
+        // The edit may itself end the keeping of those.
+        let unkept_ms = if !self.is_source(id) || self.keeps_undated(id) { 0 } else { undated_until_ms };
+        if has_updates { from_ms.max(unkept_ms) } else { 0 }
+    }
+
+    /// The inputs from which it takes amounts, or once did.
+    fn ever_metered(&self, id: SignalId) -> impl Iterator<Item = SignalId> {
+        self.meters(id).chain(self.reseated(id))
+    }
+
+    /// Whether it is a running total that has no amount unless a meter of its own has had an update.
+    pub(super) fn is_fed(&self, id: SignalId) -> bool {
+        !self.is_source(id) && self.is_total(id) && !self.has_own_kind(id) && self.rule_set() >= RuleSet::Five
+    }
+
+    /// These signals, and all that [feed](Self::is_fed) them.
+    fn feeding(&self, signals: impl Iterator<Item = SignalId>) -> BTreeSet<SignalId> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), Vec::from_iter(signals));
+        while let Some(id) = unvisited.pop() {
+            if found.insert(id) && self.is_fed(id) {
+                unvisited.extend(self.ever_metered(id));
+            }
+        }
+        found
+    }
+
+    /// Whether it is a plain running total whose amounts follow from those of its inputs.
+    fn has_only_amounts_of_inputs(&self, id: SignalId) -> bool {
+        !self.is_source(id) && self.is_total(id) && !self.has_own_kind(id) && !self.has_parts(id)
+    }
+
+    /// Whether the input works its amounts out again for the reader. If not, they must be kept.
+    fn tells_again(&self, reader: SignalId, input: SignalId) -> bool {
+        self.has_only_amounts_of_inputs(input) && self.feed(reader, input) == Feed::Amounts
+    }
+
+    /// Those of these signals that work their amounts out again, and all such that they ask in turn.
+    fn totals_behind(&self, signals: impl Iterator<Item = SignalId>) -> BTreeSet<SignalId> {
+        let mut found = BTreeSet::new();
+        let mut unvisited = Vec::from_iter(signals.filter(|&id| self.has_only_amounts_of_inputs(id)));
+        while let Some(id) = unvisited.pop() {
+            if found.insert(id) {
+                unvisited.extend(self.ever_metered(id).filter(|&input| self.tells_again(id, input)));
+            }
+        }
+        found
+    }
+
+    /// The signals whose kept updates those rest on. One may come several times.
+    fn origins(&self, signals: impl Iterator<Item = SignalId>) -> Vec<SignalId> {
+        let of_total = |id| self.ever_metered(id).filter(move |&input| !self.tells_again(id, input));
+        self.totals_behind(signals).into_iter().flat_map(of_total).collect()
+    }
+
+    /// The keyed sources from which a running total has its amounts.
+    fn keyed_origins(&self, total: SignalId) -> Vec<SignalId> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), Vec::from_iter(self.is_total(total).then_some(total)));
+        while let Some(id) = unvisited.pop() {
+            if !self.is_source(id) && self.rests_on_keys(id) {
+                unvisited.extend(self.ever_metered(id).filter(|&input| found.insert(input)));
+            }
+        }
+        found.into_iter().filter(|&id| self.is_source(id) && self.rests_on_keys(id)).collect()
+    }
+
+    /// Does what a leader does between the `old` graph's last wave and this one's first. `saved` gives the old states.
+    #[doc(hidden)]
+    pub fn settle_by(
+        &self,
+        wave: u64,
+        time: impl Into<WaveTime>,
+        old: &Graph,
+        mut saved: impl FnMut(SignalId) -> Option<SignalState>,
+    ) -> Result<(), GraphError> {
+        let mut of_unit = |id| saved(id).map(|state| old.kept(id, &state)).unwrap_or_default();
+        let ask = |was| (was, old.holders_of(was).map(&mut of_unit).reduce(Kept::and).unwrap_or_default());
+        let kept = BTreeMap::from_iter(self.asked(old).into_iter().map(ask));
+        let time = time.into();
+        let judgement = self.judge(old, time, |was| kept[&was].clone())?;
+        self.settle(Settlement { wave, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement });
+        Ok(())
+    }
+
+    /// A plain total with its first divisor gets all its amounts again, in version 4 from the keys themselves. Gives each
+    /// with the `old` keyed sources of those.
+    fn newly_divided(&self, old: &Graph) -> impl Iterator<Item = (SignalId, SignalId)> {
+        let plain = self.new_dividers().filter(|&id| !self.has_parts(id) && self.rule_set() < RuleSet::Five);
+        let all = plain.flat_map(|id| self.keyed_origins(id).into_iter().map(move |source| (id, source)));
+        all.filter_map(|(id, source)| Some((id, self.predecessor(source, old)?)))
+    }
+
+    /// Whether it groups the amounts of some time by a source that is gone.
+    fn has_lost_a_mapping(&self, id: SignalId) -> bool {
+        let is_gone = |(_, mapping): &(u64, SignalId)| mapping.index() >= self.len();
+        self.gathers(id)
+            && self.space(id).is_some()
+            && self.is_total(id)
+            && self.dated().prices(id, 0).iter().any(is_gone)
+    }
+
+    /// The old signals for which it matters whether they have had an update.
+    fn maybe_unused(&self, old: &Graph) -> BTreeSet<SignalId> {
+        let mut signals = BTreeSet::from_iter(self.unsummed_dividers(old).map(|(_, was)| was));
+        signals.extend(self.dropped_inputs().chain(self.starved_readers(old)).map(|(_, was)| was));
+        for amendment in self.dates.annals.amendments.values() {
+            signals.extend(amendment.added_prices.values().filter_map(|timeless| timeless.condition()));
+            signals.extend(amendment.seats.iter().filter_map(|reseating| reseating.timeless.condition()));
+        }
+        signals
+    }
+
+    /// While the clocks are set back, the earliest date that works. A refusal could only end in that date or a later one.
+    fn put_off_until_ms(
+        &self,
+        old: &Graph,
+        time: WaveTime,
+        kept: &impl Fn(SignalId) -> Kept,
+        counted_until_ms: impl Fn(&Need) -> u64,
+    ) -> Option<u64> {
+        (time.clock_ms() < time.time_ms && self.rule_set() >= RuleSet::Five).then_some(())?;
+        let mut date_ms = None;
+        self.each_need_ahead(time.clock_ms(), &mut |need| {
+            let until_ms = self.lacking_until_ms(old, &need, kept).min(counted_until_ms(&need));
+            date_ms = date_ms.max(Some(until_ms).filter(|&it| it > need.from_ms));
+        });
+        date_ms.filter(|&it| it <= time.clock_ms() + PUT_OFF_MS_MAX || Some(it) <= self.edited_from_ms())
+    }
+
+    /// A reactor that would go by the `old` graph in these times, but lose an input or a price that still has readings.
+    fn bereft(&self, old: &Graph, times: Range<u64>, reach_ms: impl Fn(SignalId) -> u64) -> Option<SignalId> {
+        let (annals, dated, mut forms) = (&self.dates.annals, self.dated_in(Era::Unsettled), BTreeMap::new());
+        let is_written = |was| !old.is_source(was) || self.find(old.name(was)).is_some();
+        let is_live = |&(was, until_ms): &(SignalId, u64)| {
+            times.start < until_ms
+                && (old.is_source(was) || old.is_total(was))
+                && (reach_ms(was) > 0 || old.rests_on_keys(was) || old.is_users_total(was))
+                && old.feeding([was].into_iter()).into_iter().any(|it| !old.is_fed(it) && is_written(it))
+        };
+        let is_put_off = |it: &Amendment| it.date(self.edited_from_ms()).is_none();
+        let mut amendments = annals.amendments.iter();
+        let starved = amendments.find(|(_, it)| is_put_off(it) && it.removed.iter().any(is_live)).map(|it| *it.0);
+        let lacks_a_price = |&reactor: &SignalId| {
+            let mut lacks = false;
+            dated.each_price_need(reactor, times.start, &mut forms, &mut |from_ms, of| {
+                lacks |= from_ms < times.end && matches!(of, Needed::Unknowable(_));
+            });
+            lacks
+        };
+        let successor = annals.unwired.iter().find(|(_, date_ms)| date_ms.is_none()).map(|it| *it.0);
+        let unpriced = dated.restating().restated.keys().copied().find(lacks_a_price);
+        starved.or(successor.or(unpriced).filter(|_| self.edited_from_ms().is_none()))
+    }
+
+    /// Of a [need ahead](Self::each_need_ahead): from when all that it takes is there.
+    fn lacking_until_ms(&self, old: &Graph, need: &Need, kept: &impl Fn(SignalId) -> Kept) -> u64 {
+        let kept_of = |id| self.predecessor(id, old).map(kept);
+        let (id, hindering) = match need.of {
+            Needed::Ahead(id, hindering) => (id, hindering),
+            Needed::Removed(was) if !kept(was).has_updates => return 0,
+            _ => return u64::MAX,
+        };
+        let Some(kept) = kept_of(id).filter(|it| it.has_updates) else { return 0 };
+        match hindering {
+            Hindering::Forgotten => self.kept_from_ms(id, kept),
+            Hindering::ForgottenDated => kept.dated_from_ms,
+            Hindering::Dated => {
+                let reader = kept_of(need.reactor).filter(|_| self.rule_set() >= RuleSet::Five);
+                let final_ms = reader.map_or(u64::MAX, |it| it.undated_until_ms);
+                kept.dated_until_ms.min(final_ms).max(kept.dated_from_ms)
+            }
+            Hindering::Undated if self.is_source(id) => kept.undated_until_ms,
+            Hindering::Undated => u64::MAX,
+        }
+    }
+
+    /// Says what is lacking, and what to do.
+    fn lack(&self, old: &Graph, need: &Need, kept: &impl Fn(SignalId) -> Kept) -> Option<String> {
+        const UNDATED: &str = "make it without a date";
+        let later = match self.rule_set() >= RuleSet::Five {
+            true => "the clocks have been set back, so date it after the time of the waves",
+            false => "the clocks have been set back, so make it again once they have caught up",
+        };
+        let (name, kept_of) = (|id| excerpt(self.name(id)), |id| self.predecessor(id, old).map(kept));
+        match need.of {
+            Needed::Waves(id) if kept_of(id).is_none() => {
+                Some(format!("its price {:?} goes by the waves, and has been in none: {UNDATED}", name(id)))
+            }
+            Needed::Kept(id) | Needed::Waves(id) => {
+                let from_ms = self.kept_from_ms(id, kept_of(id)?);
+                (from_ms > need.from_ms).then_some(())?;
+                let remedy = match from_ms {
+                    ..=crate::limits::AT_MS_MAX => format!("date it {} or later", date(from_ms)),
+                    _ => UNDATED.to_owned(),
+                };
+                Some(format!("{:?} has forgotten updates of that time: {remedy}", name(id)))
+            }
+            Needed::Ahead(id, _) => (self.lacking_until_ms(old, need, kept) > need.from_ms)
+                .then(|| format!("the updates of {:?} cannot be counted anew: {later}", name(id))),
+            Needed::Unkept(id) => {
+                let lack = format!("the past updates of its input {:?} are not kept: {UNDATED}", name(id));
+                kept_of(id)?.has_updates.then_some(lack)
+            }
+            Needed::Removed(was) => kept(was).has_updates.then(|| {
+                let name = excerpt(old.name(was));
+                let lack =
+                    if self.edited_from_ms().is_some() { "the past of" } else { "what lies ahead of the clocks in" };
+                format!("that needs {lack} {name:?}: disconnect that first, and remove it in a later edit")
+            }),
+            Needed::Gone(until_ms) => {
+                Some(format!("an input that it had then has been removed: make it from {} on", date(until_ms)))
+            }
+            Needed::Untraced(id, until_ms) => {
+                let lack =
+                    format!("an earlier release may have changed how it counted {:?}, and kept no record", name(id));
+                let has_counted = self.predecessor(need.reactor, old).is_some() && kept_of(id)?.has_updates;
+                has_counted.then(|| format!("{lack}: date it {} or later", date(until_ms)))
+            }
+            Needed::Unknowable(reason) if self.edited_from_ms().is_none() => Some(format!("{reason}: {later}")),
+            Needed::Unknowable(reason) => Some(format!("{reason}: {UNDATED}")),
+        }
+    }
+
+    /// What holds from the clocks lies before earlier waves, if those have been set back.
+    fn each_need_ahead(&self, clock_ms: u64, each: &mut impl FnMut(Need)) {
+        let (dated, mut forms) = (self.dated_in(Era::Unsettled), BTreeMap::new());
+        for (&reactor, restated) in &dated.restating().restated {
+            let amendment = self.dates.annals.amendments.get(&reactor);
+            let goes_by_the_wave = amendment.is_some_and(|it| it.goes_by_the_wave);
+            if self.edited_from_ms().is_some() && !goes_by_the_wave {
+                continue;
+            }
+            let is_retuned = amendment.is_some_and(|it| it.measure.is_some());
+            let counts_all_anew = is_retuned || dated.restating().recounted.contains_key(&reactor);
+            // An input that it lost while the clocks were ahead still counts for the times up to then.
+            let had = (counts_all_anew && self.rule_set() >= RuleSet::Five).then(|| self.dated_before().wires(reactor));
+            let lost = had.into_iter().flatten().filter(|wire| clock_ms < wire.until_ms && wire.until_ms < u64::MAX);
+            let lost = Vec::from_iter(lost.map(|wire| wire.input));
+            let inputs = Vec::from_iter(restated.iter().map(|&(input, _)| input).chain(lost.iter().copied()));
+            for &id in inputs.iter().filter(|&&id| self.is_source(id) && self.has_parts(id)) {
+                each(Need { reactor, from_ms: clock_ms, of: Needed::Ahead(id, Hindering::Forgotten) });
+            }
+            if self.has_parts(reactor) {
+                continue;
+            }
+            if self.takes_amounts(reactor) && counts_all_anew {
+                let mut need = |of| each(Need { reactor, from_ms: clock_ms, of });
+                let removed = amendment.into_iter().flat_map(|it| &it.removed).filter(|it| clock_ms < it.1);
+                removed.for_each(|&(was, _)| need(Needed::Removed(was)));
+                let until_ms = self.dated_before().removed_until_ms(reactor);
+                if clock_ms < until_ms {
+                    need(Needed::Gone(until_ms));
+                }
+            }
+            let mut need = |from_ms, signals: &[SignalId], hindering| {
+                let plain = signals.iter().filter(|&&id| !self.has_parts(id));
+                plain.for_each(|&id| each(Need { reactor, from_ms, of: Needed::Ahead(id, hindering) }));
+            };
+            let origins = |inputs: &[SignalId]| {
+                let (totals, own): (Vec<_>, Vec<_>) = inputs.iter().partition(|&&it| self.tells_again(reactor, it));
+                [own, self.origins(totals.into_iter())].concat()
+            };
+            need(clock_ms, &origins(&lost), Hindering::ForgottenDated);
+            let own = inputs.iter().copied().filter(|&it| self.is_source(it) || self.is_tracking(reactor));
+            need(clock_ms, &Vec::from_iter(own), Hindering::ForgottenDated);
+            if let Some(amendment) = amendment.filter(|_| goes_by_the_wave) {
+                need(clock_ms, &origins(&inputs), Hindering::ForgottenDated);
+                // It may have taken them for final.
+                let had = BTreeSet::from_iter(self.dated_before().wires(reactor).into_iter().map(|wire| wire.input));
+                let former = amendment.seats.iter().map(|it| it.input).filter(|it| had.contains(it));
+                need(clock_ms, &origins(&Vec::from_iter(former)), Hindering::Dated);
+            }
+            // Undated amounts keep their wiring, but lie in the periods of their clocks. The open one runs to its end.
+            if is_retuned && self.setup(reactor).kind.traits.sort == Sort::Following {
+                need(
+                    clock_ms.div_ceil(QUARTER_HOUR_MS).saturating_mul(QUARTER_HOUR_MS),
+                    &origins(&inputs),
+                    Hindering::Forgotten,
+                );
+            }
+            // It has summed those with the dated ones of their time, whose wiring changes.
+            if self.divides(reactor) {
+                need(clock_ms, &origins(&inputs), Hindering::Undated);
+            }
+            dated.each_price_need(reactor, clock_ms, &mut forms, &mut |from_ms, of| {
+                if let Needed::Waves(price) = of {
+                    let from_ms = if from_ms == Settlement::FAR_AHEAD.clock_ms { clock_ms } else { from_ms };
+                    need(from_ms, &[price], Hindering::Forgotten);
+                }
+            });
+        }
+    }
+
+    fn each_need(&self, clock_ms: u64, mut each: impl FnMut(Need)) {
+        self.each_need_ahead(clock_ms, &mut each);
+        let Some(date_ms) = self.edited_from_ms() else { return };
+        let (dated, mut forms) = (self.dated_in(Era::Unsettled), <[BTreeMap<_, _>; 2]>::default());
+        let untraced_ms = self.upgrade().map_or(0, |upgrade| upgrade.untraced_ms);
+        for (&reactor, restated) in &dated.restating().restated {
+            let mut need = |from_ms, of| each(Need { reactor, from_ms, of });
+            let amendment = self.dates.annals.amendments.get(&reactor).filter(|it| !it.goes_by_the_wave);
+            let remeasured_ms = amendment.and_then(|it| it.measure.as_ref()).map(|_| date_ms);
+            let all_ms = dated.restating().recounted.get(&reactor).copied().into_iter().chain(remeasured_ms).min();
+            let first_ms = restated.iter().map(|&(_, from_ms)| from_ms).min();
+            if self.has_own_kind(reactor) {
+                first_ms.into_iter().chain(all_ms).for_each(|from_ms| need(from_ms, Needed::Unknowable(OWN_KIND)));
+            }
+            if amendment.is_some_and(|it| it.definition.is_some()) && self.is_price(reactor) {
+                let own_forms = dated.forms(reactor);
+                for (from_ms, ..) in own_forms.stretches().filter(|it| it.1 > date_ms && *it.2 == PriceForm::ByWaves) {
+                    need(from_ms.max(date_ms), Needed::Unknowable(BY_WAVES));
+                }
+            }
+            if !self.takes_amounts(reactor) {
+                continue;
+            }
+            let removed = amendment.into_iter().flat_map(|it| &it.removed).filter(|(_, until_ms)| date_ms < *until_ms);
+            removed.for_each(|&(was, _)| need(date_ms, Needed::Removed(was)));
+            let until_ms = self.dated_before().removed_until_ms(reactor);
+            if let Some(from_ms) = all_ms.filter(|&it| it < until_ms) {
+                need(from_ms, Needed::Gone(until_ms));
+            }
+            for &(input, from_ms) in restated {
+                let is_reseated = |it: &Amendment| it.seats.binary_search_by_key(&input, |it| it.input).is_ok();
+                if from_ms < untraced_ms && amendment.is_some_and(|it| it.measure.is_some() || is_reseated(it)) {
+                    need(from_ms, Needed::Untraced(input, untraced_ms));
+                }
+                if self.is_source(input) || self.is_tracking(reactor) {
+                    need(from_ms, Needed::Kept(input));
+                } else if self.feed(reactor, input) == Feed::Values {
+                    need(from_ms, Needed::Unkept(input));
+                }
+            }
+            for (side, forms) in [self.dated_before(), dated].into_iter().zip(&mut forms) {
+                first_ms.into_iter().for_each(|from_ms| side.each_price_need(reactor, from_ms, forms, &mut need));
+            }
+        }
+    }
+}
+
+impl Dated<'_> {
+    /// What it takes to price the reactor's amounts from a time on. `known` has the forms that were worked out.
+    fn each_price_need(
+        self,
+        reactor: SignalId,
+        first_ms: u64,
+        known: &mut BTreeMap<SignalId, Steps<PriceForm>>,
+        need: &mut impl FnMut(u64, Needed),
+    ) {
+        for (begin_ms, end_ms, prices) in self.all_prices(reactor).by(self.axis).stretches() {
+            for &price in prices.iter().filter(|&&price| price != UNLISTED) {
+                let forms = known.entry(price).or_insert_with(|| self.forms(price)).clone();
+                for (from_ms, until_ms, form) in forms.stretches() {
+                    let from_ms = from_ms.max(begin_ms).max(first_ms);
+                    match form {
+                        _ if from_ms >= until_ms.min(end_ms) => {}
+                        PriceForm::Formula(_) => {
+                            form.sources().for_each(|id| need(from_ms, Needed::Kept(id)));
+                            form.lookups().for_each(|lookup| self.each_price_need(lookup, from_ms, known, need));
+                        }
+                        PriceForm::ByWaves => need(from_ms, Needed::Waves(price)),
+                        // Nothing was priced by a price that was never known.
+                        PriceForm::Forgotten(_) if self.graph.part_name(price).is_empty() => {}
+                        PriceForm::Forgotten(_) => need(from_ms, Needed::Unknowable(REMOVED_PRICE)),
+                    }
+                }
+            }
+        }
+    }
+}
+
+pub(super) fn date(at_ms: u64) -> jiff::Timestamp {
+    jiff::Timestamp::from_millisecond(at_ms as i64).unwrap_or(jiff::Timestamp::MAX)
+}

@@ -1,0 +1,62 @@
+//! What a graph takes over from the one that it replaces, beside its signals.
+
+use super::Setup;
+use crate::types::zones::Atlas;
+use crate::{Graph, RuleSet};
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Lineage {
+    pub rule_set: RuleSet,
+    pub edits: u64,
+    /// If its rules were raised: no wave of the release before was later than this.
+    pub stopped_ms: Option<u64>,
+    /// The rules that followed past ones, unless that was rule set four.
+    pub upgraded_to: Option<RuleSet>,
+    /// A hash of the packed edit that led to it. Version 4 recorded none.
+    pub made_by: Option<u64>,
+}
+
+impl Lineage {
+    /// Of a graph that is stored without one.
+    pub const UNSTATED: Self =
+        Self { rule_set: RuleSet::Two, edits: 0, stopped_ms: None, upgraded_to: None, made_by: None };
+}
+
+impl Graph {
+    #[doc(hidden)]
+    #[inline]
+    pub fn rule_set(&self) -> RuleSet {
+        self.lineage.rule_set
+    }
+
+    /// The same signals, computed by these rules.
+    #[doc(hidden)]
+    pub fn under(self, rule_set: RuleSet) -> Self {
+        let lineage = Lineage { rule_set, ..self.lineage };
+        let leaves_four = self.rule_set() == RuleSet::Four && rule_set > RuleSet::Four;
+        if leaves_four { self.noting_replacements() } else { self }.with_lineage(lineage)
+    }
+
+    /// How many edits have led to it. Unlike its [digest](Self::digest), that never comes back when an edit is undone.
+    #[doc(hidden)]
+    pub fn edits(&self) -> u64 {
+        self.lineage.edits
+    }
+
+    pub(crate) fn with_lineage(mut self, lineage: Lineage) -> Self {
+        let kinds = self.kinds.under(lineage.rule_set);
+        if kinds.are_past() != self.kinds.are_past() {
+            let mut atlas = Atlas::pinned(kinds.zones(), self.zones.clone());
+            for setup in self.setups.iter_mut().filter(|setup| !setup.kind.codec.is_authors()) {
+                // Only params that past rules do not know can fail, and no stored graph of theirs has such.
+                if let Ok(reopened) =
+                    Setup::reopened(&kinds, &mut atlas, &setup.kind.name, setup.kind_hash, &setup.params)
+                {
+                    *setup = reopened;
+                }
+            }
+        }
+        let (readers, natures, demands) = Default::default();
+        Self { kinds, lineage, past: self.past.unsurveyed(), readers, natures, demands, ..self }
+    }
+}

@@ -1,0 +1,229 @@
+//! What signals that are set up alike share.
+
+use crate::model::kinds::{Kind, Migration};
+use crate::model::runner::Recipe;
+use crate::types::error::excerpt;
+use crate::types::guard::{Activity, isolate_for_a_writer, watched_if};
+use crate::types::limits;
+use crate::types::zones::Atlas;
+use crate::{Data, Error, Graph, GraphError, Kinds, Merge, Result, SourceOptions, Update, Value, ValueType};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(PartialEq)]
+pub(crate) struct SourceSetup {
+    pub value_type: ValueType,
+    pub merge: Merge,
+    pub initial: Value,
+    pub options: SourceOptions,
+}
+
+impl SourceSetup {
+    pub fn new(
+        kinds: &Kinds,
+        type_name: &str,
+        Merging { merge, options }: Merging,
+        initial: Option<Value>,
+    ) -> Result<Self> {
+        if options.remember == Some(0) || options.ahead_ms > limits::AT_MS_MAX {
+            return Err(Error::new("remember must be at least 1, and ahead_ms is in milliseconds"));
+        }
+        let value_type = kinds.find_type(type_name)?;
+        if merge != Merge::Last && value_type != i64::TYPE && value_type != f64::TYPE {
+            return Err(Error::new(format!(
+                "only int and float can be summed, so type {type_name} needs merge \"last\""
+            )));
+        }
+        let initial = watched_if(value_type.is_custom(), Activity::Setup, || match initial {
+            Some(value) => admit(value_type, value).map_err(|problem| Error::new(format!("initial: {problem}"))),
+            None => value_type.default_value(),
+        })?;
+        Ok(Self { value_type, merge, initial, options })
+    }
+
+    pub fn merging(&self) -> Merging {
+        Merging { merge: self.merge, options: self.options }
+    }
+
+    /// The value of the source of this name before its first update.
+    pub fn unwritten(&self, name: &str) -> Value {
+        if self.options.starts_empty { Error::missing().into_value(name) } else { self.initial.clone() }
+    }
+}
+
+/// A merge with its options. Without any, it is stored as format 1 stored the merge.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(from = "StoredMerging", into = "StoredMerging")]
+pub(crate) struct Merging {
+    pub merge: Merge,
+    pub options: SourceOptions,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredMerging {
+    Last,
+    Sum,
+    SumByKey,
+    With(Merge, SourceOptions),
+}
+
+impl From<Merging> for StoredMerging {
+    fn from(Merging { merge, options }: Merging) -> Self {
+        match merge {
+            _ if options != SourceOptions::default() => Self::With(merge, options),
+            Merge::Last => Self::Last,
+            Merge::Sum => Self::Sum,
+            Merge::SumByKey => Self::SumByKey,
+        }
+    }
+}
+
+impl From<StoredMerging> for Merging {
+    fn from(stored: StoredMerging) -> Self {
+        let plain = |merge| Self { merge, options: SourceOptions::default() };
+        match stored {
+            StoredMerging::Last => plain(Merge::Last),
+            StoredMerging::Sum => plain(Merge::Sum),
+            StoredMerging::SumByKey => plain(Merge::SumByKey),
+            StoredMerging::With(merge, options) => Self { merge, options },
+        }
+    }
+}
+
+/// A kind with its params.
+#[derive(Clone)]
+pub(crate) struct Setup {
+    pub kind: Arc<Kind>,
+    /// Of the kind's name and types: saved state fits only a kind with the same.
+    pub kind_hash: u32,
+    /// JSON.
+    pub params: Arc<str>,
+    pub recipe: Arc<dyn Recipe>,
+    pub migrations: Vec<Migration>,
+    /// Changes with the rules of the time zones in its params.
+    pub zone_updates: u32,
+}
+
+impl Setup {
+    pub fn new(kind: Arc<Kind>, params: &str, recipe: Arc<dyn Recipe>) -> Self {
+        Self { kind_hash: kind.hash(), kind, params: params.into(), recipe, migrations: Vec::new(), zone_updates: 0 }
+    }
+
+    pub fn tuned(kinds: &Kinds, atlas: &mut Atlas, kind: &Arc<Kind>, params: &str) -> Result<Self> {
+        let json = serde_json::from_str(params)?;
+        let (recipe, zone_updates) = atlas.open(|| kind.codec.call(Activity::Setup, || (kind.tune)(&json, kind.codec)));
+        Ok(Self { migrations: kinds.migrations_to(kind), zone_updates, ..Self::new(kind.clone(), params, recipe?) })
+    }
+
+    /// From what was stored of it.
+    pub fn reopened(kinds: &Kinds, atlas: &mut Atlas, name: &str, kind_hash: u32, params: &str) -> Result<Self> {
+        // Forms with the same types differ in their params, and the first that took them was chosen.
+        let forms = kinds.forms(name)?.iter().filter(|form| form.hash() == kind_hash);
+        let tuned = forms.map(|form| Self::tuned(kinds, atlas, form, params)).reduce(Result::or);
+        tuned.unwrap_or_else(|| Err(Error::new(format!("{name} has other types"))))
+    }
+
+    /// Whether it has anything to lose: a field that is saved, or keys.
+    pub fn has_state(&self) -> bool {
+        self.recipe.starts_with_state() || self.kind.codec.has_data() || self.kind.output.is_keyed()
+    }
+
+    /// Whether its value follows from its inputs' values and the time alone.
+    pub fn is_pure(&self) -> bool {
+        !self.has_state() && self.kind.ports.iter().all(|port| port.reads_value)
+    }
+
+    /// Whether some place in its list has a meaning of its own.
+    pub(super) fn has_places(&self) -> bool {
+        self.kind.traits.has_places || self.has_own_kind() || self.kind.ports.len() > 1
+    }
+
+    pub(super) fn takes_floats(&self) -> bool {
+        self.kind.ports.iter().any(|port| port.value_type == f64::TYPE)
+    }
+
+    pub(super) fn params_json(&self) -> serde_json::Value {
+        serde_json::from_str(&self.params).expect("params were written as JSON")
+    }
+
+    pub fn migration_from(&self, shape: u64) -> Option<&Migration> {
+        self.migrations.iter().find(|migration| u64::from(migration.from) == shape)
+    }
+}
+
+impl Kinds {
+    /// Checks a value for a source of the named type as the cluster will, for a client that does not hold the graph.
+    pub fn admit(&self, type_name: &str, value: Value) -> Result<Value, String> {
+        admit(self.find_type(type_name).map_err(|error| error.to_string())?, value)
+    }
+
+    /// Each value in the form that its named type gives it, if any. A `Custom` type's code that hangs or crashes gives none.
+    #[doc(hidden)]
+    pub fn forms_of<'a>(&self, values: impl Iterator<Item = Option<(&'a str, Value)>>) -> Vec<Option<Value>> {
+        let typed = |(type_name, value)| Some((self.find_type(type_name).ok()?, value));
+        let values: Vec<_> = values.map(|named| named.and_then(typed)).collect();
+        let (count, has_custom) = (values.len(), values.iter().flatten().any(|(value_type, _)| value_type.is_custom()));
+        let forms = || values.into_iter().map(|it| it.and_then(|(of, value)| admit(of, value).ok())).collect();
+        if has_custom { isolate_for_a_writer(forms).unwrap_or_else(|_| vec![None; count]) } else { forms() }
+    }
+}
+
+impl Graph {
+    /// Adds an update for its source. Only a source of numbers takes a series as it is.
+    #[doc(hidden)]
+    pub fn push_update(&self, updates: &mut Vec<Update>, update: Update) {
+        match update.steps.is_none() || [i64::TYPE, f64::TYPE].contains(&self.value_type(update.source)) {
+            true => updates.push(update),
+            false => updates.extend(update.singles()),
+        }
+    }
+
+    /// As [`admit`](Self::admit) for each update, and safe from a `Custom` type's code that hangs or crashes.
+    pub fn admit_all(&self, updates: &mut [Update]) -> Result<(), GraphError> {
+        let mut custom = Vec::new();
+        for (place, update) in updates.iter_mut().enumerate() {
+            let source = update.source;
+            let Some(value) = update.value.take() else {
+                self.admit_withdrawal(source)?;
+                continue;
+            };
+            match self.is_source(source) && !self.takes_int(source) && self.value_type(source).is_custom() {
+                true => custom.push((place, self.value_type(source), value)),
+                false => update.value = Some(self.admit(source, value)?),
+            }
+        }
+        if custom.is_empty() {
+            return Ok(());
+        }
+        let check =
+            |(place, value_type, value)| admit(value_type, value).map(|it| (place, it)).map_err(|it| (place, it));
+        let admitted = isolate_for_a_writer(move || custom.into_iter().map(check).collect::<Result<Vec<_>, _>>());
+        let admitted = admitted.map_err(|error| GraphError::new(format!("a value cannot be read: {error}")))?;
+        let refusal =
+            |(place, problem): (usize, _)| GraphError::about("source", self.name(updates[place].source), problem);
+        admitted.map_err(refusal)?.into_iter().for_each(|(place, value)| updates[place].value = Some(value));
+        Ok(())
+    }
+
+    fn admit_withdrawal(&self, source: crate::SignalId) -> Result<(), GraphError> {
+        if !self.is_source(source) {
+            return self.admit(source, Value::Int(0)).map(drop);
+        }
+        let problem = "its updates are events, which cannot be withdrawn: send the opposite amount";
+        if self.merge(source) == Merge::Sum {
+            Err(GraphError::about("source", self.name(source), problem))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+pub(super) fn admit(value_type: ValueType, value: Value) -> Result<Value, String> {
+    if matches!(&value, Value::Json(text) if text.len() > limits::VALUE_BYTES_MAX) {
+        return Err(format!("the value is over the limit of {} bytes", limits::VALUE_BYTES_MAX));
+    }
+    value_type.admit(value.clone()).map_err(|error| {
+        let (value, error) = (excerpt(&value.to_string()), excerpt(&error.to_string()));
+        format!("{value} is not of type {}: {error}", value_type.name())
+    })
+}

@@ -1,0 +1,78 @@
+//! All that must be converted when a reactor gets another kind.
+
+use super::{Conversion, Kind, Kinds};
+use crate::model::runner::StateMigration;
+use crate::{Data, Error, Value, ValueType};
+use std::sync::Arc;
+
+#[derive(Clone)]
+pub(crate) struct Migration {
+    /// The hash of the kind that it converts from.
+    pub from: u32,
+    pub state: StateMigration,
+    /// For the values of a keyed output, if their type changes.
+    pub keys: Option<Conversion>,
+    /// For the `Custom` values in a [`History`](crate::History), if the type of a `Timeline` changes.
+    pub timelines: Option<Conversion>,
+}
+
+impl Kinds {
+    pub(crate) fn migrations_to(&self, new: &Kind) -> Vec<Migration> {
+        let mut found = Vec::new();
+        for (from, _, state) in self.0.migrations.iter().filter(|(_, to, _)| *to == new.rust_type) {
+            for old in self.all().filter(|old| old.rust_type == *from && old.hash() != new.hash()) {
+                let keys = old.output.of_keys().zip(new.output.of_keys()).filter(|(old, new)| old != new);
+                let keys = keys.map(|(old, new)| self.conversion_or_refusal(old, new));
+                found.push(Migration {
+                    from: old.hash(),
+                    state: state.clone(),
+                    keys,
+                    timelines: self.timelines(old, new),
+                });
+            }
+        }
+        found
+    }
+
+    /// Every Rust type that has this name, perhaps more than once.
+    pub(crate) fn types_named(&self, name: &str) -> impl Iterator<Item = ValueType> {
+        let of_kinds = self.all().flat_map(|kind| kind.types()).map(|it| it.of_keys().unwrap_or(it));
+        self.0.types.values().copied().chain(of_kinds).filter(move |it| it.name() == name)
+    }
+
+    fn timelines(&self, old: &Kind, new: &Kind) -> Option<Conversion> {
+        let types = |kind: &Kind| {
+            let types = kind.ports.iter().filter(|port| port.reads_past).map(|port| port.value_type);
+            let mut custom: Vec<_> = types.filter(|it| it.is_custom()).collect();
+            custom.dedup();
+            custom
+        };
+        match (&types(old)[..], &types(new)[..]) {
+            (old, new) if old.iter().all(|kept| new.contains(kept)) => None,
+            (&[old], &[new]) => Some(self.conversion_or_refusal(old, new)),
+            _ => Some(refusal("nothing tells which type a History is to hold: give the new state an empty one".into())),
+        }
+    }
+
+    fn conversion_or_refusal(&self, old: ValueType, new: ValueType) -> Conversion {
+        match self.conversion(old, new) {
+            Some(conversion) => conversion.clone(),
+            None if old.feeds(new) => widening(new),
+            None => refusal(format!(
+                "it holds values of type {}, and no type_migration makes {} of them",
+                old.name(),
+                new.name()
+            )),
+        }
+    }
+}
+
+/// Of bools and ints, to a type that they feed.
+pub(crate) fn widening(new: ValueType) -> Conversion {
+    Arc::new(move |value| new.admit(Value::Int(i64::from_value(value)?)))
+}
+
+/// Fails only if there is something to convert.
+fn refusal(cause: String) -> Conversion {
+    Arc::new(move |_| Err(Error::new(&cause)))
+}

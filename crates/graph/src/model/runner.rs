@@ -1,0 +1,621 @@
+//! One reactor with its type erased: running it, catching its panics, and saving it.
+
+use crate::engine::keyed::{Operators, Site};
+use crate::engine::metering::prices::{Barred, PriceBar, add_bar, barring};
+use crate::model::author::former_inputs::FormerInputs;
+use crate::model::author::keyed::Keys;
+use crate::model::author::reactor::{Moment, Passed};
+use crate::model::graph::Setup;
+use crate::model::kinds::Migration;
+use crate::model::live::{Board, Wires};
+use crate::past::counted::Counted;
+use crate::past::history::converting_histories;
+use crate::storage::chunk::{scoped, staggered, unscoped};
+use crate::storage::state::{Codec, Form, NEW_KIND, Survey};
+use crate::types::append::append;
+use crate::types::error::excerpt;
+use crate::types::guard::{Activity, guarded, watched};
+use crate::{
+    Chunk, Data, Error, History, Ports, Reactor, Result, SeriesRow, SetAside, SignalState, Tracking, Value, Wave,
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+const LOST: &str = "an earlier version of Wavefront saved its state in a form that cannot be read back";
+/// So that sums of guesses do not overflow.
+const COST_NS_MAX: u64 = 1 << 40;
+
+/// A kind with its params, from which reactors are made.
+pub(crate) trait Recipe: Send + Sync {
+    /// Also tries `cost_ns`, which has no way to fail later.
+    fn check(&self, inputs: usize) -> Result<()>;
+    fn cost_ns(&self, inputs: usize) -> u64;
+    fn tracking(&self) -> Option<Tracking>;
+    fn input_of_dates(&self) -> Option<&str>;
+    fn operators(&self, site: Site) -> Result<Operators>;
+    /// False if the kind's `Default` saves no bytes.
+    fn starts_with_state(&self) -> bool;
+    fn create(&self) -> Box<dyn Body>;
+    fn restore(&self, stored: &Stored) -> Result<Box<dyn Body>>;
+    /// See [`Codec::is_lost`].
+    fn is_lost(&self, stored: &Stored) -> bool;
+}
+
+pub(crate) trait Body: Send {
+    fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome;
+    fn save(&self, out: &mut Vec<u8>) -> Result<()>;
+    fn set_aside(&self) -> Option<&SetAside>;
+    fn statements(&self, asked: crate::engine::rows::Asked, site: crate::engine::keyed::Site) -> Vec<SeriesRow>;
+    fn history(&mut self) -> Option<&mut History>;
+    fn note_no_amounts(&mut self);
+    fn revocable_from_ms(&self) -> u64;
+    fn inherited_history(&self) -> Option<(&History, u64)>;
+    fn is_outdated(&self, rule_set: crate::RuleSet) -> bool;
+    fn keys(&self) -> Option<&Keys>;
+    fn keeps_only_per_input(&self) -> bool;
+    fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<Vec<u8>>;
+    /// Of its state, without the keys of its output.
+    fn copy(&self) -> Result<Box<dyn Body>>;
+    fn survey(&self) -> Result<Survey>;
+    fn dispose(self: Box<Self>);
+}
+
+/// One run of a reactor.
+pub(crate) struct Call<'a> {
+    pub wires: Wires<'a>,
+    pub moment: Moment,
+    /// The reactor's value so far.
+    pub shown: &'a Value,
+    /// Filled in for [`Outcome::Other`].
+    pub other: Option<Result<Value>>,
+    /// Takes what it passes on, if some reader needs that.
+    pub passed: Option<&'a mut Passed>,
+}
+
+/// It fits two registers. Passing a whole `Result<Value>` up took longer than most reactors do.
+pub(crate) enum Outcome {
+    Same,
+    Int(i64),
+    Other,
+}
+
+impl Call<'_> {
+    pub fn give(&mut self, result: Result<Value>) -> Outcome {
+        self.other = Some(result);
+        Outcome::Other
+    }
+
+    /// After [`Outcome::Other`], the value that the reactor of this name shows.
+    pub fn into_value(self, reactor: &str) -> Value {
+        self.other.expect("the outcome was given").unwrap_or_else(|error| error.into_value(reactor))
+    }
+}
+
+pub(crate) struct Tuned<R: Reactor> {
+    params: Arc<Params<R>>,
+    codec: Codec,
+    starts_with_state: bool,
+}
+
+/// `None` once they are dropped.
+struct Params<R: Reactor>(Option<R::Params>, Codec);
+
+impl<R: Reactor> Params<R> {
+    #[inline(always)]
+    fn get(&self) -> &R::Params {
+        self.0.as_ref().expect("they are not dropped yet")
+    }
+}
+
+impl<R: Reactor> Drop for Params<R> {
+    fn drop(&mut self) {
+        self.1.dispose(self.0.take());
+    }
+}
+
+struct Typed<R: Reactor> {
+    state: R,
+    /// If the output is keyed.
+    keys: Option<Box<Keys>>,
+    params: Arc<Params<R>>,
+    codec: Codec,
+}
+
+impl<R: Reactor> Drop for Typed<R> {
+    fn drop(&mut self) {
+        self.codec.discard(&mut self.state);
+    }
+}
+
+impl<R: Reactor> Tuned<R> {
+    /// Fails early on a state that could never be restored.
+    pub fn new(params: R::Params, codec: Codec) -> Result<Self> {
+        let state = R::default();
+        guarded(|| codec.save(&state, &mut Vec::new()))
+            .map_err(|error| Error::new(format!("its state cannot be saved: {error}")))?;
+        let starts_with_state = !postcard::to_stdvec(&state).is_ok_and(|state| state.is_empty());
+        codec.dispose(state);
+        Ok(Self { params: Arc::new(Params(Some(params), codec)), codec, starts_with_state })
+    }
+
+    fn body(&self, state: R, keys: Option<Keys>) -> Box<dyn Body> {
+        let keys = R::Output::TYPE.is_keyed().then(|| Box::new(keys.unwrap_or_default()));
+        Box::new(Typed { state, keys, params: self.params.clone(), codec: self.codec })
+    }
+}
+
+impl<R: Reactor> Recipe for Tuned<R> {
+    fn check(&self, inputs: usize) -> Result<()> {
+        self.codec.call(Activity::Setup, || R::check(self.params.get(), inputs))?;
+        let cost = self.codec.call(Activity::Setup, || Ok(R::cost_ns(self.params.get(), inputs)));
+        cost.map(drop).map_err(|error| Error::new(format!("its cost_ns {error}")))
+    }
+
+    fn cost_ns(&self, inputs: usize) -> u64 {
+        guarded(|| Ok(R::cost_ns(self.params.get(), inputs))).unwrap_or(0).min(COST_NS_MAX)
+    }
+
+    fn tracking(&self) -> Option<Tracking> {
+        R::tracking(self.params.get())
+    }
+
+    fn input_of_dates(&self) -> Option<&str> {
+        R::input_of_dates(self.params.get())
+    }
+
+    fn operators(&self, site: Site) -> Result<Operators> {
+        R::operators(self.params.get(), site)
+    }
+
+    fn starts_with_state(&self) -> bool {
+        self.starts_with_state
+    }
+
+    fn create(&self) -> Box<dyn Body> {
+        self.body(R::default(), None)
+    }
+
+    fn restore(&self, stored: &Stored) -> Result<Box<dyn Body>> {
+        let mut state: R = stored.load(self.codec)?;
+        if stored.version != R::VERSION {
+            state.complete_upgrade(self.params.get());
+        }
+        Ok(self.body(state, stored.keys.clone()))
+    }
+
+    fn is_lost(&self, stored: &Stored) -> bool {
+        self.codec.is_lost::<R>(&stored.form, stored.bytes)
+    }
+}
+
+/// A reactor's own part of its saved state.
+pub(crate) struct Stored<'a> {
+    version: u32,
+    keys: Option<Keys>,
+    form: Form,
+    bytes: &'a [u8],
+}
+
+impl<'a> Stored<'a> {
+    fn new(version: u32, saved: &'a [u8]) -> Result<Self> {
+        let (form, bytes) = postcard::take_from_bytes(saved)?;
+        let Form::Keyed = form else { return Ok(Self { version, keys: None, form, bytes }) };
+        let ((keys, form), bytes) = postcard::take_from_bytes(bytes)?;
+        Ok(Self { version, keys: Some(keys), form, bytes })
+    }
+
+    fn load<R: Reactor>(&self, codec: Codec) -> Result<R> {
+        if self.version != R::VERSION {
+            let refusal = || Error::new(format!("it is of version {}, not {}: {NEW_KIND}", self.version, R::VERSION));
+            return R::upgrade(self.version, self.bytes).unwrap_or_else(|| Err(refusal()));
+        }
+        codec.load(&self.form, self.bytes)
+    }
+}
+
+/// Turns one kind's saved state into what another saves with the given codec.
+pub(crate) type StateMigration = Arc<dyn Fn(&Stored, Codec) -> Result<Vec<u8>> + Send + Sync>;
+
+pub(crate) fn migration<Old: Reactor, New: Reactor>(convert: fn(Old) -> Result<New>) -> StateMigration {
+    let old = Codec::of::<Old>();
+    Arc::new(move |stored, new| {
+        let mut saved = Vec::new();
+        new.save(&convert(stored.load(old)?)?, &mut saved).map(|()| saved)
+    })
+}
+
+impl<R: Reactor> Body for Typed<R> {
+    fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome {
+        let outcome = self.codec.call(Activity::Run, || {
+            let (passed, &Board { room, dated_room, rule_set, .. }) = (call.passed.take(), call.wires.board);
+            let wave = &mut Wave {
+                moment: call.moment,
+                params: self.params.get(),
+                wake_ms,
+                passed,
+                board: call.wires.board,
+                room,
+                dated_room,
+                rule_set,
+            };
+            let (output, checks_outputs) =
+                (self.state.react(R::Inputs::view(call.wires), wave), wave.board.checks_outputs);
+            if let Some(passed) = wave.passed.as_mut().filter(|_| R::HAS_INCREMENTS && checks_outputs) {
+                let mut values = passed.iter().flat_map(|change| change.old.iter().chain(&change.new));
+                values.try_for_each(|value| R::Output::TYPE.check_output(value)).inspect_err(|_| passed.clear())?;
+            }
+            let output = output?;
+            if let Some(value) = self.state.relayed() {
+                return Ok(if value == call.shown { Outcome::Same } else { call.give(Ok(value.clone())) });
+            }
+            if let Some(keys) = self.keys.as_mut().filter(|_| R::Output::TYPE.is_keyed()) {
+                let mut changes = output.into_changes();
+                if let Some(of_keys) = R::Output::TYPE.of_keys().filter(|it| checks_outputs && it.is_open()) {
+                    for value in changes.values_mut().flatten() {
+                        _ = of_keys
+                            .check_output(value)
+                            .map_err(|error| *value = Value::Error(error.to_string().into()));
+                    }
+                }
+                let value = keys.take(changes, Some(call.shown).filter(|_| !wave.is_start()));
+                return Ok(value.map_or(Outcome::Same, |value| call.give(Ok(value))));
+            }
+            Ok(match if wave.has_old_rules() { output.into_old_value() } else { output.into_value() }? {
+                value if value == *call.shown => Outcome::Same,
+                Value::Int(int) => Outcome::Int(int),
+                value if checks_outputs => call.give(R::Output::TYPE.check_output(&value).map(|()| value)),
+                value => call.give(Ok(value)),
+            })
+        });
+        outcome.unwrap_or_else(|error| call.give(Err(call.wires.gravest(error))))
+    }
+
+    fn set_aside(&self) -> Option<&SetAside> {
+        self.codec.call(Activity::Run, || Ok(self.state.set_aside())).ok()?
+    }
+
+    fn statements(&self, asked: crate::engine::rows::Asked, site: crate::engine::keyed::Site) -> Vec<SeriesRow> {
+        self.state.statements(self.params.get(), asked, site)
+    }
+
+    fn history(&mut self) -> Option<&mut History> {
+        self.codec.call(Activity::State, || Ok(self.state.history())).ok()?
+    }
+
+    fn note_no_amounts(&mut self) {
+        self.state.note_no_amounts();
+    }
+
+    fn revocable_from_ms(&self) -> u64 {
+        self.state.revocable_from_ms()
+    }
+
+    fn inherited_history(&self) -> Option<(&History, u64)> {
+        self.state.inherited_history()
+    }
+
+    fn is_outdated(&self, rule_set: crate::RuleSet) -> bool {
+        self.state.is_outdated(rule_set)
+    }
+
+    fn keeps_only_per_input(&self) -> bool {
+        R::KEEPS_ONLY_PER_INPUT || size_of::<R>() == size_of::<crate::PerInput<()>>()
+    }
+
+    fn keys(&self) -> Option<&Keys> {
+        self.keys.as_deref()
+    }
+
+    fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<Vec<u8>> {
+        self.state.hand_over(inputs)
+    }
+
+    fn copy(&self) -> Result<Box<dyn Body>> {
+        let (codec, mut saved) = (self.codec, Vec::new());
+        let copy =
+            || codec.save(&self.state, &mut saved).and_then(|()| Stored::new(R::VERSION, &saved)?.load::<R>(codec));
+        let state = scoped(&[], || codec.call(Activity::State, copy)).0?;
+        Ok(Box::new(Self { state, keys: None, params: self.params.clone(), codec }))
+    }
+
+    fn survey(&self) -> Result<Survey> {
+        self.codec.survey(&self.state)
+    }
+
+    fn dispose(self: Box<Self>) {
+        if std::mem::needs_drop::<R>() {
+            self.codec.dispose(self);
+        }
+    }
+
+    fn save(&self, out: &mut Vec<u8>) -> Result<()> {
+        self.keys.iter().try_for_each(|keys| append(out, &(Form::Keyed, keys)))?;
+        self.codec.save(&self.state, out)
+    }
+}
+
+/// A reactor's state, and what the runtime keeps beside it.
+pub(crate) struct Runner {
+    /// Or the cause of its quarantine.
+    body: Result<Box<dyn Body>, Arc<str>>,
+    wake_ms: Option<u64>,
+    /// A hash of the params and inputs that the graph gives it.
+    wiring: u32,
+    /// The same as of its last run.
+    wiring_seen: u32,
+    /// `wiring_seen` is what earlier rules gave to the same params and inputs.
+    awaits_new_rules: bool,
+    pub barred: Option<Barred>,
+    pub counted: Option<Box<Counted>>,
+    /// Of an author's kind that has a list.
+    formers: Option<Box<FormerInputs>>,
+    /// For its next run.
+    handed: Option<Box<[u8]>>,
+}
+
+/// Comes before the [`Form`] and the reactor's own bytes.
+#[derive(Serialize, Deserialize)]
+struct Header {
+    kind: [u8; 4],
+    version: u32,
+    wiring: [u8; 4],
+    wake_ms: Option<u64>,
+}
+
+impl SignalState {
+    /// Gives a reactor what others have [handed over](crate::Graph::hand_over).
+    #[doc(hidden)]
+    pub fn take_over(&mut self, handed: Vec<u8>) {
+        let Ok((_, rest)) = postcard::take_from_bytes::<Header>(&self.state) else { return };
+        let start = self.state.len() - rest.len();
+        self.state.splice(start..start, postcard::to_stdvec(&Form::Handed(handed)).expect("bytes encode"));
+    }
+}
+
+impl Drop for Runner {
+    fn drop(&mut self) {
+        self.vacate();
+    }
+}
+
+impl Runner {
+    pub fn new(setup: &Setup, wiring: u32) -> Self {
+        let body = guarded(|| Ok(setup.recipe.create())).map_err(|error| error.to_string().into());
+        let has_list = setup.kind.ports.iter().any(|port| port.is_list && port.reads_each_update);
+        let formers = (has_list && setup.kind.codec.is_authors()).then(Box::default);
+        Self {
+            body,
+            formers,
+            wake_ms: None,
+            wiring,
+            wiring_seen: wiring,
+            awaits_new_rules: false,
+            barred: None,
+            counted: None,
+            handed: None,
+        }
+    }
+
+    /// Drops its state, until another is restored.
+    pub fn vacate(&mut self) {
+        self.set_body(Err(Arc::default()));
+    }
+
+    fn set_body(&mut self, body: Result<Box<dyn Body>, Arc<str>>) {
+        std::mem::replace(&mut self.body, body).into_iter().for_each(Body::dispose);
+    }
+
+    pub fn restore(&mut self, setup: &Setup, root: &[u8], chunks: &[Chunk]) -> Result<()> {
+        scoped(chunks, || self.restore_in_scope(setup, root)).0
+    }
+
+    /// From bytes that were saved outside any scope, and so hold their chunks.
+    pub fn restore_unscoped(&mut self, setup: &Setup, bytes: &[u8]) -> Result<()> {
+        unscoped(|| self.restore_in_scope(setup, bytes))
+    }
+
+    fn restore_in_scope(&mut self, setup: &Setup, bytes: &[u8]) -> Result<()> {
+        let (header, mut state) = postcard::take_from_bytes::<Header>(bytes)?;
+        while let (Form::Handed(handed), rest) = postcard::take_from_bytes(state)? {
+            self.take_over(&handed);
+            state = rest;
+        }
+        let (barred, state) = match postcard::take_from_bytes(state)? {
+            (Form::Barred(kinds), rest) => (Some(Arc::new(kinds)), rest),
+            _ => (None, state),
+        };
+        let (counted, state) = match postcard::take_from_bytes(state)? {
+            (Form::Counted, rest) => postcard::take_from_bytes(rest).map(|(counted, rest)| (Some(counted), rest))?,
+            _ => (None, state),
+        };
+        let (mut formers, state) = match postcard::take_from_bytes(state)? {
+            (Form::Habits, rest) => postcard::take_from_bytes(rest)?,
+            _ => (FormerInputs::default(), state),
+        };
+        let saved_kind = u32::from_le_bytes(header.kind);
+        let migration = setup.migration_from(saved_kind.into());
+        if saved_kind != setup.kind_hash && migration.is_none() {
+            return Err(Error::new(format!("it is not that of {}", setup.kind.signature())));
+        }
+        let (stored, recipe) = (Stored::new(header.version, state)?, &setup.recipe);
+        let codec = setup.kind.codec;
+        let body = match (&stored.form, migration) {
+            (Form::Quarantined(cause), _) => Err(cause.clone()),
+            (_, None) => match codec.call(Activity::State, || recipe.restore(&stored)) {
+                Err(_) if codec.call(Activity::State, || Ok(recipe.is_lost(&stored)))? => Err(LOST.into()),
+                body => Ok(body?),
+            },
+            (_, Some(Migration { state, keys, timelines, .. })) => {
+                // Readers get converted keys as a whole.
+                formers.shown_keys.take_if(|_| keys.is_some());
+                let migrated = || {
+                    let keys = match (&stored.keys, keys) {
+                        (Some(old), Some(convert)) => Some(old.converted(&**convert)?),
+                        (old, _) => old.clone(),
+                    };
+                    let saved = state(&stored, codec)?;
+                    let stored = Stored { keys, ..Stored::new(setup.kind.version, &saved)? };
+                    converting_histories(timelines, || recipe.restore(&stored))
+                };
+                Ok(watched(Activity::State, migrated)
+                    .map_err(|error| Error::new(format!("the migration to {} failed: {error}", setup.kind.name)))?)
+            }
+        };
+        self.set_body(body);
+        if self.formers.is_some() || formers.shown_keys.is_some() {
+            self.formers = Some(Box::new(formers));
+        }
+        (self.barred, self.counted) = (barred, counted);
+        (self.wake_ms, self.wiring_seen) = (header.wake_ms, u32::from_le_bytes(header.wiring));
+        Ok(())
+    }
+
+    /// A state that cannot be saved gives the cause, and leaves a quarantine in its place.
+    pub fn save(&self, setup: &Setup, out: &mut Vec<u8>) -> Result<(), Arc<str>> {
+        let (kind, wiring) = (setup.kind_hash.to_le_bytes(), self.wiring_seen.to_le_bytes());
+        let header = Header { kind, version: setup.kind.version, wiring, wake_ms: self.wake_ms };
+        append(out, &header).expect("a header encodes");
+        self.handed.iter().for_each(|handed| append(out, &Form::Handed(handed.to_vec())).expect("bytes encode"));
+        self.barred.iter().for_each(|kinds| append(out, &Form::Barred(kinds.to_vec())).expect("text encodes"));
+        self.counted.iter().for_each(|counted| append(out, &(Form::Counted, counted)).expect("numbers encode"));
+        for formers in self.formers.iter().filter(|formers| !formers.is_blank()) {
+            append(out, &(Form::Habits, formers)).expect("text encodes");
+        }
+        let start = out.len();
+        let (cause, outcome) =
+            match self.body.as_ref().map(|body| setup.kind.codec.call(Activity::State, || body.save(out))) {
+                Ok(Ok(())) => return Ok(()),
+                Ok(Err(error)) => {
+                    let cause = Arc::<str>::from(format!("its state cannot be saved: {}", excerpt(&error.to_string())));
+                    (cause.clone(), Err(cause))
+                }
+                Err(cause) => (cause.clone(), Ok(())),
+            };
+        out.truncate(start);
+        append(out, &Form::Quarantined(cause)).expect("text encodes");
+        outcome
+    }
+
+    pub fn set_aside(&self) -> Option<&SetAside> {
+        self.body.as_ref().ok()?.set_aside()
+    }
+
+    pub fn statements(
+        &self,
+        asked: crate::engine::rows::Asked,
+        site: crate::engine::keyed::Site,
+    ) -> Result<Vec<SeriesRow>> {
+        let body = self.body.as_ref().map_err(|_| Error::new("a reactor in quarantine has no statements"))?;
+        Ok(body.statements(asked, site))
+    }
+
+    /// One in quarantine has nothing to tell.
+    pub fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<Vec<u8>> {
+        self.body.as_ref().map_or(Vec::new(), |body| body.hand_over(inputs))
+    }
+
+    pub fn take_over(&mut self, handed: &[u8]) {
+        self.handed = Some([&self.handed.take().unwrap_or_default(), handed].concat().into());
+    }
+
+    /// What a new reader gets in place of the value that it shows, if its output is keyed.
+    pub fn snapshot(&self, shown: &Value, keys: Option<&[u64]>) -> Option<Value> {
+        Some(self.keys()?.snapshot(shown, keys))
+    }
+
+    pub fn keys(&self) -> Option<&Keys> {
+        let own = self.body.as_ref().ok()?.keys()?;
+        Some(self.formers.as_ref().and_then(|formers| formers.shown_keys.as_ref()).unwrap_or(own))
+    }
+
+    /// Takes the hash that earlier rules gave to the same inputs and params for its own. If it `must_run`, that hash stays
+    /// in what is saved until it has.
+    pub fn accept_wiring(&mut self, earlier: impl FnOnce() -> u32, must_run: impl FnOnce() -> bool) {
+        if self.is_outdated() && self.wiring_seen == earlier() {
+            self.awaits_new_rules = self.body.is_ok() && must_run();
+            if !self.awaits_new_rules {
+                self.wiring_seen = self.wiring;
+            }
+        }
+    }
+
+    /// Makes it take its inputs for new in the next wave.
+    pub fn outdate(&mut self) {
+        self.wiring_seen = !self.wiring;
+    }
+
+    /// Whether its inputs or params are not those of its last run.
+    pub fn is_outdated(&self) -> bool {
+        self.wiring != self.wiring_seen && !self.awaits_new_rules
+    }
+
+    pub fn frozen_keys(&self, shown: &Value) -> Option<crate::FrozenKeys> {
+        Some(crate::FrozenKeys(self.keys()?.clone(), shown.clone()))
+    }
+
+    /// With whether its inputs or params are other than those of its last run.
+    pub fn history(&mut self) -> Option<(&mut History, bool)> {
+        let is_outdated = self.is_outdated();
+        Some((self.body.as_mut().ok()?.history()?, is_outdated))
+    }
+
+    /// Only for a standard kind.
+    pub fn note_no_amounts(&mut self) {
+        self.body.iter_mut().for_each(|body| body.note_no_amounts());
+    }
+
+    pub fn inherited_history(&self) -> Option<(&History, u64)> {
+        self.body.as_ref().ok()?.inherited_history()
+    }
+
+    pub fn revocable_from_ms(&self) -> u64 {
+        self.body.as_ref().map_or(u64::MAX, |body| body.revocable_from_ms())
+    }
+
+    pub fn wake_ms(&self) -> Option<u64> {
+        self.wake_ms
+    }
+
+    /// Whether it must run in the next wave even without updates, given the value that it shows.
+    pub fn is_stale(&self, value: &Value) -> bool {
+        self.wiring != self.wiring_seen
+            || self.handed.is_some()
+            || self.body.as_ref().is_err_and(|cause| *value != Value::Error(cause.clone()))
+    }
+
+    pub fn has_earlier_rules(&self, rule_set: crate::RuleSet) -> bool {
+        self.body.as_ref().is_ok_and(|body| body.is_outdated(rule_set))
+    }
+
+    /// The first cause stays. One that blames a [price](PriceBar::blamed_by) costs no state.
+    pub fn quarantine(&mut self, cause: &str) {
+        if let Some(bar) = PriceBar::blamed_by(cause) {
+            add_bar(&mut self.barred, bar);
+        } else if self.body.is_ok() {
+            self.set_body(Err(cause.into()));
+        }
+    }
+
+    #[inline]
+    pub fn run(&mut self, call: &mut Call<'_>) -> Outcome {
+        call.moment.inputs_are_new |= self.is_outdated();
+        self.wiring_seen = self.wiring;
+        self.wake_ms.take_if(|wake_ms| call.moment.time.is_due(*wake_ms));
+        let handed = self.handed.take();
+        match &mut self.body {
+            Ok(body) => {
+                let board = call.wires.board;
+                handed.into_iter().for_each(|handed| board.handed.set(handed.into()));
+                let run = || match self.formers.as_mut().filter(|_| board.rule_set > crate::RuleSet::Two) {
+                    Some(formers) => formers.run(&mut **body, call, &mut self.wake_ms),
+                    None => body.react(call, &mut self.wake_ms),
+                };
+                staggered(self.wiring, || barring(&self.barred, run))
+            }
+            Err(cause) => {
+                self.wake_ms = None;
+                call.give(Err(Error::new(cause)))
+            }
+        }
+    }
+}

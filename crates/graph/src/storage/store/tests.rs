@@ -1,0 +1,295 @@
+use super::open::{Heads, OpenLog, Origin};
+use super::page::SealedPage;
+use super::*;
+use crate::storage::chunk::{scoped, set_chunk_bytes};
+use crate::storage::table::tests::{restore, save};
+use crate::types::guard::{self, Activity, Watch};
+use crate::types::piece::Arrival;
+use crate::{Change, Chunk, ChunkSource, NewPage, Prospect, Reading, SavedState, SignalId, Value, with_pages};
+use bytes::Bytes;
+use itertools::Itertools;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
+use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+pub(super) const START_MS: u64 = 1_799_020_800_000;
+pub(super) const QUARTER_MS: u64 = 900_000;
+
+pub(super) fn reading(key: u64, time_ms: u64, int: i64) -> Datum {
+    Datum { key, time_ms, count: 1, value: Some(Value::Int(int)), ..Datum::default() }
+}
+
+fn any_datum(random: &mut Random, key: u64, time_ms: u64, odd: f64) -> Datum {
+    let usual = reading(key, time_ms, (time_ms >> 12) as i64 * (key % 3) as i64 + random.random_range(-99..99));
+    if !random.random_bool(odd) {
+        return usual;
+    }
+    let values = [
+        None,
+        Some(Value::Int(*[i64::MIN, i64::MAX, -1, 0].choose(random).unwrap())),
+        Some(Value::Float(f64::from_bits(random.random()))),
+        Some(Value::Bool(random.random())),
+        Some(Value::Json("é".repeat(random.random_range(0..99)).into())),
+        Some(Value::Error("cause".into())),
+    ];
+    let (span_ms, tag) = (random.random_range(0..3) * QUARTER_MS, random.random::<u64>() >> random.random_range(0..64));
+    let (count, value) = (random.random_range(0..3), values.choose(random).unwrap().clone());
+    Datum { span_ms, tag, count, number: random.random(), value, ..usual }
+}
+
+/// Plays the same steps on a sorted map, a store, and a store that is saved and restored now and then.
+fn play(seed: u64) {
+    let random = &mut Random::seed_from_u64(seed);
+    set_chunk_bytes(1 << random.random_range(5..12));
+    let keys: Vec<u64> = (0..1 << random.random_range(0..6)).map(|_| random.random::<u64>() >> (seed % 64)).collect();
+    let step_ms = *[1, 60_000, QUARTER_MS, 7_000_003, 200_000_000].choose(random).unwrap();
+    let (len_max, odd) =
+        (*[1, 5, 40, 300, u64::MAX].choose(random).unwrap(), *[0.0, 0.02, 0.5].choose(random).unwrap());
+    let (mut model, mut first_ms) = (BTreeMap::<Place, Datum>::new(), BTreeMap::<u64, u64>::new());
+    let (mut stores, mut now, mut lateness) = (<[KeyedStore; 2]>::default(), 2000_u64, 1);
+    for step in 0..2000 {
+        lateness = if step % 400 == 0 { 1 << random.random_range(0..11) } else { lateness };
+        now += u64::from(random.random_range(0..keys.len()) == 0);
+        let key = *keys.choose(random).unwrap();
+        let all = Place::first(key, 0)..=Place::last(key, u64::MAX);
+        let mut time_ms = || START_MS + step_ms * (now - random.random_range(0..lateness));
+        let (at_ms, times) = (time_ms(), time_ms()..=time_ms());
+        let datum = any_datum(random, key, at_ms, odd);
+        let gap = Place::first(key, at_ms + 1)..=Place::last(key, at_ms + 9 * step_ms);
+        if seed.is_multiple_of(2) && at_ms >= *first_ms.entry(key).or_default() && model.range(gap).next().is_none() {
+            let ints = (0..random.random_range(1..10)).map(|_| random.random_range(-999..999)).collect();
+            let stretch = Stretch::new(reading(key, at_ms + step_ms, 0), step_ms, ints);
+            let more = &stretch.ints().unwrap()[1..];
+            model.extend(stretch.data().map(|datum| (datum.place(), datum)));
+            stores.iter_mut().for_each(|store| store.insert_column(stretch.first.clone(), step_ms, more));
+        }
+        for store in &mut stores {
+            let old = store.get(datum.place());
+            assert_eq!(old.as_ref(), model.get(&datum.place()), "seed {seed}");
+            if old.is_some() {
+                store.replace(datum.clone())
+            } else {
+                store.insert(datum.clone())
+            }
+            store.expire(len_max, u64::MAX);
+        }
+        if at_ms >= *first_ms.entry(key).or_default() {
+            model.insert(datum.place(), datum);
+        }
+        while model.range(all.clone()).count() as u64 > len_max {
+            let oldest_ms = model.range(all.clone()).next().unwrap().0.time_ms;
+            model.retain(|place, _| (place.key, place.time_ms) != (key, oldest_ms));
+            first_ms.insert(key, oldest_ms + 1);
+        }
+        if random.random_ratio(1, 20) {
+            let times = if random.random() { times } else { 0..=u64::MAX };
+            let right = model.range(all).map(|(_, datum)| datum.clone()).filter(|it| times.contains(&it.time_ms));
+            let scan = |direction| stores[1].range((key, stores[1].head(key)), times.clone(), direction);
+            let stretches = Vec::from_iter(stores[1].stretches((key, stores[1].head(key)), times.clone()));
+            assert!(stretches.iter().flat_map(Stretch::data).eq(right.clone()), "seed {seed}");
+            assert!(
+                scan(Direction::Rising).eq(right.clone()) && scan(Direction::Falling).eq(right.rev()),
+                "seed {seed}"
+            );
+            assert!(stores[1].stored_len() >= model.len() as u64);
+            stores[1] = restore(&save(&stores[1]));
+        }
+    }
+    let all = stores[0].heads().flat_map(|head| stores[0].range(head, 0..=u64::MAX, Direction::Rising));
+    assert!(all.eq(model.into_values()), "seed {seed}");
+    assert_eq!(save(&stores[0]), save(&stores[1]), "seed {seed}");
+}
+
+#[test]
+fn a_store_acts_as_a_sorted_map_and_saves_the_same_whenever_it_was_restored() {
+    (0..150).for_each(play);
+}
+
+fn dials(keys: u64, quarters: u64, len_max: u64) -> KeyedStore {
+    let (mut store, random) = (KeyedStore::default(), &mut Random::seed_from_u64(1));
+    for quarter in 0..quarters {
+        let mut dial = |key| (key * 99_991 + quarter * 400 + random.random_range(0..400)) as i64;
+        (0..keys).for_each(|key| store.insert(reading(key, START_MS + quarter * QUARTER_MS, dial(key))));
+        store.expire(len_max, u64::MAX);
+    }
+    store
+}
+
+#[test]
+fn a_dial_takes_under_two_bytes_a_reading_in_few_chunks() {
+    for (keys, chunks_max) in [(1, 14), (5, 14), (100, 60)] {
+        let saved = save(&dials(keys, 6000, 4000));
+        assert!(saved.bytes() < 2 * 4000 * keys as usize, "{} bytes of {keys} keys", saved.bytes());
+        assert!(saved.chunks.len() <= chunks_max, "{} chunks of {keys} keys", saved.chunks.len());
+    }
+}
+
+#[test]
+fn neither_new_readings_nor_corrections_nor_expiry_rewrite_a_sealed_day() {
+    let mut store = dials(100, 20 * 96 + 48, 10 * 96);
+    let before = save(&store).chunks;
+    (12..18).for_each(|day| store.replace(reading(7, START_MS + day * 96 * QUARTER_MS, -1)));
+    for quarter in 20 * 96 + 48..22 * 96 + 48 {
+        (0..100).for_each(|key| store.insert(reading(key, START_MS + quarter * QUARTER_MS, 0)));
+        store.expire(10 * 96, u64::MAX);
+    }
+    let after = save(&store).chunks;
+    // Days 12 to 19 stay, with a page each.
+    assert_eq!(before.iter().filter(|chunk| chunk.len() > 9600 && after.contains(chunk)).count(), 8);
+}
+
+#[test]
+fn expired_data_are_freed_in_spite_of_a_silent_key_and_within_one_day() {
+    for step_ms in [1, QUARTER_MS] {
+        let mut store = <KeyedStore>::default();
+        store.insert(reading(0, START_MS, 5));
+        for step in 0..30_000 {
+            store.insert(reading(1, START_MS + step * step_ms, step as i64));
+            store.expire(1000, u64::MAX);
+            assert!(store.stored_len() < 2500, "{} after {step}", store.stored_len());
+        }
+        assert_eq!(store.get(Place::first(0, START_MS)), Some(reading(0, START_MS, 5)));
+    }
+}
+
+#[test]
+fn days_that_come_from_writers_of_unlike_pace_end_in_one_page_each() {
+    let mut store = <KeyedStore>::default();
+    for (day, key) in (0..60).cartesian_product(0..100) {
+        let more = Vec::from_iter((1..96).map(|quarter| (quarter * key) as i64 % 251));
+        store.insert_column(reading(key, START_MS + (day + key % 5) * 96 * QUARTER_MS, 0), QUARTER_MS, &more);
+        store.expire(u64::MAX, u64::MAX);
+    }
+    assert!(save(&store).chunks.len() < 80, "{}", save(&store).chunks.len());
+}
+
+#[test]
+fn a_restore_reads_no_page() {
+    let saved = save(&dials(3, 2000, 4000));
+    let blanks: Vec<_> = (0..saved.chunks.len() as u8).map(|number| Chunk::new(vec![number].into())).collect();
+    let store: KeyedStore = scoped(&blanks, || postcard::from_bytes(&saved.root).unwrap()).0;
+    assert_eq!(save(&store).root, saved.root);
+}
+
+#[test]
+fn a_damaged_page_is_read_without_a_panic() {
+    let random = &mut Random::seed_from_u64(1);
+    for round in 0..300 {
+        let datum =
+            |step| any_datum(random, step / (1 + round), START_MS + step * QUARTER_MS, 0.01 * (round % 30) as f64);
+        let data: Vec<_> = (0..200).map(datum).collect();
+        let page = SealedPage::new(&stretch::merge(data.iter().cloned().map(Into::into).collect()));
+        assert!((0..200).map(|row| page.open().get(row)).eq(data));
+        for _ in 0..60 {
+            let mut bytes = page.chunk().bytes().to_vec();
+            for _ in 0..random.random_range(1..6) {
+                let end = bytes.len().min(4 << random.random_range(0..10));
+                bytes[random.random_range(0..end)] = *[0, 0xff, 0x7f, random.random()].choose(random).unwrap();
+            }
+            bytes.truncate(random.random_range(0..8 * bytes.len()));
+            fuzz_page(&bytes);
+        }
+    }
+}
+
+#[test]
+fn a_damaged_open_log_is_refused_or_read_without_a_panic() {
+    let (random, mut log) = (&mut Random::seed_from_u64(1), OpenLog::default());
+    let heads = &Heads::default();
+    for step in 0..12 {
+        log.push(any_datum(random, step % 3, START_MS + step * QUARTER_MS, 0.5), 0, &[], Origin::Lone, heads);
+        log.push(reading(9, START_MS + step * QUARTER_MS, 5), 1000, &[6, -7, i64::MAX], Origin::Column, heads);
+    }
+    for _ in 0..5000 {
+        let mut bytes = postcard::to_stdvec(&log).unwrap();
+        let place = random.random_range(1..bytes.len());
+        bytes[place] = *[0, 1, 0xff, 0x7f, random.random()].choose(random).unwrap();
+        let Ok(mut damaged) = postcard::from_bytes::<OpenLog>(&bytes) else { continue };
+        let len = damaged.index(heads).len;
+        assert!(stretch::len_of(&damaged.drain(&mut heads.clone())) <= len);
+    }
+}
+
+#[test]
+fn a_record_of_increments_adds_up_to_what_was_passed_on() {
+    let (mut series, arrival) = (Series::default(), Arrival { wave: 1, time_ms: START_MS, behind_ms: 0 });
+    let at_ms = Some(START_MS - 5);
+    let steps = [(at_ms, None, Some(5)), (at_ms, None, Some(5)), (at_ms, Some(5), Some(3)), (at_ms, Some(4), None)];
+    for (at_ms, old, new) in steps.into_iter().chain([(None, Some(i64::MIN), None)]) {
+        let change = Change::from(Reading { value: Value::Int(0), key: 1, at_ms });
+        series.record(&Change { old: old.map(Value::Int), new: new.map(Value::Int), ..change }, arrival);
+    }
+    assert!(series.since(1, 0).map(|sample| sample.value).eq([-4, 3, 5, i64::MAX, 1].map(Value::Int)));
+}
+
+/// Has the pages of a state, and counts the reads.
+struct Shelf(BTreeMap<u128, Bytes>, AtomicUsize);
+
+impl ChunkSource for Shelf {
+    fn read(self: Arc<Self>, hash: u128, _: usize) -> Result<Bytes, String> {
+        self.1.fetch_add(1, Relaxed);
+        self.0.get(&hash).cloned().ok_or_else(|| "it is gone".into())
+    }
+}
+
+#[test]
+fn what_is_resident_shows_in_no_value_and_no_saved_byte() {
+    let (evicted, new) = with_pages(|| dials(100, 560, 400)).unwrap();
+    let saved = save(&evicted);
+    assert!(saved.pages().any(Chunk::is_sealed) && !saved.pages().all(Chunk::is_sealed));
+    let shelf = Arc::new(Shelf(new.iter().filter_map(NewPage::resident).collect(), 0.into()));
+    new.iter().for_each(|page| page.evict(&(shelf.clone() as _)));
+    assert!(saved.pages().all(|page| page.resident().is_none()));
+    let reference = |chunk: &Chunk| match chunk.is_pageable() {
+        true => Chunk::by_reference(chunk.hash(), chunk.len(), shelf.clone()),
+        false => chunk.clone(),
+    };
+    let restored = restore(&SavedState { chunks: saved.chunks.iter().map(reference).collect(), ..saved });
+    let mut stores = [dials(100, 560, 400), evicted, restored];
+    assert!(stores.iter().map(save).all_equal() && shelf.1.load(Relaxed) == 0);
+    for store in &mut stores {
+        for step in 0..20_000 {
+            store.insert(reading(step % 100, START_MS + (300 + step / 100) * QUARTER_MS + 1, 7));
+            store.expire(400, u64::MAX);
+        }
+    }
+    let all = |store: &KeyedStore| Vec::from_iter(store.range((7, store.head(7)), 0..=u64::MAX, Direction::Rising));
+    assert!(stores.iter().map(|store| (all(store), save(store))).all_equal() && shelf.1.load(Relaxed) > 0);
+}
+
+#[test]
+fn a_page_that_cannot_be_read_ends_the_work_and_is_no_value() {
+    let (store, new) = with_pages(|| dials(100, 200, 400)).unwrap();
+    new.iter().for_each(|page| page.evict(&(Arc::new(Shelf(BTreeMap::new(), 0.into())) as _)));
+    let read = || Ok(store.get(Place::first(7, START_MS)));
+    let run = || guard::on_signal(SignalId(3), || guard::watched(Activity::Run, read));
+    assert_eq!(with_pages(run).err().as_deref(), Some("it is gone"));
+    assert_eq!(Watch::of_this_thread().look(), None);
+    assert!(with_pages(|| std::panic::catch_unwind(AssertUnwindSafe(read)).is_err()).is_err());
+}
+
+#[test]
+fn the_pages_that_a_slower_writer_has_merged_were_not_called_lasting() {
+    let (mut store, random) = (KeyedStore::<1>::default(), &mut Random::seed_from_u64(1));
+    let mut write = |store: &mut KeyedStore, keys: std::ops::Range<u64>, days: std::ops::Range<u64>| {
+        for (day, key) in days.cartesian_product(keys) {
+            let ints = [0; 95].map(|_| random.random_range(0..1000));
+            store.insert_column(reading(key, START_MS + day * 96 * QUARTER_MS, 0), QUARTER_MS, &ints);
+        }
+    };
+    write(&mut store, 0..200, 0..5);
+    write(&mut store, 0..100, 5..20);
+    let before = save(&store);
+    write(&mut store, 100..200, 5..20);
+    write(&mut store, 0..200, 20..30);
+    let after = save(&store);
+    let stay = |prospect| {
+        Vec::from_iter(before.pages().filter(|it| it.prospect() == prospect).map(|it| after.chunks.contains(it)))
+    };
+    assert_eq!(stay(Prospect::Lasting).iter().all_equal_value().ok(), Some(&true));
+    assert!(stay(Prospect::Passing).iter().filter(|&&stays| !stays).count() >= 10);
+}

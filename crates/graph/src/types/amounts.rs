@@ -1,0 +1,324 @@
+//! The dated amounts of many keys: columns of ints where they are regular, and pieces where they are not.
+
+use crate::types::calendar::QUARTER_HOUR_MS;
+use crate::types::piece::{Factor, Original, Piece, Scalar};
+use crate::{Change, ExactSum, Fact, IntSum, Number, Reading, Value};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// What each value of a run stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shape {
+    /// It lies at its step's start.
+    Point,
+    /// It is spread over its step.
+    Span,
+    /// So is a dial's rise, which is one update at its step's end, unless it is 0.
+    Rise,
+}
+
+/// One key's values at regular times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run<'a> {
+    pub key: u64,
+    pub start_ms: u64,
+    pub step_ms: u64,
+    pub shape: Shape,
+    pub is_taken_back: bool,
+    pub ints: &'a [i64],
+}
+
+impl<'a> Run<'a> {
+    pub fn time_ms(&self, step: usize) -> u64 {
+        self.start_ms + step as u64 * self.step_ms
+    }
+
+    /// The times that its values touch.
+    pub fn times(&self) -> Range<u64> {
+        let end_ms = self.time_ms(self.ints.len());
+        self.start_ms..if self.shape == Shape::Point { end_ms - self.step_ms + 1 } else { end_ms }
+    }
+
+    #[must_use]
+    pub fn steps(self, steps: Range<usize>) -> Self {
+        Self { start_ms: self.time_ms(steps.start), ints: &self.ints[steps], ..self }
+    }
+
+    pub fn until_ms(&self, step: usize) -> Option<u64> {
+        (self.shape != Shape::Point).then(|| self.time_ms(step + 1))
+    }
+
+    /// Its values as readings.
+    pub fn facts(self, revision: u64) -> impl Iterator<Item = Fact> + use<'a> {
+        self.ints.iter().enumerate().map(move |(step, &int)| {
+            let (at_ms, until_ms, value) = (self.time_ms(step), self.until_ms(step), Some(Value::Int(int)));
+            Fact { key: self.key, at_ms, until_ms, value, revision, is_replaced: false }
+        })
+    }
+
+    /// Its values as new readings.
+    pub(crate) fn changes(self) -> impl Iterator<Item = Change<Value>> + use<'a> {
+        self.facts(0).filter_map(|Fact { key, at_ms, until_ms, value, .. }| {
+            Some(Change { until_ms, final_ms: 0, ..Reading { value: value?, key, at_ms: Some(at_ms) }.into() })
+        })
+    }
+
+    pub(crate) fn piece(&self, step: usize) -> Piece {
+        let piece = Piece::dated(self.time_ms(step), self.until_ms(step), self.ints[step]);
+        Piece { key: self.key, is_taken_back: self.is_taken_back, is_rise: self.shape == Shape::Rise, ..piece }
+    }
+
+    pub(crate) fn pieces(self) -> impl Iterator<Item = Piece> + use<'a> {
+        (0..self.ints.len())
+            .filter(move |&step| self.shape != Shape::Rise || self.ints[step] != 0)
+            .map(move |step| self.piece(step))
+    }
+
+    /// The parts of a long span of an int, for each of its whole quarter hours.
+    pub(crate) fn of_quarters(piece: &Piece, ints: &'a mut Vec<i64>) -> Option<Self> {
+        /// Of fewer the columns spare nothing, and more would take too much room.
+        const QUARTERS: Range<u64> = 4..1 << 17;
+        let &Piece { key, original: Original::Even(Scalar::Int(whole)), at_ms, until_ms, is_taken_back, .. } = piece
+        else {
+            return None;
+        };
+        let (start_ms, step_ms) = (piece.from_ms.checked_next_multiple_of(QUARTER_HOUR_MS)?, QUARTER_HOUR_MS);
+        let (count, length_ms) = (piece.to_ms.saturating_sub(start_ms) / step_ms, u128::from(until_ms - at_ms));
+        if !QUARTERS.contains(&count) || piece.factor != Factor::ONE || piece.arrival.is_some() {
+            return None;
+        }
+        // What lies before a time is a quotient, whose rest is carried from step to step.
+        let share = |ms: u64| u128::from(whole.unsigned_abs()) * u128::from(ms);
+        let (each, more) = ((share(step_ms) / length_ms) as i64, share(step_ms) % length_ms);
+        let mut rest = share(start_ms - at_ms) % length_ms;
+        ints.clear();
+        ints.extend((0..count).map(|_| {
+            let has_carry = rest + more >= length_ms;
+            rest = rest + more - if has_carry { length_ms } else { 0 };
+            (each + i64::from(has_carry)) * whole.signum()
+        }));
+        Some(Self { key, start_ms, step_ms, shape: Shape::Span, is_taken_back, ints })
+    }
+
+    /// The steps that lie wholly in these times.
+    pub(crate) fn steps_in(&self, times: &Range<u64>) -> Range<usize> {
+        let own = self.times();
+        if times.start <= own.start && own.end <= times.end {
+            return 0..self.ints.len();
+        }
+        let steps = |count: u64| count.min(self.ints.len() as u64) as usize;
+        let [start_ms, end_ms] = [times.start, times.end].map(|time_ms| time_ms.saturating_sub(self.start_ms));
+        let end = if self.shape == Shape::Point { end_ms.div_ceil(self.step_ms) } else { end_ms / self.step_ms };
+        steps(start_ms.div_ceil(self.step_ms).min(end))..steps(end)
+    }
+
+    /// Gives what lies in these times: the whole steps as a run, and the parts of those at either end as pieces.
+    pub(crate) fn clip(self, times: Range<u64>, mut each: impl FnMut(Result<Self, Piece>)) {
+        let whole = self.steps_in(&times);
+        if !whole.is_empty() {
+            each(Ok(self.steps(whole.clone())));
+        }
+        for step in whole.start.checked_sub(1).into_iter().chain([whole.end]) {
+            if self.ints.get(step).is_some_and(|&int| int != 0) && self.time_ms(step) < times.end {
+                self.piece(step).clip(times.clone()).into_iter().for_each(|part| each(Err(part)));
+            }
+        }
+    }
+
+    /// Of its values, with its sign.
+    #[inline]
+    pub(crate) fn total(&self) -> i128 {
+        // Up to 2^31 ints of 32 bits need no carry, and are added several at a time.
+        let (sum, wide) = (self.ints.iter())
+            .fold((0_i64, 0), |(sum, wide), &int| (sum.wrapping_add(int), wide | int.wrapping_add(1 << 31)));
+        let is_exact = wide >> 32 == 0 && self.ints.len() >> 31 == 0;
+        let total = if is_exact { sum.into() } else { self.ints.iter().map(|&int| i128::from(int)).sum::<i128>() };
+        if self.is_taken_back { -total } else { total }
+    }
+
+    /// The same with each value times a factor. `None` if that overflows.
+    #[inline]
+    pub(crate) fn weighed(&self, factors: &[i64]) -> Option<i128> {
+        let mut products = self.ints.iter().zip(factors).map(|(&int, &by)| i128::from(int) * i128::from(by));
+        let total = products.try_fold(0, i128::checked_add)?;
+        if self.is_taken_back { total.checked_neg() } else { Some(total) }
+    }
+
+    #[inline]
+    pub(crate) fn add_to<N: Number>(&self, sum: &mut N::Sum) {
+        match N::sum_of_tally(|| self.total()) {
+            Some(total) => sum.add_sum(&total),
+            None => self.pieces().for_each(|piece| piece.add_to::<N>(sum)),
+        }
+    }
+}
+
+/// A run without its values, which end at `end` in the column.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Head {
+    key: u64,
+    start_ms: u64,
+    step_ms: u64,
+    end: u32,
+    shape: Shape,
+    is_taken_back: bool,
+}
+
+/// Keys come in any order, and may repeat.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Amounts {
+    heads: Vec<Head>,
+    ints: Vec<i64>,
+    pub pieces: Vec<Piece>,
+    /// Ints that are taken back, cut and summed like amounts. A key's amounts are known in the times in which these add up to 0.
+    pub doubts: Vec<Piece>,
+    /// Of a total that divides: for each key that has changed, the sum of all that it has divided.
+    pub numerators: Vec<(u64, IntSum)>,
+}
+
+impl Amounts {
+    pub const NONE: &Self =
+        &Self { heads: Vec::new(), ints: Vec::new(), pieces: Vec::new(), doubts: Vec::new(), numerators: Vec::new() };
+
+    pub fn is_empty(&self) -> bool {
+        self.heads.is_empty() && self.pieces.is_empty() && self.doubts.is_empty() && self.numerators.is_empty()
+    }
+
+    /// Of all its runs together.
+    pub fn step_count(&self) -> usize {
+        self.ints.len()
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = Run<'_>> {
+        let mut start = 0;
+        self.heads.iter().map(move |&Head { key, start_ms, step_ms, end, shape, is_taken_back }| {
+            let ints = &self.ints[std::mem::replace(&mut start, end as usize)..end as usize];
+            Run { key, start_ms, step_ms, shape, is_taken_back, ints }
+        })
+    }
+
+    /// Those of its runs, which may repeat.
+    #[inline]
+    pub fn run_keys(&self) -> impl ExactSizeIterator<Item = u64> + Clone {
+        self.heads.iter().map(|head| head.key)
+    }
+
+    pub fn reserve(&mut self, runs: usize, steps: usize) {
+        self.heads.reserve(runs);
+        self.ints.reserve(steps);
+    }
+
+    /// Adds an int that has no span, unless it is 0.
+    #[inline]
+    pub fn push_sum(&mut self, key: u64, start_ms: u64, int: i64) {
+        if int != 0 {
+            self.push_with(
+                Run { key, start_ms, step_ms: 1, shape: Shape::Point, is_taken_back: false, ints: &[] },
+                [int],
+            );
+        }
+    }
+
+    #[inline]
+    pub fn push(&mut self, run: Run) {
+        let start = self.ints.len();
+        self.ints.extend_from_slice(run.ints);
+        self.add_head(run, start);
+    }
+
+    /// Adds a run like this one that has other values.
+    #[inline]
+    pub fn push_with(&mut self, like: Run, ints: impl IntoIterator<Item = i64>) {
+        let start = self.ints.len();
+        self.ints.extend(ints);
+        self.add_head(like, start);
+    }
+
+    /// For the values from `start` on.
+    #[inline]
+    fn add_head(&mut self, Run { key, start_ms, step_ms, shape, is_taken_back, .. }: Run, start: usize) {
+        if self.ints.len() > start {
+            let end = u32::try_from(self.ints.len()).expect("a part's amounts of one wave fit memory");
+            let len = |last: usize| start - last.checked_sub(1).map_or(0, |before| self.heads[before].end as usize);
+            if let Some((last, head)) = self.heads.iter().enumerate().next_back()
+                && (head.key, head.step_ms, head.shape, head.is_taken_back) == (key, step_ms, shape, is_taken_back)
+                && head.start_ms + len(last) as u64 * step_ms == start_ms
+            {
+                return self.heads[last].end = end;
+            }
+            self.heads.push(Head { key, start_ms, step_ms, end, shape, is_taken_back });
+        }
+    }
+
+    /// Adds a piece, as a step of a run if it is a whole rise of ints.
+    pub fn push_piece(&mut self, piece: Piece) {
+        let &Piece { key, at_ms: start_ms, until_ms, is_taken_back, .. } = &piece;
+        if let Original::Even(Scalar::Int(int)) = piece.original {
+            let run =
+                Run { key, start_ms, step_ms: until_ms - start_ms, shape: Shape::Rise, is_taken_back, ints: &[int] };
+            if run.piece(0) == (Piece { final_ms: 0, ..piece.clone() }) {
+                return self.push(run);
+            }
+        }
+        self.pieces.push(piece);
+    }
+
+    pub fn clear(&mut self) {
+        self.heads.clear();
+        self.ints.clear();
+        self.pieces.clear();
+        self.doubts.clear();
+        self.numerators.clear();
+    }
+
+    pub fn end_wave(&mut self) {
+        empty_for_next_wave(&mut self.heads);
+        empty_for_next_wave(&mut self.ints);
+        (self.pieces, self.doubts, self.numerators) = Default::default();
+    }
+
+    pub fn extend(&mut self, other: &Self) {
+        other.runs().for_each(|run| self.push(run));
+        self.pieces.extend_from_slice(&other.pieces);
+        self.doubts.extend_from_slice(&other.doubts);
+    }
+
+    /// Turns the sign of each.
+    pub fn undo(&mut self) {
+        self.heads.iter_mut().for_each(|head| head.is_taken_back ^= true);
+        self.pieces.iter_mut().chain(&mut self.doubts).for_each(|piece| piece.is_taken_back ^= true);
+    }
+
+    /// The hull of the times by which they are [wired](Piece::wired_in). It is empty if there are none.
+    pub fn times(&self) -> Range<u64> {
+        let all = self.runs().map(|run| run.times()).chain(self.pieces.iter().map(Piece::wired_times));
+        all.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end)).unwrap_or_default()
+    }
+}
+
+/// Keeps its room if that is little, since a wave's few items would cost less than their allocation.
+pub(crate) fn empty_for_next_wave<T>(list: &mut Vec<T>) {
+    const KEPT_BYTES_MAX: usize = 256;
+    if list.capacity() * size_of::<T>() <= KEPT_BYTES_MAX { list.clear() } else { *list = Vec::new() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng};
+
+    #[test]
+    fn the_quarters_of_a_span_are_its_parts() {
+        let (mut random, mut ints) = (rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1), Vec::new());
+        for _ in 0..500 {
+            let whole = [i64::MIN, i64::MAX, 0, random.random::<i64>() >> random.random_range(0..64)];
+            let (at_ms, length_ms) = (random.random_range(0..1 << 42), random.random_range(7..99) * 900_001);
+            let span = Piece::span(at_ms, at_ms + length_ms, whole[random.random_range(0..8).min(3)]);
+            let piece = span.clip(at_ms + random.random_range(0..QUARTER_HOUR_MS)..u64::MAX).unwrap();
+            let run = Run::of_quarters(&piece, &mut ints).unwrap();
+            for (step, &int) in run.ints.iter().enumerate() {
+                assert_eq!(piece.clip(run.steps(step..step + 1).times()).unwrap().sum::<i64>().get().unwrap(), int);
+            }
+        }
+    }
+}
