@@ -18,7 +18,7 @@ from ._sink import Sink
 from ._values import Frame, Json, Keyed, Receipt, Rows, Series, SignalError, Statement, Update
 from ._writer import Writer
 
-__version__ = "0.5.0"
+__version__ = "0.6.0"
 
 __all__ = [
     "AlreadySaved",

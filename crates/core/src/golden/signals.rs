@@ -105,12 +105,13 @@ fn with_chunks(root: &[u8], chunks: &[Chunk]) -> Vec<u8> {
 
 #[test]
 fn every_standard_kind_keeps_its_outputs_and_saved_states() {
-    assert_released(include_str!("signals.txt"), &outputs_and_states(RuleSet::Four));
+    assert_released(include_str!("4/signals.txt"), &outputs_and_states(RuleSet::Four));
+    assert_released(include_str!("5/signals.txt"), &outputs_and_states(RuleSet::Five));
 }
 
 #[test]
 fn outputs_and_saved_states_of_the_newest_version_change_only_on_purpose() {
-    expect_file!["5/signals.txt"].assert_eq(&outputs_and_states(RuleSet::Five));
+    expect_file!["6/signals.txt"].assert_eq(&outputs_and_states(RuleSet::Six));
 }
 
 fn outputs_and_states(rule_set: RuleSet) -> String {

@@ -12,8 +12,9 @@ impl Version {
     /// Earlier releases had no cluster version. Their clusters are at this one as soon as they start.
     pub(crate) const FIRST: Self = Self(4);
     pub(crate) const FIVE: Self = Self(5);
+    pub(crate) const SIX: Self = Self(6);
     /// The last whose bytes this build can read.
-    pub(crate) const LAST: Self = Self(if cfg!(feature = "rehearsal") { 6 } else { 5 });
+    pub(crate) const LAST: Self = Self(if cfg!(feature = "rehearsal") { 7 } else { 6 });
 
     /// That of a cluster whose log has this graph in force.
     pub(crate) fn of(graph: &Graph) -> Self {
@@ -32,7 +33,7 @@ impl Version {
     /// Gives the value in its present form, and the bytes after it.
     pub(crate) fn take<'a, T: Deserialize<'a>>(self, bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
         match self {
-            Self::FIRST | Self::FIVE => postcard::take_from_bytes(bytes).ok(),
+            Self::FIRST | Self::FIVE | Self::SIX => postcard::take_from_bytes(bytes).ok(),
             #[cfg(feature = "rehearsal")]
             Self::LAST => postcard::take_from_bytes(bytes.strip_prefix(b"\x0ba new field")?).ok(),
             _ => None,

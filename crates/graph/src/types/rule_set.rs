@@ -11,14 +11,15 @@ pub enum RuleSet {
     Two,
     Three,
     Four,
-    #[default]
     Five,
+    #[default]
+    Six,
     #[cfg(feature = "rehearsal")]
     Rehearsed,
 }
 
 impl RuleSet {
-    pub const NEWEST: Self = Self::Five;
+    pub const NEWEST: Self = Self::Six;
 
     /// That of the cluster version whose rules these are.
     pub fn number(self) -> u8 {
