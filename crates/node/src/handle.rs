@@ -114,10 +114,10 @@ impl Handle {
         .await
     }
 
-    /// A fresh program to plan an edit on. Past rules know no dates, so after an upgrade it waits for the present ones.
+    /// A fresh program to plan an edit on. After an upgrade with a full stop, it waits for the present rules.
     pub async fn editable_program(&self) -> Result<Arc<Program>, Refusal> {
         let (mut later, program) = (self.program.subscribe(), self.fresh_program().await?);
-        let is_editable = |program: &Arc<Program>| !program.graph().rule_set().is_past();
+        let is_editable = |program: &Arc<Program>| program.graph().rule_set().is_spoken();
         if is_editable(&program) {
             return Ok(program);
         }

@@ -40,7 +40,7 @@ impl Asked {
 
     fn query(&self, program: &Program, censor: Option<&Censor>) -> Result<SeriesQuery, Refusal> {
         let graph = program.graph();
-        if graph.rule_set().is_past() {
+        if !graph.rule_set().is_spoken() {
             return Err(Refusal::Unavailable(wavefront_core::RULES_UNRAISED.into()));
         }
         let unknown = || Refusal::Invalid(format!("the graph has no signal {:?}", self.signal));

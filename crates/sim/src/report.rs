@@ -65,6 +65,10 @@ pub struct Violation {
 }
 
 impl Violation {
+    pub(crate) fn is_lateness(&self) -> bool {
+        self.promise == Promise::Timely
+    }
+
     /// The message without its numbers and circumstances: equal for violations that are likely the same bug.
     pub fn signature(&self) -> String {
         let gist = self.message.split([';', '\n']).next().and_then(|gist| gist.split(", though").next());

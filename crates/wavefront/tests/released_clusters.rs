@@ -17,8 +17,9 @@ use wavefront::RuleSet;
 /// A signal that counts its reactor's runs.
 const RUNS: &str = "crowd/runs";
 const MIDNIGHT_MS: u64 = 1_761_429_600_000;
+const KEYS_FROM: u8 = 4;
 /// Clusters of this format and later keep their version until the operator raises it.
-const ROLLING_FROM: u8 = 4;
+const ROLLING_FROM: u8 = RuleSet::OLDEST_SPOKEN.number();
 
 struct Fixture {
     format: u8,
@@ -145,9 +146,11 @@ impl Fixture {
             assert_has_the_dials(node, writes);
             let finish = || Command::new(WAVEFRONT).args(["upgrade", "finish", "--http", &node.0]).output().unwrap();
             eventually("the upgrade to finish", || finish().status.success().then_some(()));
-            assert_has_the_dials(node, writes);
         }
         eventually("the newest version", || (version() == RuleSet::NEWEST.number()).then_some(()));
+        if self.format >= KEYS_FROM {
+            assert_has_the_dials(node, writes);
+        }
     }
 
     fn assert_has_the_past(&self, node: &Http) {
@@ -195,7 +198,7 @@ fn main() -> ExitCode {
         return program::main();
     }
     std::thread::scope(|scope| {
-        for (format, name) in (1..=4).flat_map(|format| [(format, "coded"), (format, "sharded")]) {
+        for (format, name) in (1..=5).flat_map(|format| [(format, "coded"), (format, "sharded")]) {
             let test = move || {
                 let fixture = Fixture::named(format, name);
                 // Two nodes hold the data fragments, so one of these minorities leaves only recovery fragments.

@@ -178,7 +178,7 @@ impl Rehearsal {
 
     fn refuse_the_later_release(&self) {
         let said = output(self.join(&self.next, "early").env(LATER, "1")).unwrap_err();
-        assert_says(&said, "early is too new for a cluster at version 5");
+        assert_says(&said, "early is too new for a cluster at version 6");
     }
 
     fn refuse_the_present_release(&mut self) {
@@ -190,7 +190,7 @@ impl Rehearsal {
         let refusal = &format!("late is too old for a cluster at version {}", self.versions[1]);
         assert_says(&output(&mut self.join(&self.present, "late")).unwrap_err(), refusal);
         // A newcomer speaks its oldest version. The rehearsal's program lacks that, and so cannot read its name.
-        let logged = if self.is_made_up() { "speaks version 4, and this node runs" } else { refusal };
+        let logged = if self.is_made_up() { "speaks version 5, and this node runs" } else { refusal };
         eventually("the log", || self.logs().contains(logged).then_some(()));
     }
 

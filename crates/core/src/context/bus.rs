@@ -83,7 +83,16 @@ impl MessageBus {
 
     /// The one in which this node speaks and writes.
     pub fn version(&self) -> Version {
-        self.origin.version
+        self.origin.version.max(Version::OLDEST_SPOKEN)
+    }
+
+    pub fn is_unraised(&self) -> bool {
+        self.origin.version == Version::UNRAISED
+    }
+
+    /// The format of new records. A node that was upgraded alone by mistake leaves its folder to the old release.
+    pub fn format(&self) -> Version {
+        self.origin.version.max(Version::FIRST)
     }
 
     pub fn set_version(&mut self, version: Version) {

@@ -13,7 +13,7 @@ use crate::program::plan::CellId;
 use crate::protocol::carry::{Basis, StoredCell};
 use crate::protocol::state::{CellState, Found};
 use crate::types::timeout::{OPERATION_US, PROMISE};
-use crate::types::{Micros, Progress, Version, Wave};
+use crate::types::{Micros, Progress, Wave};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -77,9 +77,7 @@ impl Succession {
     }
 
     pub fn on_still_offered(&mut self, cx: &Context, epoch: Option<u64>) {
-        // A leader of version 4 says nothing, but gives a change up within this time.
-        let lease_us = if cx.bus.version() >= Version::FIVE { cx.allow(PROMISE) } else { OPERATION_US };
-        self.stands_until_us = if epoch == Some(self.epoch) { cx.mono_us() + lease_us } else { 0 };
+        self.stands_until_us = if epoch == Some(self.epoch) { cx.mono_us() + cx.allow(PROMISE) } else { 0 };
     }
 
     pub fn is_on_offer(&self, cx: &Context) -> bool {

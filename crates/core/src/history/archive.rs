@@ -270,8 +270,8 @@ mod tests {
     #[test]
     fn version_5_names_its_cluster() {
         let rest = &archive()[format::start(Version::FIRST).len()..];
-        let cluster = |version| Archive::open(format::start_of(7, version)[..].chain(rest)).unwrap().cluster();
-        assert_eq!([Version::FIRST, Version::FIVE].map(cluster), [None, Some(7)]);
+        let cluster = |start: Bytes| Archive::open(start[..].chain(rest)).unwrap().cluster();
+        assert_eq!([format::start(Version::FIRST), format::start_of(7, Version::FIVE)].map(cluster), [None, Some(7)]);
     }
 
     #[test]

@@ -72,10 +72,9 @@ pub fn start(version: Version) -> Bytes {
     [MAGIC, &[version.0]].concat().into()
 }
 
-/// With the section that names the cluster, if the version has that.
+/// With the section that names the cluster.
 pub fn start_of(cluster: u64, version: Version) -> Bytes {
-    let named = (version >= Version::FIVE).then(|| section(version, &Section::Cluster(cluster)));
-    [start(version), named.unwrap_or_default()].concat().into()
+    [start(version), section(version, &Section::Cluster(cluster))].concat().into()
 }
 
 pub fn section(version: Version, section: &Section) -> Bytes {

@@ -12,7 +12,7 @@ use crate::protocol::fingerprints::Recorded;
 use crate::protocol::message::{FollowerMessage, Heartbeat, IDLE_WAVE_US, Message, Report, RunnerReport};
 use crate::protocol::view::{ClusterState, Marks, View};
 use crate::types::timeout::{ACK_DELAY_US, ANSWER, OVERDUE, PROMISE};
-use crate::types::{Micros, NodeId, Progress, Term, Version, Wave};
+use crate::types::{Micros, NodeId, Progress, Term, Wave};
 use std::sync::Arc;
 use wavefront_graph::Kinds;
 
@@ -173,9 +173,7 @@ impl Follower {
 
     pub fn on_memory_use(&mut self, cx: &mut Context, memory_use: MemoryUse) {
         self.memory_use = Some(memory_use);
-        if cx.bus.version() >= Version::FIVE {
-            self.tell_leader(cx, FollowerMessage::MemoryUse(memory_use));
-        }
+        self.tell_leader(cx, FollowerMessage::MemoryUse(memory_use));
     }
 
     pub fn tell_leader(&self, cx: &mut Context, message: FollowerMessage) {

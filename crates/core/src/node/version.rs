@@ -17,7 +17,7 @@ impl Node {
     }
 
     fn raise_version(&mut self, version: Version) {
-        if version > self.cx.bus.version() {
+        if version > self.cx.bus.version() || (self.cx.bus.is_unraised() && version != Version::UNRAISED) {
             self.cx.bus.set_version(version);
             self.cx.info("version_raised", format!("this node now speaks and writes version {version}"));
         }
@@ -25,11 +25,12 @@ impl Node {
 
     /// Takes note of a sender's version. Returns whether there are messages that this node can read.
     pub(super) fn on_origin(&mut self, from: NodeId, origin: Origin, has_messages: bool) -> bool {
-        let fits = self.cx.release.check(&self.cx.profile.name, origin.version);
+        let spoken = if origin.version == Version::UNRAISED { Version::OLDEST_SPOKEN } else { origin.version };
+        let fits = self.cx.release.check(&self.cx.profile.name, spoken);
         let is_of_a_member = origin.cluster != 0 && !self.cx.bus.is_foreign(origin);
         let has_joined = self.store.roster().is_some();
         let is_believed = match has_joined {
-            true => origin.version > self.cx.bus.version() && !self.cx.bus.has_outgrown(origin),
+            true => (spoken > self.cx.bus.version() || self.cx.bus.is_unraised()) && !self.cx.bus.has_outgrown(origin),
             false => self.lost_cluster().map_or_else(|| self.join.contains(&from), |own| own == origin.cluster),
         };
         match fits {

@@ -4,10 +4,11 @@
 use super::stream::Course;
 use crate::program::Program;
 use crate::program::plan::CellId;
-use crate::types::{Version, Wave};
+use crate::types::Wave;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use wavefront_graph::RuleSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The hash of a wave that changes nothing, which is stored in one byte.
@@ -36,7 +37,7 @@ pub fn fingerprint(outputs: &[u8]) -> u64 {
 
 /// Rising.
 pub fn recorded_cells(program: &Program) -> &[CellId] {
-    if Version::of(program.graph()) >= Version::FIVE { &program.own_cells } else { &[] }
+    if program.graph().rule_set() >= RuleSet::Five { &program.own_cells } else { &[] }
 }
 
 /// The recorded cells among these and all upstream of them.

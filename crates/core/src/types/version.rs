@@ -3,22 +3,27 @@
 
 use serde::{Deserialize, Serialize};
 use std::fmt;
-use wavefront_graph::{Graph, Kinds};
+use wavefront_graph::{Graph, Kinds, RuleSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u8);
 
 impl Version {
-    /// Earlier releases had no cluster version. Their clusters are at this one as soon as they start.
+    /// What a node says of itself while its folder is of a version that it does not speak. Any later version would
+    /// prove a raise to the members that still run the old release, and end them.
+    pub(crate) const UNRAISED: Self = Self(0);
+    /// Earlier releases had no cluster version, and `past` reads their formats.
     pub(crate) const FIRST: Self = Self(4);
     pub(crate) const FIVE: Self = Self(5);
     pub(crate) const SIX: Self = Self(6);
+    /// Clusters of earlier versions speak this one until their first leader has raised them to the newest.
+    pub(crate) const OLDEST_SPOKEN: Self = Self(RuleSet::OLDEST_SPOKEN.number());
     /// The last whose bytes this build can read.
     pub(crate) const LAST: Self = Self(if cfg!(feature = "rehearsal") { 7 } else { 6 });
 
     /// That of a cluster whose log has this graph in force.
     pub(crate) fn of(graph: &Graph) -> Self {
-        Self(graph.rule_set().number()).max(Self::FIRST)
+        Self(graph.rule_set().number()).max(Self::OLDEST_SPOKEN)
     }
 
     /// Appends a message, a record or an archive's section in this version's form.
@@ -33,7 +38,7 @@ impl Version {
     /// Gives the value in its present form, and the bytes after it.
     pub(crate) fn take<'a, T: Deserialize<'a>>(self, bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
         match self {
-            Self::FIRST | Self::FIVE | Self::SIX => postcard::take_from_bytes(bytes).ok(),
+            Self::UNRAISED | Self::FIRST | Self::FIVE | Self::SIX => postcard::take_from_bytes(bytes).ok(),
             #[cfg(feature = "rehearsal")]
             Self::LAST => postcard::take_from_bytes(bytes.strip_prefix(b"\x0ba new field")?).ok(),
             _ => None,

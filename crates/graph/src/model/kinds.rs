@@ -112,7 +112,7 @@ impl Kinds {
     /// The oldest and the newest by which this program takes new writes. There is none between them.
     #[doc(hidden)]
     pub fn rule_sets(&self) -> [RuleSet; 2] {
-        self.0.rule_sets.unwrap_or([RuleSet::Five, RuleSet::NEWEST])
+        self.0.rule_sets.unwrap_or([RuleSet::OLDEST_SPOKEN, RuleSet::NEWEST])
     }
 
     /// The size at which tables cut their chunks.

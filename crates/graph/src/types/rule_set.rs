@@ -20,10 +20,16 @@ pub enum RuleSet {
 
 impl RuleSet {
     pub const NEWEST: Self = Self::Six;
+    /// Graphs with earlier rules are only replayed, or raised before they take a write.
+    pub const OLDEST_SPOKEN: Self = Self::Five;
 
     /// That of the cluster version whose rules these are.
-    pub fn number(self) -> u8 {
+    pub const fn number(self) -> u8 {
         self as u8 + 2
+    }
+
+    pub fn is_spoken(self) -> bool {
+        self >= Self::OLDEST_SPOKEN
     }
 
     /// Whether the code in [`past`](crate::past) runs it.

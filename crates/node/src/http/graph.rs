@@ -92,7 +92,6 @@ fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<Planned>
         _ => return Err(Refusal::Invalid("give either `graph` or `edit`".into()).into()),
     };
     let edited = program.graph().edited_from(&edit, from_ms).map_err(invalid)?;
-    program.graph().check_lasting(&edited).map_err(invalid)?;
     // Whatever is applied, it is the plan that is reported.
     let mut apply = Apply::new(program.graph_id(), &edit, &edited, drop_state);
     // A repeat finds nothing left to change, and its base is gone.

@@ -135,7 +135,7 @@ impl Exported {
     /// It must replay to what the cluster computed, and be fit to restore.
     pub fn check(&self, kinds: &Kinds) -> Result<(), Violation> {
         #[cfg(feature = "rehearsal")]
-        let kinds = &crate::world::upgrades::of_next_release(kinds.clone());
+        let kinds = &crate::world::upgrades::of_any_release(kinds.clone());
         let open = || Archive::open(&self.bytes[..]);
         let verdict = open().and_then(|archive| archive.restore(kinds, 3)).and_then(|_| open()?.replay(kinds, None));
         let fault = match verdict {

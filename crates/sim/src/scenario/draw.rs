@@ -124,7 +124,6 @@ impl Scenario {
         let seconds = seconds.unwrap_or(SECONDS);
         let zones = draw.pick(&[1, 2, 3, 3, 3, 5]);
         let mut scenario = Self {
-            seed: None,
             nodes,
             zones,
             seconds,
@@ -134,8 +133,8 @@ impl Scenario {
             links: draw.links(),
             machines: draw.machines(),
             settings: draw.settings(),
-            bounds: Bounds::default(),
             faults: draw.faults(nodes, zones, seconds),
+            ..Self::default()
         };
         draw.strike_at_changes(&mut scenario);
         draw.as_if_large(&mut scenario.settings);

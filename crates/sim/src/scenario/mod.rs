@@ -33,6 +33,10 @@ pub struct Scenario {
     pub bounds: Bounds,
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
+    /// The cluster begins at the version of the release before, and the next release is this one.
+    #[cfg(feature = "rehearsal")]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub begins_at_oldest_version: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -261,6 +265,8 @@ impl Default for Scenario {
             settings: Settings::default(),
             bounds: Bounds::default(),
             faults: Vec::new(),
+            #[cfg(feature = "rehearsal")]
+            begins_at_oldest_version: false,
         }
     }
 }

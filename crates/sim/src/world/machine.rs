@@ -154,11 +154,13 @@ impl World<'_> {
         stored.load_all(&files, |range| Ok::<_, StartError>(machine.disk.read(&range)))?;
         let genesis = (node == 0 && machine.run == 0).then(|| {
             let graph = self.setup.fresh_graph();
+            #[cfg(feature = "rehearsal")]
+            let graph = graph.under(super::upgrades::versions(self.scenario)[0]);
             Genesis::new(graph, self.scenario.nodes).expect("the oracle has evaluated this graph's initial values")
         });
         let kinds = self.setup.kinds.clone();
         #[cfg(feature = "rehearsal")]
-        let kinds = if machine.is_upgraded { super::upgrades::of_next_release(kinds) } else { kinds };
+        let kinds = super::upgrades::installed(kinds, self.scenario, machine.is_upgraded);
         Node::new(config, kinds, stored, genesis, machine.clock.read(self.stage.now))
     }
 

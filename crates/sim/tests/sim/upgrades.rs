@@ -9,6 +9,11 @@ fn run(scenario: Scenario, seed: u64) -> Report {
     report
 }
 
+/// From the release before, and to a made-up next one.
+fn both_upgrades(scenario: Scenario) -> [Scenario; 2] {
+    [true, false].map(|begins_at_oldest_version| Scenario { begins_at_oldest_version, ..scenario.clone() })
+}
+
 /// Each node is stopped in turn, and comes back with that release.
 fn roll(release: &str, nodes: usize, from_s: f64, each_s: f64) -> String {
     let stop = |node| {
@@ -30,7 +35,8 @@ fn raise_under(faults: &str) -> impl Iterator<Item = Report> {
         fault = [{} {{ at = 3, do = 'finish-upgrade', every = 2.5 }}, {faults}]",
         roll("next", 5, 2.0, 0.6)
     );
-    (0..3).map(move |seed| run(Scenario::from_toml(&scenario).unwrap(), seed))
+    let scenario = Scenario::from_toml(&scenario).unwrap();
+    (0..3).flat_map(move |seed| both_upgrades(scenario.clone()).map(|it| run(it, seed)))
 }
 
 #[test]
@@ -58,7 +64,7 @@ fn nodes_that_go_back_just_as_the_version_is_raised_are_refused() {
             {{ at = 8, do = 'join' }}"
         );
         let refused: u64 = raise_under(&back).map(|it| it.counters.get("old_program_refused")).sum();
-        assert!(refused > 3, "{event}: {refused}");
+        assert!(refused > 6, "{event}: {refused}");
     }
 }
 
@@ -80,7 +86,9 @@ fn drawn_faults_strike_while_nodes_go_forwards_and_back_and_are_raised() {
     let (first, end) = seeds.split_once("..").unwrap();
     let (seeds, mut finished) = (first.parse().unwrap()..end.parse().unwrap(), 0);
     for seed in seeds.clone() {
-        finished += u64::from(run(with_rolls(seed), seed).counters.get("upgrade_finished") > 0);
+        for scenario in both_upgrades(with_rolls(seed)) {
+            finished += u64::from(run(scenario, seed).counters.get("upgrade_finished") > 0);
+        }
     }
-    assert!(4 * finished >= seeds.end - seeds.start, "only {finished} were raised");
+    assert!(2 * finished >= seeds.end - seeds.start, "only {finished} were raised");
 }

@@ -164,7 +164,7 @@ impl Changes {
 impl Leader {
     /// Until it has, batches and edits wait, so that none meets the bugs of an earlier release.
     pub(in crate::control) fn has_newest_rules(&self) -> bool {
-        !self.program.graph().rule_set().is_past()
+        self.program.graph().rule_set().is_spoken()
     }
 
     /// A node asks again and again until it has the outcome. Those whose changes must wait take turns.
@@ -208,6 +208,9 @@ impl Leader {
     }
 
     fn raise_rules(&mut self, cx: &mut Context, recollections: Recollections) {
+        if !self.program.graph().rule_set().is_past() {
+            return self.prepare(cx, Goal::NewestVersion(recollections));
+        }
         let stopped_ms = self.clock.inherited_ms;
         let edited_ms = self.checkpoints.latest.last_change_ms(stopped_ms);
         self.prepare(cx, Goal::NewestRules { stopped_ms, edited_ms, recollections });
@@ -420,10 +423,7 @@ impl Leader {
         match (carried, &mut self.changes.stage) {
             (Ok(carried), _) if !carried.recollections.is_empty() => {
                 self.peers.excuse_hold(cx, self.changes.since_us);
-                match self.has_newest_rules() {
-                    true => self.prepare(cx, Goal::NewestVersion(carried.recollections)),
-                    false => self.raise_rules(cx, carried.recollections),
-                }
+                self.raise_rules(cx, carried.recollections);
             }
             (Ok(carried), Stage::Holding(_, hold)) => {
                 if !hold.on_carried(carried, &mut self.checkpoints.allowance) {
@@ -669,10 +669,8 @@ impl Leader {
     /// Nodes halt the slow reactors that an offer drops, but only for as long as they hear that it stands.
     fn tell_what_is_offered(&mut self, cx: &mut Context, epoch: Option<u64>) {
         self.changes.confirmed_us = cx.mono_us();
-        if cx.bus.version() >= Version::FIVE {
-            let message = Message::FromLeader(self.term, LeaderMessage::StillOffered(epoch));
-            cx.bus.multicast(self.peers.up().map(|(node, _)| node), &message);
-        }
+        let message = Message::FromLeader(self.term, LeaderMessage::StillOffered(epoch));
+        cx.bus.multicast(self.peers.up().map(|(node, _)| node), &message);
     }
 
     fn refuse_change(&mut self, cx: &mut Context, refusal: Refusal) {

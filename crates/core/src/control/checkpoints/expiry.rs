@@ -4,9 +4,8 @@
 //! leader finds every decision that was saved.
 
 use super::Checkpoints;
-use crate::context::Context;
 use crate::protocol::block::{Block, LogCommand};
-use crate::types::{Version, Wave};
+use crate::types::Wave;
 use std::collections::VecDeque;
 
 #[derive(Default)]
@@ -33,15 +32,14 @@ impl Expiry {
 
 impl Checkpoints {
     /// What this wave is to log, after its commits.
-    pub fn decide_expiry(&mut self, cx: &Context, wave: Wave) -> Option<LogCommand> {
+    pub fn decide_expiry(&mut self, wave: Wave) -> Option<LogCommand> {
         let wanted = Some(std::mem::take(&mut self.expiry.wanted)).filter(|&wanted| wanted > self.history())?;
         let oldest = self.locate(wanted.min(self.pinned))?.wave;
         if oldest <= self.history().max(self.expiry.decided()) {
             return None;
         }
         self.expiry.logged.push_back((wave, oldest));
-        // Version 4 only waits for the wave.
-        (cx.bus.version() >= Version::FIVE).then_some(LogCommand::Expire(oldest))
+        Some(LogCommand::Expire(oldest))
     }
 
     /// Acts on the decisions up to this wave.
@@ -75,6 +73,7 @@ impl Checkpoints {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::context::Context;
     use crate::protocol::block::samples::block;
     use crate::protocol::checkpoint::Checkpoint;
 
@@ -87,11 +86,10 @@ mod tests {
     #[test]
     fn history_goes_only_once_the_decision_is_saved_and_the_next_leader_finds_that() {
         let mut cx = Context::for_tests();
-        cx.bus.set_version(Version::FIVE);
         let mut first = leader(&cx, &[]);
         first.expire(99, 0, 0, 0);
         first.hold(25);
-        let log_commands = Vec::from_iter(first.decide_expiry(&cx, 40));
+        let log_commands = Vec::from_iter(first.decide_expiry(40));
         for mut checkpoints in [first, leader(&cx, &[Block { log_commands, ..block(40, 1, 1) }])] {
             for (saved, history) in [(39, 10), (40, 20)] {
                 checkpoints.on_saved(&mut cx, saved);

@@ -22,10 +22,10 @@ use crate::protocol::message::{Failure, Report, RunnerReport, Stuck};
 use crate::protocol::quarantine::{Quarantine, is_quarantined};
 use crate::types::rules::{self, AGREEING};
 use crate::types::timeout::{BEHIND, LAG};
-use crate::types::{Micros, NodeId, Version, Wave, planted};
+use crate::types::{Micros, NodeId, Wave, planted};
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use wavefront_graph::{PriceBar, SignalId};
+use wavefront_graph::{PriceBar, RuleSet, SignalId};
 
 /// What is known of one cell's state at a checkpoint.
 #[derive(Clone, Default)]
@@ -437,7 +437,7 @@ impl Inspector {
         }
         let is_paired = candidates.are_paired
             && assignments.iter().any(|&node| overview.peers.runner(node, cell).is_some_and(|it| it.is_paired));
-        let is_five = Version::of(overview.program.graph()) >= Version::FIVE;
+        let is_five = overview.program.graph().rule_set() >= RuleSet::Five;
         rules::is_unseen(unknown, seconders, is_paired, is_five) || planted!(cx, EarlierRunnersForgotten)
     }
 }

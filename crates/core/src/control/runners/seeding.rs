@@ -17,8 +17,9 @@ use crate::protocol::quarantine::Quarantine;
 use crate::types::roster::Incarnation;
 use crate::types::rules::{AGREEING, keeps_jurors, releases_needed};
 use crate::types::timeout::LAG;
-use crate::types::{Micros, NodeId, Version, Wave};
+use crate::types::{Micros, NodeId, Wave};
 use std::collections::BTreeMap;
+use wavefront_graph::RuleSet;
 
 /// A standard kind may run out of time too, if its cell is expected to take more than this part of it.
 const COSTLY_PART: u64 = 10;
@@ -194,7 +195,7 @@ impl Seeding {
     /// A replay must not be the first to give the values of a wave that a quarantine may yet take for unseen.
     pub fn released(&self, overview: &Overview) -> Wave {
         let released = self.enrolment.as_ref().map_or(Wave::MAX, |_| overview.pace.released());
-        let is_five = Version::of(overview.program.graph()) >= Version::FIVE;
+        let is_five = overview.program.graph().rule_set() >= RuleSet::Five;
         let by_enough = |&cell: &CellId| {
             let runners =
                 || overview.assignments[cell as usize].iter().filter_map(|&it| overview.peers.runner(it, cell));
@@ -244,9 +245,7 @@ impl Seeding {
             let are_paired = wants_pairs && (have_paired || latest.is_none_or(|latest| latest.are_paired));
             let runners = Runners { cell, processes, are_paired };
             if is_first || latest != Some(&runners) {
-                // A node of version 4 counts no ballot whose number lies after its jury's `since`.
-                let last_of =
-                    |process| retired.get(&(cell, process)).copied().filter(|_| cx.bus.version() >= Version::FIVE);
+                let last_of = |process| retired.get(&(cell, process)).copied();
                 enrolment.push(wave, runners.clone(), last_of);
                 log_commands.push(LogCommand::Enrol(runners));
                 reseated.push(cell);

@@ -10,7 +10,7 @@ use crate::protocol::block::SetBack;
 use crate::protocol::message::ClockReading;
 use crate::types::roster::Roster;
 use crate::types::timeout::Timeout;
-use crate::types::{Micros, NodeId, Version, Wave};
+use crate::types::{Micros, NodeId, Wave};
 use std::collections::BTreeSet;
 use wavefront_graph::WaveTime;
 
@@ -91,8 +91,8 @@ impl Clock {
     }
 
     /// What the last wave's block is to tell later leaders.
-    pub fn set_back(&self, cx: &Context) -> Option<SetBack> {
-        self.median.expected_return().filter(|_| self.is_ahead() && cx.bus.version() >= Version::FIVE)
+    pub fn set_back(&self) -> Option<SetBack> {
+        self.median.expected_return().filter(|_| self.is_ahead())
     }
 
     pub fn read(&self, cx: &Context) -> ClockReading {

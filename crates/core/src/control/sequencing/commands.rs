@@ -40,7 +40,7 @@ impl Leader {
                 self.placement.check_drain(cx, (&self.membership.roster, &self.peers), (&node, id))?;
                 let leaver = self.membership.drain(&self.peers, (&node, id), wave).map_err(Refusal::Invalid)?;
                 self.retention.sink_backlog.on_drain();
-                Ok(leaver.and_then(|leaver| self.backfill.on_drained(cx, &self.peers, leaver)))
+                Ok(leaver.and_then(|leaver| self.backfill.on_drained(&self.peers, leaver)))
             }
             Command::ConfirmLeft { node } if self.membership.is_draining(&node) => {
                 Err(format!("{node} has yet to leave"))

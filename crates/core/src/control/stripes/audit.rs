@@ -7,7 +7,7 @@ use crate::control::members::peers::Peers;
 use crate::protocol::message::{LeaderMessage, Message};
 use crate::protocol::stripe::{Audited, Listing};
 use crate::types::timeout::RETRY;
-use crate::types::{Micros, NodeId, Term, Version};
+use crate::types::{Micros, NodeId, Term};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -19,11 +19,6 @@ pub struct Audit {
     answers: BTreeMap<NodeId, Audited>,
 }
 
-/// Version 4 has no such messages.
-pub fn is_unknown(cx: &Context) -> bool {
-    cx.bus.version() < Version::FIVE
-}
-
 impl Audit {
     /// Begins again for a new leaver, and goes on asking, since refills change the answers.
     pub fn review(&mut self, cx: &mut Context, term: Term, peers: &Peers, leavers: BTreeSet<NodeId>) {
@@ -31,7 +26,7 @@ impl Audit {
             *self = Self { number: self.number + 1, ..Self::default() };
         }
         self.leavers = leavers;
-        if self.leavers.is_empty() || is_unknown(cx) || cx.mono_us() < self.ask_us {
+        if self.leavers.is_empty() || cx.mono_us() < self.ask_us {
             return;
         }
         self.ask_us = cx.mono_us() + cx.allow(RETRY);
@@ -52,9 +47,9 @@ impl Audit {
     }
 
     /// Whether the listing tells what the node has found.
-    pub fn backs_listing(&self, cx: &Context, node: NodeId, listing: &Listing) -> bool {
+    pub fn backs_listing(&self, node: NodeId, listing: &Listing) -> bool {
         let backs = |it: &Audited| it.incarnation == listing.incarnation && it.serial <= listing.serial;
-        is_unknown(cx) || self.answers.get(&node).is_some_and(backs)
+        self.answers.get(&node).is_some_and(backs)
     }
 
     /// That of the node's present run.

@@ -111,7 +111,7 @@ impl Census {
                 presence,
                 is_given_up: peer.is_some_and(|peer| peer.is_gone(cx)),
                 is_unable: presence == Presence::Gone || has_long_failed,
-                is_audited: is_audit_current && listing.as_ref().is_some_and(|it| self.audit.backs_listing(cx, id, it)),
+                is_audited: is_audit_current && listing.as_ref().is_some_and(|it| self.audit.backs_listing(id, it)),
                 listing,
             }
         };

@@ -15,7 +15,7 @@ use crate::store::stripe_coder::StripeCoder;
 use crate::types::roster::{Member, Roster};
 use crate::types::rules::{continues, holders_needed, stripe_k};
 use crate::types::timeout::{LASTING_US, PROMISE, RETRY};
-use crate::types::{Micros, NodeId, Version, Wave};
+use crate::types::{Micros, NodeId, Wave};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use wavefront_graph::SavedState;
@@ -49,10 +49,6 @@ impl FirstStripes {
 
     /// Gives the places that the state's sealed pages will have.
     pub fn plan(&mut self, cx: &Context, roster: &Roster, saved: &SavedState) -> Vec<Entry> {
-        // An earlier release tells only a leader what it holds.
-        if !roster.members.iter().all(|it| it.release.as_ref().is_some_and(|it| it.newest >= Version::FIVE)) {
-            return vec![];
-        }
         let (saved, stripe_bytes, mut entries) = (saved.clone().into(), cx.settings.stripe_bytes, vec![]);
         for planned in (PlanStripes { saved, stored: vec![], lost: vec![], stripe_bytes }).plan(usize::MAX) {
             let (id, k, len) = (Stripes::grant(&mut self.next_name), stripe_k(roster.members.len()), planned.len);

@@ -13,7 +13,7 @@ use crate::types::roster::{Member, Role, Roster};
 use crate::types::rules::stripe_k;
 use crate::types::timeout::MEMORY_US;
 use crate::types::{NodeId, StorageStatus, Wave};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// What a roll is made from.
@@ -49,11 +49,9 @@ impl Stripes {
     }
 
     /// In which cuts the member has the log up to the leaver's last change, if it has read all that since.
-    pub fn audited_log(&self, cx: &Context, peers: &Peers, member: NodeId, leaver: &Member) -> Option<&Cuts> {
-        static UNTOLD: Cuts = Cuts { any: BTreeMap::new(), coded: BTreeMap::new() };
+    pub fn audited_log(&self, peers: &Peers, member: NodeId, leaver: &Member) -> Option<&Cuts> {
         let answer = self.census.audit.answer(peers, member).filter(|_| self.census.audit.is_for(leaver.id));
-        let cuts = answer.filter(|it| it.whole_through + 1 >= leaver.since).map(|it| &it.cuts);
-        cuts.or(super::audit::is_unknown(cx).then_some(&UNTOLD))
+        answer.filter(|it| it.whole_through + 1 >= leaver.since).map(|it| &it.cuts)
     }
 
     pub fn on_audited(&mut self, from: NodeId, audited: Audited) {

@@ -22,9 +22,11 @@ impl Stored {
         if let Some((found, _)) = self.identity.as_ref().filter(|(found, _)| *found != config.cluster) {
             return Err(StartError::OtherCluster { found: found.clone(), expected: config.cluster.clone() });
         }
-        let version = Version(self.format).max(Version::FIRST);
+        let version = Version(self.format);
         if self.identity.is_some() {
-            cx.release.check(&config.profile.name, version).map_err(StartError::OtherVersion)?;
+            cx.release
+                .check(&config.profile.name, version.max(Version::OLDEST_SPOKEN))
+                .map_err(StartError::OtherVersion)?;
         }
         if let Some((_, roster)) = self.identity.as_ref().filter(|_| self.format == 1) {
             self.anchors.forget_replaced(roster.cluster, self.checkpoint);
@@ -54,7 +56,7 @@ impl Stored {
             self.identity.take_if(|(_, old)| tie.is_some_and(|tie| tie.has_outgrown(old.cluster, old.chain.era())));
         self.acquaintances = outgrown.map(|(_, old)| old);
         if self.identity.is_some() {
-            cx.bus.set_version(version);
+            cx.bus.set_version(if version < Version::OLDEST_SPOKEN { Version::UNRAISED } else { version });
         }
         self.anchors.invitation.take_if(|_| is_unreadable);
         self.damaged |= is_unreadable || self.identity.is_none();

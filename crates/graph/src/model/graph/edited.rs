@@ -68,17 +68,6 @@ impl Graph {
         Ok(edited)
     }
 
-    /// Refuses what would harm a running cluster for good. A replay may still try it.
-    #[doc(hidden)]
-    pub fn check_lasting(&self, edited: &Edited) -> Result<(), GraphError> {
-        if self.rule_set() == RuleSet::Four && self.has_inherited_prices() && !edited.plan.is_empty() {
-            return Err(GraphError::new(
-                "an edit would cut bills from their former prices: run `upgrade finish` first",
-            ));
-        }
-        Ok(())
-    }
-
     /// The edit that gave this graph, in a form from which every program makes the same, whatever its time zones.
     #[doc(hidden)]
     pub fn pack_edit(&self, edit: &Edit) -> Vec<u8> {

@@ -4,7 +4,7 @@ use super::raise_after_edits;
 use crate::rig::{Rig, graph, reactor, source};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
-use wavefront_graph::{Engine, Graph, Kinds, RuleSet, WaveTime};
+use wavefront_graph::{Engine, Kinds, RuleSet, WaveTime};
 
 const HOUR: u64 = 3_600_000;
 const NOW: u64 = 500_000 * HOUR;
@@ -55,16 +55,6 @@ fn a_price_is_not_retuned_from_before_a_move_that_the_graph_does_not_know() {
     ];
     for (first, edit, from_ms, bill) in accepted {
         assert_eq!(bill_after(&mut moved_from(first), edit, from_ms), Ok(json!(bill)));
-    }
-}
-
-#[test]
-fn version_4_takes_no_edit_that_would_cut_a_bill_from_its_former_price() {
-    for (first, is_taken) in [("spot", false), ("a", true)] {
-        let rig = moved_from(first);
-        let graph = Graph::decode(&rig.engine.graph().encode(), &Kinds::standard()).unwrap().under(RuleSet::Four);
-        let edit = serde_json::from_value(json!({"sources": [{"name": "other"}]})).unwrap();
-        assert_eq!(graph.check_lasting(&graph.edited(&edit).unwrap()).is_ok(), is_taken);
     }
 }
 
