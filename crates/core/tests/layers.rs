@@ -175,3 +175,37 @@ fn the_node_takes_the_outcome_of_every_task() {
     }
     assert!(tasks > 0);
 }
+
+/// Those of the `graph` crate, from the bottom up.
+const GRAPH_LAYERS: &[&str] = &["types", "storage", "model", "engine", "standard", "past", "top"];
+
+/// The files of that crate which still import upward, each with a layer that it names. The list may only shrink.
+const GRAPH_EXCEPTIONS: &str = include_str!("graph_layer_exceptions.txt");
+
+#[test]
+fn the_graph_crate_imports_upward_only_where_it_is_listed() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../graph/src");
+    let rank = |name: &str| GRAPH_LAYERS.iter().position(|layer| *layer == name);
+    let code_of = |path: &Path| {
+        let text = fs::read_to_string(path).unwrap();
+        let code = text.lines().take_while(|line| !line.ends_with("mod tests {"));
+        paths(&Vec::from_iter(code.filter(|line| !line.trim_start().starts_with("//"))).join("\n"))
+    };
+    // Most files name others by the crate's exports.
+    let exports = code_of(&root.join("lib.rs"));
+    let exports = BTreeMap::from_iter(exports.iter().filter_map(|path| Some((path.last()?, rank(&path[0])?))));
+    let mut found = BTreeSet::new();
+    for path in sources(&root) {
+        let file = path.strip_prefix(&root).unwrap().to_str().unwrap();
+        if file == "lib.rs" || file.contains("tests") {
+            continue;
+        }
+        let own = rank(file.split('/').next().unwrap()).unwrap_or_else(|| panic!("{file} is in no layer"));
+        let named = code_of(&path).into_iter().filter(|path| path[0] == "crate");
+        let named = named.filter_map(|path| rank(&path[1]).or_else(|| exports.get(&path[1]).copied()));
+        found.extend(named.filter(|&layer| layer > own).map(|layer| format!("{file} {}", GRAPH_LAYERS[layer])));
+    }
+    let listed = BTreeSet::from_iter(GRAPH_EXCEPTIONS.lines().map(str::to_owned));
+    assert!(found.is_subset(&listed), "move what these need down: {:#?}", &found - &listed);
+    assert!(listed.is_subset(&found), "take these off the list: {:#?}", &listed - &found);
+}
