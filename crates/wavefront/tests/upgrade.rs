@@ -131,7 +131,13 @@ impl Rehearsal {
         let status = self.run(&present, &format!("status --wait --http {}", self.cluster.nodes()[0].http)).unwrap();
         assert_says(&status, &format!("version   {from}, and 1 of 3 nodes can go to {to}"));
         self.finish(false, &format!("cannot go to version {to}: n1, n2 are on "));
-        (1..NODES).for_each(|index| self.replace(index, &next));
+        self.replace(1, &next);
+        // An empty node of the present release begins at a version that the next does not speak.
+        self.steps.push((Instant::now(), "a node of the present release is wiped".into()));
+        self.cluster.kill(2);
+        std::fs::remove_dir_all(self.cluster.dir.path().join("n2")).unwrap();
+        self.start(2, &present);
+        self.replace(2, &next);
 
         // All that the next release writes meanwhile, the present one can read.
         let edit = json!({"edit": {"reactors": [{"name": "added", "kind": "count", "inputs": ["in/b"]}]}});
@@ -189,9 +195,9 @@ impl Rehearsal {
         self.start(1, &self.next.clone());
         let refusal = &format!("late is too old for a cluster at version {}", self.versions[1]);
         assert_says(&output(&mut self.join(&self.present, "late")).unwrap_err(), refusal);
-        // A newcomer speaks its oldest version. The rehearsal's program lacks that, and so cannot read its name.
-        let logged = if self.is_made_up() { "speaks version 5, and this node runs" } else { refusal };
-        eventually("the log", || self.logs().contains(logged).then_some(()));
+        // A newcomer speaks its oldest version. The next release lacks that, and so knows it only by its address.
+        let logged = format!("speaks version {}, and this node runs", self.versions[0] - 1);
+        eventually("the log", || self.logs().contains(&logged).then_some(()));
     }
 
     fn restore(&self, program: &Path, backup: &str) -> Cluster {
@@ -202,6 +208,7 @@ impl Rehearsal {
     fn check_history(&self) {
         let (node, present, next) = (self.cluster.node(2), &self.present, &self.next);
         assert_eq!(node.get("/v1/status")["quarantined"], json!([]));
+        assert!(!self.logs().contains("states_differ"), "twins saved different states");
         for read in &self.past {
             assert_eq!(node.get(&format!("/v1/read?signals=*&wave={}", read["wave"]))["values"], read["values"]);
         }
