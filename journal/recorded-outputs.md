@@ -29,6 +29,17 @@ A fingerprint names no reactor, and a hash for each reactor would about double t
 A reactor is quarantined too if a ballot names it, or if the cell has no other. Stopping all would end thousands of sound bills for one that has changed.
 But [a copy that still gives the logged outputs](bugs/two-differing-copies-withheld-sound-siblings.md) names the reactor, and vouches for the others.
 
+## When a quarantine voids the fingerprints
+A withheld wave runs again with one reactor as an error, so the cell's hash can no longer be compared. Its other reactors were spared all the same, and a second faulty one could change a value that a sink had seen.
+
+| | |
+|---|---|
+| Withhold those waves from all users' reactors of the voided cells | One line. But it takes back the fix above: twelve sound reactors beside one faulty would lose their waves again |
+| A hash for each reactor | About doubles the log, as before |
+| **Spare a cell only if a copy that gave all logged outputs votes again, and hold it to its earlier vote** | A process already keeps its votes until the checkpoint. The quarantine now frees them only for the signals that it changes. Every pair has that copy, so no spared value can change |
+
+Only a unit test shows the held vote. The simulator's faulty reactors differ by process, and none differs between two runs in one process.
+
 ## Costs
 The simulator, five nodes, a chain of three reactors beside one of a user's kind, 100 batches a second. The figures are each of three seeds' median from write to sink, in ms.
 
@@ -51,5 +62,4 @@ The simulator, five nodes, a chain of three reactors beside one of a user's kind
 - If no copy bears the log out within a second, sound reactors lose the waves that a sibling in their cell no longer computes. A second hash that locates one differing reactor would fail as soon as that has a reader in the cell.
 - If copies differ from the log on a wave before a checkpoint that a new leader has whole but does not know to be saved, there is no verdict, and the cell stalls (`scenarios/juries/all-err-behind-a-checkpoint.toml`).
 - On three nodes, one copy that matches the log is still not enough. It has no twin for the next wave, as the outvoted copy cannot reach its state.
-- A quarantine that withholds waves for a hang, or for a difference that a sound copy has outlived, voids the cell's fingerprints but spares its other reactors. A second faulty reactor could change then.
 - `history_gone` does not tell withheld waves from expired ones. The nodes' logs do.

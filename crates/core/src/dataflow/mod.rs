@@ -25,6 +25,7 @@ pub mod succession;
 mod tests_of_keys;
 pub mod transfers;
 mod twins;
+mod votes;
 
 use crate::context::Context;
 use crate::context::job::{Discard, JobId};
@@ -56,7 +57,7 @@ use runner::CellRunner;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::replace;
 use std::sync::Arc;
-use twins::Votes;
+use votes::Votes;
 use wavefront_graph::{NewPage, SignalId};
 
 /// Pulls can outrun the view or the seed that lets this node answer them. The consumer repeats one that is dropped.
@@ -133,7 +134,7 @@ impl Cells {
         dropped.into_iter().for_each(|(_, runner)| discard(cx, runner));
         self.votes.retain(|&(epoch, _), _| generation(epoch) + 1 >= new.program.generation());
         for votes in self.votes.values_mut().filter(|_| !is_same_course) {
-            votes.retain(|&wave, _| old.is_some_and(|old| old.view.lineage.agrees(&new.view.lineage, wave)));
+            votes.retain(|wave| old.is_some_and(|old| old.view.lineage.agrees(&new.view.lineage, wave)));
         }
         let rewinds = new.view.quarantines.iter().filter(|quarantine| quarantine.rewinds());
         for quarantine in rewinds.skip(old.map_or(0, |old| old.view.course().rewinds as usize)) {
@@ -183,10 +184,15 @@ impl Cells {
                 self.runners.extract_if(cell..=cell, |_, it| it.outlet.last() >= from).for_each(|it| discard(cx, it));
             }
         }
-        for (cell, from) in quarantine.rewound(&cluster_state.program) {
+        let (program, mut changed) = (&cluster_state.program, None);
+        for (cell, from) in quarantine.rewound(program) {
             self.runners.extract_if(cell..=cell, |_, it| it.taken >= from).for_each(|it| discard(cx, it));
             let votes = self.votes.entry((cluster_state.view.epoch, cell));
-            votes.and_modify(|votes| votes.retain(|&wave, _| wave < from));
+            // The log has lost its word on those waves, so the votes are all that holds the spared reactors to theirs.
+            votes.and_modify(|votes| match quarantine.spares_some_of(program, cell) {
+                true => votes.release(from, changed.get_or_insert_with(|| Arc::new(quarantine.changed(program)))),
+                false => votes.retain(|wave| wave < from),
+            });
             // Those waves never left the cell.
             if let Some(computed) =
                 self.computed.get_mut(&(cluster_state.view.epoch, cell)).filter(|_| !quarantine.is_withheld())
@@ -425,7 +431,7 @@ impl Cells {
         self.extracts.tick(cx);
         self.former.take_if(|former| former.has_expired(cx)).into_iter().for_each(|former| discard(cx, former));
         self.votes.retain(|_, votes| {
-            *votes = votes.split_off(&(cluster_state.marks.checkpoint + 1));
+            votes.forget_through(cluster_state.marks.checkpoint);
             !votes.is_empty()
         });
         self.parked.retain(|(since_us, ..)| cx.since(*since_us) < OVERDUE.base_us);

@@ -1,9 +1,8 @@
 //! What a producer made in one wave, in one buffer with a part for each consumer.
 
-use crate::program::codec;
 use crate::protocol::stream::Slice;
 use bytes::Bytes;
-use wavefront_graph::{SignalId, Value, WaveTime};
+use wavefront_graph::{SignalId, WaveTime};
 
 pub struct Record {
     pub time: WaveTime,
@@ -45,14 +44,6 @@ impl Record {
     /// What twins compare: hashes of the reactors' dated changes, and their changes.
     pub fn outputs(&self) -> Bytes {
         self.bytes.slice(self.end(4)..self.end(2))
-    }
-
-    /// What a runner with these outputs votes for. No copy has a reactor's value twice, so none agrees with a dispute.
-    pub fn vote(&self, outputs: &Bytes) -> Bytes {
-        let Some(reactor) = self.disputed else { return outputs.clone() };
-        let mut vote = outputs.to_vec();
-        codec::put_change(&mut vote, reactor, &Value::Error("it starts otherwise".into()));
-        vote.into()
     }
 
     fn end(&self, from_last: usize) -> usize {

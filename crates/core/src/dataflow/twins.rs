@@ -9,6 +9,7 @@ use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
 use super::record::Record;
 use super::saves::Save;
+use super::votes::{Votes, first_difference};
 use crate::context::Context;
 use crate::program::codec;
 use crate::program::plan::CellId;
@@ -24,10 +25,6 @@ use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 use wavefront_graph::{SignalId, Value};
 use xxhash_rust::xxh3::xxh3_64;
-
-/// The outputs that this process has voted for since the checkpoint, by wave. A runner that starts again votes for the
-/// same, or it could be in two pairs that each agree.
-pub type Votes = BTreeMap<Wave, Bytes>;
 
 pub struct Twins {
     cell: CellId,
@@ -153,8 +150,8 @@ impl Twins {
         if self.is_compared {
             let Computed { record, .. } = &computed;
             outputs = if self.has_keys { with_keys_hashed(&record.outputs()) } else { record.outputs() };
-            let vote = votes.entry(self.computed() + 1).or_insert_with(|| record.vote(&outputs));
-            ballot = Ballot { process: cx.incarnation, jury: self.jury_number, outputs: vote }.write();
+            let vote = votes.cast(self.computed() + 1, &outputs, record.disputed);
+            ballot = Ballot { process: cx.incarnation, jury: self.jury_number, outputs: &vote }.write();
             let ends = [ballot.len() as u32].into();
             self.outlet.push(Record {
                 time: record.time,
@@ -287,42 +284,4 @@ fn with_keys_hashed(outputs: &[u8]) -> Bytes {
         codec::put_change(&mut bytes, reactor, &value);
     }
     bytes.into()
-}
-
-/// Both copies had the same inputs and ran their reactors in rising order, so the lowest that differs is a cause.
-fn first_difference(own: &[u8], theirs: &[u8]) -> Option<SignalId> {
-    if own == theirs {
-        return None;
-    }
-    let by_reactor = |outputs| {
-        let mut changes: Vec<_> = codec::changes(outputs).collect();
-        changes.sort_by_key(|(reactor, _)| *reactor);
-        changes.into_iter()
-    };
-    let (mut own, mut theirs) = (by_reactor(own), by_reactor(theirs));
-    let mut pairs = std::iter::from_fn(|| Some((own.next(), theirs.next())).filter(|pair| *pair != (None, None)));
-    let (one, other) = pairs.find(|(one, other)| one != other)?;
-    one.into_iter().chain(other).map(|(reactor, _)| reactor).min()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use wavefront_graph::Value;
-
-    fn changes(values: &[(u32, i64)]) -> Vec<u8> {
-        let mut bytes = vec![];
-        values.iter().for_each(|&(signal, int)| codec::put_change(&mut bytes, SignalId(signal), &Value::Int(int)));
-        bytes
-    }
-
-    #[test]
-    fn the_lowest_reactor_that_differs_is_named_even_if_it_changed_in_one_copy_only() {
-        let own = changes(&[(1, 5), (3, 6), (4, 7)]);
-        for (theirs, named) in [(&[(1, 5), (3, 9), (4, 9)][..], 3), (&[(1, 5), (2, 1), (3, 9)], 2), (&[(1, 5)], 3)] {
-            assert_eq!(first_difference(&own, &changes(theirs)), Some(SignalId(named)));
-            assert_eq!(first_difference(&changes(theirs), &own), Some(SignalId(named)));
-        }
-        assert_eq!(first_difference(&own, &own), None);
-    }
 }

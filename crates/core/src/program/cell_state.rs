@@ -30,7 +30,7 @@ enum Tail {
     Packed(saver::Layout),
     /// As `Flat`, in a transfer or a patch.
     Handing(Vec<usize>, Handed),
-    /// As `Flat`, in a patch of version 5.
+    /// As `Flat`, in a patch or a new cluster's cell.
     Starting(Vec<usize>, Vec<Start>),
 }
 
@@ -42,7 +42,7 @@ pub struct Opened {
     /// It goes on from this state.
     pub saver: StateSaver,
     pub handed: Handed,
-    /// Those of the fresh signals that the runners compare.
+    /// Of the new reactors that the runners compare.
     pub starts: Vec<Start>,
 }
 

@@ -1,5 +1,6 @@
 //! The state from which a new cluster starts.
 
+use super::starts::Start;
 use super::{Part, Program, cell_state, plan};
 use crate::types::{Moment, Wave};
 use bytes::Bytes;
@@ -45,9 +46,11 @@ impl Genesis {
                 saved(signal).inspect(|_| is_restored = true).or_else(import)
             })?;
             engine.note_time_of_states(saved_at_ms);
-            // What starts afresh does so again on each runner. That keeps the first block of a large graph small.
-            cells.push(cell_state::flat(&if is_restored { engine.save() } else { imports }, &[]));
             let reactors = owned.iter().filter(|&&id| !graph.is_source(id) && graph.part(id).is_none());
+            cells.push(match is_restored {
+                true => cell_state::flat(&engine.save(), &[]),
+                false => fresh_state(&mut engine, imports, reactors.clone().copied()),
+            });
             known.extend(reactors.map(|&reactor| {
                 let value = engine.value(reactor).expect("a cell has its own reactors' values").clone();
                 (reactor, SignalState::of_value(value))
@@ -57,6 +60,21 @@ impl Genesis {
         let program = program.pack().unpack(graph.kinds()).expect("it was packed with these kinds");
         Ok(Self { nodes, program, cells, past: None })
     }
+}
+
+/// Standard kinds start again on each runner, which keeps the first block of a large graph small.
+fn fresh_state(
+    engine: &mut Engine,
+    mut states: Vec<(SignalId, SignalState)>,
+    reactors: impl Iterator<Item = SignalId>,
+) -> SavedState {
+    let starts = Vec::from_iter(reactors.filter_map(|id| Start::of_founding(engine, id)));
+    if !starts.is_empty() {
+        let is_compared = |id: &SignalId| starts.binary_search_by_key(id, |it| it.reactor).is_ok();
+        states.extend(engine.save().into_iter().filter(|(id, _)| is_compared(id)));
+        states.sort_unstable_by_key(|&(id, _)| id);
+    }
+    cell_state::patch(&states, &[], starts)
 }
 
 /// No cluster makes more waves than this in a millisecond.

@@ -1,5 +1,5 @@
-//! Only the leader starts the plain reactors that an edit adds. So that a user's is compared from its first value on, each
-//! runner repeats its start in the first wave.
+//! One node starts the users' plain reactors of a new cluster, and those that an edit adds. So that each is compared from
+//! its first value on, every runner repeats its start in the first wave.
 
 use super::moves::is_plain;
 use crate::types::encode;
@@ -26,6 +26,15 @@ impl Start {
         let inputs = plain.filter_map(|id| Some((id, engine.value(id)?.clone()))).collect();
         // It runs as it will on the runners, so that nothing but the user's code can make a difference.
         Some(Self { reactor, outcome: outcome(graph, reactor, &inputs), inputs })
+    }
+
+    /// The same in a new cluster, whose sources have the values that the graph gives them.
+    pub(super) fn of_founding(engine: &Engine, reactor: SignalId) -> Option<Self> {
+        let graph = engine.graph();
+        (graph.rule_set() >= RuleSet::Six && is_plain(graph, reactor)).then_some(())?;
+        let mut start = Self::of(engine, reactor)?;
+        start.inputs.retain(|&id, _| !graph.is_source(id));
+        Some(start)
     }
 
     pub fn differs_here(&self, graph: &Arc<Graph>) -> bool {
@@ -89,5 +98,20 @@ mod tests {
             starts[0].differs_here(graph)
         };
         assert_eq!([(0, 0), (1, 0), (0, 1)].map(differs), [false, true, true]);
+    }
+
+    #[test]
+    fn so_it_does_in_a_new_cluster() {
+        let spec = json!({"sources": [{"name": "x", "initial": 4}], "reactors": [
+            {"name": "sum", "kind": "sum", "inputs": ["x"]}, {"name": "near", "kind": "quirky", "inputs": ["x"]},
+            {"name": "far", "kind": "quirky", "inputs": ["sum"]}]});
+        let graph = Graph::new(&serde_json::from_value(spec).unwrap(), &Kinds::standard().kind::<Quirky>("quirky"));
+        let Genesis { program, cells, .. } = Genesis::new(graph.unwrap(), 3).unwrap();
+        let starts = Vec::from_iter(cells.iter().flat_map(|it| cell_state::open(it).unwrap().starts));
+        let differing = |quirk| {
+            QUIRK.set(quirk);
+            starts.iter().filter(|it| it.differs_here(program.graph())).count()
+        };
+        assert_eq!([(0, 0), (1, 0), (0, 1)].map(differing), [0, 2, 2]);
     }
 }

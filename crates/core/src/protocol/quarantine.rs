@@ -122,6 +122,23 @@ impl Quarantine {
             && ids.iter().all(|id| struck.binary_search(id).is_err() && (rerun.is_empty() || !is_rerun(*id)))
     }
 
+    /// Whether clients still get withheld waves of those users' reactors in the cell that it does not change.
+    pub fn spares_some_of(&self, program: &Program, cell: CellId) -> bool {
+        self.is_withheld() && !downstream_of(program, self.reruns().iter().map(|&(cell, _)| cell)).contains(&cell)
+    }
+
+    /// The signals that it strikes, and all that depend on them.
+    pub fn changed(&self, program: &Program) -> BTreeSet<SignalId> {
+        let (graph, mut changed) = (program.graph(), BTreeSet::new());
+        let mut unvisited = Vec::from_iter(self.struck(program).into_iter().map(|id| graph.visible(id)));
+        while let Some(signal) = unvisited.pop() {
+            if changed.insert(signal) {
+                unvisited.extend(graph.readers(signal));
+            }
+        }
+        changed
+    }
+
     /// A change of the graph has since removed or replaced the reactor.
     pub fn is_lifted(&self) -> bool {
         self.marks.is_lifted

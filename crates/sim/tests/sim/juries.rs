@@ -88,6 +88,11 @@ fn one_copy_that_still_gives_what_was_seen_tells_which_reactors_differ() {
 }
 
 #[test]
+fn a_drain_takes_no_last_twin_before_its_member_leaves() {
+    assert_eq!(simulation("differs-as-all-others-are-replaced").check(0..16).reached["quarantined"].seeds, 16);
+}
+
+#[test]
 fn a_hang_beside_two_lost_runners_costs_no_wave_and_no_longer_try() {
     for name in ["hang-beside-two-deaths", "hang-beside-two-pauses"] {
         let reached = simulation(name).check(0..3).reached;

@@ -141,7 +141,7 @@ fn is_overruled(overview: &Overview, seeding: &Seeding, cell: CellId, stuck: &St
     stuck.differs() && Some(stuck.wave) <= seeding.register.last_logged(cell) && others.count() >= AGREEING
 }
 
-/// Whether a copy that has given all logged outputs votes on this wave. No other reactor can then change unnoticed.
+/// Whether a copy that has given all logged outputs votes on this wave. It votes for no others in spared reactors.
 fn is_borne_out(overview: &Overview, seeding: &Seeding, cell: CellId, wave: Wave) -> bool {
     let jury = seeding.jury(overview, cell).unwrap_or_default();
     let voters = jury.voters(wave).filter_map(|(node, _)| overview.peers.runner(node, cell));
@@ -170,12 +170,17 @@ fn sentence(
             is_withheld,
         ),
     };
-    // Without a copy that has all logged outputs, nothing tells which other reactors no longer give theirs.
-    let is_lost = !is_borne_out(overview, seeding, cell, stuck.wave);
-    quarantine.rerunning(Vec::from_iter(
-        (stuck.failure == Failure::Deviated || (is_withheld && stuck.differs() && is_lost))
-            .then_some((cell, stuck.wave)),
-    ))
+    if stuck.failure == Failure::Deviated {
+        return quarantine.rerunning(vec![(cell, stuck.wave)]);
+    }
+    // It voids the fingerprints of these cells. Only a copy that has all logged outputs then holds their other
+    // reactors to what clients saw.
+    let voided = quarantine.rewound(overview.program).into_iter().filter(|_| is_withheld);
+    let is_lost = |&(cell, from): &(CellId, Wave)| {
+        seeding.register.last_logged(cell) >= Some(from) && !is_borne_out(overview, seeding, cell, from)
+    };
+    let lost = voided.filter(is_lost).collect();
+    quarantine.rerunning(lost)
 }
 
 /// The last wave that two jurors have released, if they can go on without the runners that have given up.

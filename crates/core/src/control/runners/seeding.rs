@@ -14,7 +14,7 @@ use crate::protocol::fingerprints::Fingerprints;
 use crate::protocol::jury::Jury;
 use crate::protocol::message::{Failure, LeaderMessage, Message, RunnerReport, Saving, Seed, Stuck};
 use crate::protocol::quarantine::Quarantine;
-use crate::types::roster::Incarnation;
+use crate::types::roster::{Incarnation, Role};
 use crate::types::rules::{AGREEING, keeps_jurors, releases_needed};
 use crate::types::timeout::LAG;
 use crate::types::{Micros, NodeId, Wave};
@@ -133,9 +133,11 @@ impl Seeding {
         self.enrolment.is_some() && Self::has_room_for_pairs(cx, overview) && !self.is_lone
     }
 
-    /// It goes by the cluster alone, since an edit may bring the first compared cell.
+    /// It goes by the cluster alone, since an edit may bring the first compared cell. A draining member counts until
+    /// it begins to leave, as others may join meanwhile.
     fn has_room_for_pairs(cx: &Context, overview: &Overview) -> bool {
-        cx.settings.runners > 1 && overview.membership.cluster_size() > 1 && !overview.membership.rests_on_one()
+        let mut present = overview.membership.roster.members.iter().filter(|it| it.role != Role::Leaving);
+        cx.settings.runners > 1 && present.nth(1).is_some() && !overview.membership.rests_on_one()
     }
 
     /// A runner that was alone goes on so until its twin is level, since that may take long to start.
