@@ -10,7 +10,7 @@ pub(crate) use migration::{Migration, widening};
 
 use crate::model::author::ports::Port;
 use crate::model::runner::{self, Recipe, StateMigration, Tuned};
-use crate::storage::state::Codec;
+use crate::storage::state::{Codec, Coding, Standard};
 use crate::types::guard::{self, Activity, watched};
 use crate::types::zones::{Rules, Zones};
 use crate::{Custom, Data, Error, Ports, Reactor, Result, RuleSet, Traits, Value, ValueType};
@@ -70,22 +70,24 @@ impl Kinds {
     /// The kinds in [`standard`](crate::standard), and the types `int`, `float` and `bool`.
     pub fn standard() -> Self {
         let types = Self(Arc::default(), RuleSet::NEWEST).value_type::<i64>().value_type::<f64>().value_type::<bool>();
-        let past = crate::past::standard::register(types.clone()).0.kinds.clone();
-        let mut kinds = crate::standard::register(types);
+        let past = crate::past::standard::register(StandardKinds(types.clone())).0.0.kinds.clone();
+        let StandardKinds(mut kinds) = crate::standard::register(StandardKinds(types));
         let built_in = kinds.names().map(kind_entry).chain(kinds.type_names().map(type_entry)).collect();
         let registry = kinds.edit();
         (registry.built_in, registry.past) = (built_in, past);
-        let forms = registry.kinds.values_mut().chain(registry.past.values_mut()).flatten();
-        forms.for_each(|kind| Arc::make_mut(kind).codec = Codec::STANDARD);
         kinds
     }
 
     /// Adds a kind, and the value types of its inputs and output. It replaces any kind of that name.
     #[must_use]
-    pub fn kind<R: Reactor>(mut self, name: &str) -> Self {
+    pub fn kind<R: Reactor>(self, name: &str) -> Self {
+        self.without(name).overload::<R>(name)
+    }
+
+    fn without(mut self, name: &str) -> Self {
         self.edit().kinds.remove(name);
         self.edit().past.remove(name);
-        self.overload::<R>(name)
+        self
     }
 
     /// Has only this kind, whose reactors all get these params.
@@ -96,7 +98,7 @@ impl Kinds {
         registry.built_in.extend(is_standard.then(|| kind_entry(name)));
         let kind = Arc::make_mut(registry.kinds.values_mut().flatten().next().expect("it has been added"));
         kind.codec = if is_standard { Codec::STANDARD } else { kind.codec };
-        let recipe: Arc<dyn Recipe> = Arc::new(Tuned::<R>::new(params, kind.codec)?);
+        let recipe: Arc<dyn Recipe> = Arc::new(Tuned::<R, _>::new(params, kind.codec)?);
         kind.tune = Arc::new(move |_, _| Ok(recipe.clone()));
         Ok(kinds)
     }
@@ -123,13 +125,16 @@ impl Kinds {
 
     /// Adds a further form of a kind. A reactor gets the first form that suits its inputs' types and its params.
     #[must_use]
-    pub fn overload<R: Reactor>(mut self, name: &str) -> Self {
-        let registry = self.edit();
-        registry.built_in.remove(&kind_entry(name));
-        let kind = Arc::new(Kind::new::<R>(name));
-        registry.past.get_mut(name).into_iter().for_each(|forms| forms.push(kind.clone()));
+    pub fn overload<R: Reactor>(self, name: &str) -> Self {
+        self.with_form(Kind::coded::<R, _>(name, Codec::of::<R>(), |codec| codec))
+    }
+
+    fn with_form(mut self, kind: Kind) -> Self {
+        let (registry, kind) = (self.edit(), Arc::new(kind));
+        registry.built_in.remove(&kind_entry(&kind.name));
+        registry.past.get_mut(&kind.name).into_iter().for_each(|forms| forms.push(kind.clone()));
         kind.types().for_each(|value_type| registry.add_type(value_type));
-        registry.kinds.entry(name.to_owned()).or_default().push(kind);
+        registry.kinds.entry(kind.name.clone()).or_default().push(kind);
         self
     }
 
@@ -215,6 +220,23 @@ impl Kinds {
     }
 }
 
+/// Takes the kinds that come with Wavefront, as [`Kinds`] takes an author's.
+pub(crate) struct StandardKinds(Kinds);
+
+impl StandardKinds {
+    pub fn kind<R: Reactor>(self, name: &str) -> Self {
+        Self(self.0.without(name)).overload::<R>(name)
+    }
+
+    pub fn overload<R: Reactor>(self, name: &str) -> Self {
+        Self(self.0.with_form(Kind::new::<R>(name)))
+    }
+
+    pub fn migration<Old: Reactor, New: Reactor>(self, convert: fn(Old) -> Result<New>) -> Self {
+        Self(self.0.migration(convert))
+    }
+}
+
 impl Registry {
     fn add_type(&mut self, value_type: ValueType) {
         let Entry::Vacant(entry) = self.types.entry(value_type.name()) else { return };
@@ -249,11 +271,18 @@ impl fmt::Debug for Kinds {
 }
 
 impl Kind {
+    /// A standard one.
     pub fn new<R: Reactor>(name: &str) -> Self {
+        Self::coded::<R, _>(name, Codec::STANDARD, |_| Standard)
+    }
+
+    fn coded<R: Reactor, C: Coding>(name: &str, codec: Codec, coding: fn(Codec) -> C) -> Self {
         guard::silence_guarded_panics();
         let mut ports = Vec::new();
         R::Inputs::describe(&mut ports);
-        let tune = |json: &_, codec| Ok(Arc::new(Tuned::<R>::new(parse_params(json)?, codec)?) as Arc<dyn Recipe>);
+        let tune = move |json: &_, codec| {
+            Ok(Arc::new(Tuned::<R, C>::new(parse_params(json)?, coding(codec))?) as Arc<dyn Recipe>)
+        };
         let (rust_type, version, output) = (TypeId::of::<R>(), R::VERSION, R::Output::TYPE);
         Self {
             name: name.to_owned(),
@@ -263,7 +292,7 @@ impl Kind {
             output,
             has_increments: R::HAS_INCREMENTS,
             traits: R::TRAITS,
-            codec: Codec::of::<R>(),
+            codec,
             tune: Arc::new(tune),
             named: R::named_inputs,
         }

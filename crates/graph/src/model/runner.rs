@@ -11,7 +11,7 @@ use crate::model::live::{Board, Wires};
 use crate::past::counted::Counted;
 use crate::past::history::converting_histories;
 use crate::storage::chunk::{scoped, staggered, unscoped};
-use crate::storage::state::{Codec, Form, NEW_KIND, Survey};
+use crate::storage::state::{Codec, Coding, Form, NEW_KIND, Survey};
 use crate::types::append::append;
 use crate::types::error::excerpt;
 use crate::types::guard::{Activity, guarded, watched};
@@ -37,7 +37,7 @@ pub(crate) trait Recipe: Send + Sync {
     fn starts_with_state(&self) -> bool;
     fn create(&self) -> Box<dyn Body>;
     fn restore(&self, stored: &Stored) -> Result<Box<dyn Body>>;
-    /// See [`Codec::is_lost`].
+    /// See [`Coding::is_lost`].
     fn is_lost(&self, stored: &Stored) -> bool;
 }
 
@@ -91,45 +91,45 @@ impl Call<'_> {
     }
 }
 
-pub(crate) struct Tuned<R: Reactor> {
-    params: Arc<Params<R>>,
-    codec: Codec,
+pub(crate) struct Tuned<R: Reactor, C: Coding> {
+    params: Arc<Params<R, C>>,
+    codec: C,
     starts_with_state: bool,
 }
 
 /// `None` once they are dropped.
-struct Params<R: Reactor>(Option<R::Params>, Codec);
+struct Params<R: Reactor, C: Coding>(Option<R::Params>, C);
 
-impl<R: Reactor> Params<R> {
+impl<R: Reactor, C: Coding> Params<R, C> {
     #[inline(always)]
     fn get(&self) -> &R::Params {
         self.0.as_ref().expect("they are not dropped yet")
     }
 }
 
-impl<R: Reactor> Drop for Params<R> {
+impl<R: Reactor, C: Coding> Drop for Params<R, C> {
     fn drop(&mut self) {
         self.1.dispose(self.0.take());
     }
 }
 
-struct Typed<R: Reactor> {
+struct Typed<R: Reactor, C: Coding> {
     state: R,
     /// If the output is keyed.
     keys: Option<Box<Keys>>,
-    params: Arc<Params<R>>,
-    codec: Codec,
+    params: Arc<Params<R, C>>,
+    codec: C,
 }
 
-impl<R: Reactor> Drop for Typed<R> {
+impl<R: Reactor, C: Coding> Drop for Typed<R, C> {
     fn drop(&mut self) {
         self.codec.discard(&mut self.state);
     }
 }
 
-impl<R: Reactor> Tuned<R> {
+impl<R: Reactor, C: Coding> Tuned<R, C> {
     /// Fails early on a state that could never be restored.
-    pub fn new(params: R::Params, codec: Codec) -> Result<Self> {
+    pub fn new(params: R::Params, codec: C) -> Result<Self> {
         let state = R::default();
         guarded(|| codec.save(&state, &mut Vec::new()))
             .map_err(|error| Error::new(format!("its state cannot be saved: {error}")))?;
@@ -144,7 +144,7 @@ impl<R: Reactor> Tuned<R> {
     }
 }
 
-impl<R: Reactor> Recipe for Tuned<R> {
+impl<R: Reactor, C: Coding> Recipe for Tuned<R, C> {
     fn check(&self, inputs: usize) -> Result<()> {
         self.codec.call(Activity::Setup, || R::check(self.params.get(), inputs))?;
         let cost = self.codec.call(Activity::Setup, || Ok(R::cost_ns(self.params.get(), inputs)));
@@ -204,7 +204,7 @@ impl<'a> Stored<'a> {
         Ok(Self { version, keys: Some(keys), form, bytes })
     }
 
-    fn load<R: Reactor>(&self, codec: Codec) -> Result<R> {
+    fn load<R: Reactor>(&self, codec: impl Coding) -> Result<R> {
         if self.version != R::VERSION {
             let refusal = || Error::new(format!("it is of version {}, not {}: {NEW_KIND}", self.version, R::VERSION));
             return R::upgrade(self.version, self.bytes).unwrap_or_else(|| Err(refusal()));
@@ -224,7 +224,7 @@ pub(crate) fn migration<Old: Reactor, New: Reactor>(convert: fn(Old) -> Result<N
     })
 }
 
-impl<R: Reactor> Body for Typed<R> {
+impl<R: Reactor, C: Coding> Body for Typed<R, C> {
     fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome {
         let outcome = self.codec.call(Activity::Run, || {
             let (passed, &Board { room, dated_room, rule_set, .. }) = (call.passed.take(), call.wires.board);

@@ -20,7 +20,7 @@ mod threshold;
 mod total;
 mod window;
 
-use crate::Kinds;
+use crate::model::kinds::StandardKinds;
 pub use crate::types::calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
 pub use crate::types::holidays::{Holiday, Times};
 pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
@@ -52,12 +52,12 @@ macro_rules! with_both_forms {
 }
 pub(crate) use with_both_forms;
 
-pub(crate) fn register(kinds: Kinds) -> Kinds {
+pub(crate) fn register(kinds: StandardKinds) -> StandardKinds {
     with_billing(with_meters(with_levels(with_keys(kinds))))
 }
 
 /// These come first, so that they get a form for each type that the others bring.
-fn with_keys(kinds: Kinds) -> Kinds {
+fn with_keys(kinds: StandardKinds) -> StandardKinds {
     let kinds = kinds
         .kind::<Lookup<bool>>("lookup")
         .overload::<Lookup<i64>>("lookup")
@@ -70,7 +70,7 @@ fn with_keys(kinds: Kinds) -> Kinds {
         .overload::<SumOfKeys<f64>>("group_sum")
 }
 
-fn with_levels(kinds: Kinds) -> Kinds {
+fn with_levels(kinds: StandardKinds) -> StandardKinds {
     with_both_forms!(
         kinds, "sum" => Sum, "min" => Min, "max" => Max, "linear" => Linear, "threshold" => Threshold,
         "sum_known" => SumKnown
@@ -82,7 +82,7 @@ fn with_levels(kinds: Kinds) -> Kinds {
     .overload::<Threshold<f64, LowerLimit<f64>>>("threshold")
 }
 
-fn with_meters(kinds: Kinds) -> Kinds {
+fn with_meters(kinds: StandardKinds) -> StandardKinds {
     with_both_forms!(
         kinds, "total" => Total, "count" => Count, "window" => Window, "peak" => Peak, "register" => Register,
         "fresh_sum" => FreshSum, "total_by_key" => TotalByKey
@@ -103,7 +103,7 @@ fn with_meters(kinds: Kinds) -> Kinds {
     .overload::<Register<f64, DialParams>>("register")
 }
 
-fn with_billing(kinds: Kinds) -> Kinds {
+fn with_billing(kinds: StandardKinds) -> StandardKinds {
     with_both_forms!(kinds, "bill" => Bill, "tariff" => Tariff, "close" => Close, "so_far" => SoFar, "invoice" => Invoices)
         .overload::<Bill<i64, FallbackPrice<i64>>>("bill")
         .overload::<Bill<f64, FallbackPrice<f64>>>("bill")

@@ -15,8 +15,9 @@ pub(crate) mod spans;
 pub(crate) mod stale;
 pub(crate) mod window;
 
+use crate::Result;
+use crate::model::kinds::StandardKinds;
 use crate::standard::{FallbackPrice, LenientEnergy, LenientRegister, SteppedWindow};
-use crate::{Kinds, Result};
 use accumulate::{Count, Total};
 use bill::Bill;
 use by_key::TotalByKey;
@@ -30,7 +31,7 @@ use serde::de::DeserializeOwned;
 use stale::{FreshKeys, FreshSum, StaleKeys};
 use window::Window;
 
-pub(crate) fn register(kinds: Kinds) -> Kinds {
+pub(crate) fn register(kinds: StandardKinds) -> StandardKinds {
     crate::standard::with_both_forms!(
         kinds, "sum" => Sum, "linear" => Linear, "total" => Total, "count" => Count, "window" => Window, "bill" => Bill,
         "peak" => Peak, "close" => Close, "so_far" => SoFar, "register" => Register, "fresh_sum" => FreshSum,

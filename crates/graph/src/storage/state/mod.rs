@@ -50,7 +50,48 @@ pub(crate) enum Form {
     Handed(Vec<u8>),
 }
 
-/// Saves and loads one Rust type.
+impl Form {
+    fn check_plain(&self) -> Result<()> {
+        match self {
+            Self::Plain => Ok(()),
+            Self::Quarantined(cause) => Err(Error::new(cause)),
+            Self::Postcard(_) | Self::Described(_) => {
+                Err(Error::new(format!("the kind's fields or their types have changed: {NEW_KIND}")))
+            }
+            Self::Keyed | Self::Barred(_) | Self::Counted | Self::Habits | Self::Handed(_) => {
+                Err(Error::new("its parts are out of order"))
+            }
+        }
+    }
+}
+
+/// How a kind's code is called, and its state saved and loaded.
+pub(crate) trait Coding: Copy + Send + Sync + 'static {
+    /// Calls the type's code. Only an author's is timed.
+    fn call<T>(self, activity: Activity, work: impl FnOnce() -> Result<T>) -> Result<T>;
+
+    /// Drops something that the type's code made.
+    fn dispose(self, made: impl Send + 'static);
+
+    /// Appends the form and the bytes. Of an author's state, it first sees that they read back.
+    fn save<T: Serialize + DeserializeOwned + Send + 'static>(self, state: &T, out: &mut Vec<u8>) -> Result<()>;
+
+    fn load<T: Serialize + DeserializeOwned>(self, form: &Form, bytes: &[u8]) -> Result<T>;
+
+    fn survey(self, state: &impl Serialize) -> Result<Survey>;
+
+    /// Whether these are bytes that format 1 wrote and that no code can read, since they lack the types.
+    fn is_lost<T: DeserializeOwned>(self, form: &Form, bytes: &[u8]) -> bool;
+
+    /// Dropping recurses too, and on any thread. So a state that nests too deeply is leaked.
+    fn discard<T: Serialize + Default>(self, state: &mut T);
+}
+
+/// [`Codec::STANDARD`] as a type. Reflection for each of the standard kinds' states would be a sixth of the program.
+#[derive(Clone, Copy)]
+pub(crate) struct Standard;
+
+/// What is known of one Rust type.
 #[derive(Clone, Copy)]
 pub(crate) struct Codec {
     /// `None` for a standard kind, whose state is known to read back, and changes only with its version.
@@ -84,22 +125,30 @@ impl Codec {
         self.shape.is_some()
     }
 
-    /// Calls the type's code. Only an author's is timed.
     #[inline(always)]
     pub fn call<T>(self, activity: Activity, work: impl FnOnce() -> Result<T>) -> Result<T> {
         watched_if(self.is_authors(), activity, work)
     }
 
-    /// Drops something that the type's code made.
-    pub fn dispose(self, made: impl Send + 'static) {
+    fn with_stack<T>(self, work: impl FnOnce() -> T) -> T {
+        if self.may_nest { guard::with_stack(work) } else { work() }
+    }
+}
+
+impl Coding for Codec {
+    #[inline(always)]
+    fn call<T>(self, activity: Activity, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        Codec::call(self, activity, work)
+    }
+
+    fn dispose(self, made: impl Send + 'static) {
         if self.is_authors() {
             dispose(made);
         }
     }
 
-    /// Appends the form and the bytes, having seen that they read back.
-    pub fn save<T: Serialize + DeserializeOwned + Send + 'static>(self, state: &T, out: &mut Vec<u8>) -> Result<()> {
-        let Some(shape) = self.shape else { return Ok(append(out, &(Form::Plain, state))?) };
+    fn save<T: Serialize + DeserializeOwned + Send + 'static>(self, state: &T, out: &mut Vec<u8>) -> Result<()> {
+        let Some(shape) = self.shape else { return Standard.save(state, out) };
         self.with_stack(|| {
             let (start, survey) = (out.len(), Survey::of(state)?);
             let mut attempt = |form| save_as(form, state, survey, out).inspect_err(|_| out.truncate(start));
@@ -112,32 +161,24 @@ impl Codec {
         })
     }
 
-    pub fn load<T: Serialize + DeserializeOwned>(self, form: &Form, bytes: &[u8]) -> Result<T> {
+    fn load<T: Serialize + DeserializeOwned>(self, form: &Form, bytes: &[u8]) -> Result<T> {
         self.with_stack(|| match form {
-            Form::Quarantined(cause) => Err(Error::new(cause)),
-            Form::Postcard(shape) | Form::Described(shape) if Some(*shape) != self.shape => {
-                Err(Error::new(format!("the kind's fields or their types have changed: {NEW_KIND}")))
-            }
-            Form::Keyed | Form::Barred(_) | Form::Counted | Form::Habits | Form::Handed(_) => {
-                Err(Error::new("its parts are out of order"))
-            }
-            Form::Plain | Form::Postcard(_) => load_postcard(bytes),
-            Form::Described(_) => load_described(bytes),
+            Form::Postcard(shape) if Some(*shape) == self.shape => load_postcard(bytes),
+            Form::Described(shape) if Some(*shape) == self.shape => load_described(bytes),
+            _ => Standard.load(form, bytes),
         })
     }
 
-    pub fn survey(self, state: &impl Serialize) -> Result<Survey> {
+    fn survey(self, state: &impl Serialize) -> Result<Survey> {
         self.call(Activity::State, || self.with_stack(|| Ok(Survey::of(state)?)))
     }
 
-    /// Whether these are bytes that format 1 wrote and that no code can read, since they lack the types.
-    pub fn is_lost<T: DeserializeOwned>(self, form: &Form, bytes: &[u8]) -> bool {
+    fn is_lost<T: DeserializeOwned>(self, form: &Form, bytes: &[u8]) -> bool {
         let needs_types = || matches!(postcard::from_bytes::<T>(bytes), Err(postcard::Error::WontImplement));
         self.is_open && matches!(form, Form::Plain) && self.with_stack(needs_types)
     }
 
-    /// Dropping recurses too, and on any thread. So a state that nests too deeply is leaked.
-    pub fn discard<T: Serialize + Default>(self, state: &mut T) {
+    fn discard<T: Serialize + Default>(self, state: &mut T) {
         if self.may_nest {
             let state = std::mem::ManuallyDrop::new(std::mem::take(state));
             let _ = self.with_stack(|| {
@@ -149,10 +190,33 @@ impl Codec {
             });
         }
     }
+}
 
-    fn with_stack<T>(self, work: impl FnOnce() -> T) -> T {
-        if self.may_nest { guard::with_stack(work) } else { work() }
+impl Coding for Standard {
+    #[inline(always)]
+    fn call<T>(self, _: Activity, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        guarded(work)
     }
+
+    fn dispose(self, _: impl Send + 'static) {}
+
+    fn save<T: Serialize>(self, state: &T, out: &mut Vec<u8>) -> Result<()> {
+        Ok(append(out, &(Form::Plain, state))?)
+    }
+
+    fn load<T: DeserializeOwned>(self, form: &Form, bytes: &[u8]) -> Result<T> {
+        form.check_plain().and_then(|()| load_postcard(bytes))
+    }
+
+    fn survey(self, _: &impl Serialize) -> Result<Survey> {
+        Err(Error::new("only an author's state is surveyed"))
+    }
+
+    fn is_lost<T>(self, _: &Form, _: &[u8]) -> bool {
+        false
+    }
+
+    fn discard<T>(self, _: &mut T) {}
 }
 
 /// Reading is not proof enough: an untagged enum, or one that skips a variant, may come back as another variant.
