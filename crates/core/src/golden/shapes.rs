@@ -58,6 +58,9 @@ fn unindented(lines: &mut Peekable<Lines>, depth: usize) -> Vec<String> {
 
 /// Names are not stored, and neither is the number of an enum's variants.
 fn assert_extends(released: &str, present: &str, path: &str) {
+    // A `bool` has the bytes of an enum with two variants.
+    let is_widened = released.ends_with(":bool") && !present.ends_with(":bool");
+    let released = if is_widened { "enum(False:unit,True:unit)" } else { released };
     let ((head, released), (new_head, present)) = (split(released), split(present));
     let (path, [form, new_form]) = (format!("{path} {head}"), [head, new_head].map(|it| it.rsplit(':').next()));
     assert_eq!(form, new_form, "{path}");
@@ -89,4 +92,6 @@ fn only_variants_may_be_appended() {
     assert!(!extends("struct(a:u8,b:enum(A:unit,B:u8),c:u8)"));
     assert!(!extends("struct(a:u8,b:enum(A:unit,C:text,B:u8))"));
     assert!(!extends("struct(a:u8,b:enum(A:unit))"));
+    let widens = |present: &str| std::panic::catch_unwind(|| assert_extends("a:bool", present, "")).is_ok();
+    assert!(widens("a:enum(No:unit,Yes:unit,Maybe:u8)") && !widens("a:enum(No:unit,Maybe:u8)") && !widens("a:u8"));
 }

@@ -22,11 +22,49 @@ pub struct WaveTime {
 
 /// The median of the nodes' clocks, as a wave logs it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredClocks", into = "StoredClocks")]
 pub struct Clocks {
     /// Wave time less the median.
     pub behind_ms: i64,
     /// The median is earlier than in the wave before.
     pub fell: bool,
+    /// How far the right time may be ahead of the median, as while the leader doubts a jump. From version 6 on.
+    pub doubt_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredClocks {
+    behind_ms: i64,
+    course: Course,
+}
+
+/// The first two have the bytes of the `bool` that version 5 has here.
+#[derive(Serialize, Deserialize)]
+enum Course {
+    Steady,
+    Fell,
+    InDoubt { fell: bool, doubt_ms: u64 },
+}
+
+impl From<Clocks> for StoredClocks {
+    fn from(Clocks { behind_ms, fell, doubt_ms }: Clocks) -> Self {
+        let course = match (fell, doubt_ms) {
+            (false, 0) => Course::Steady,
+            (true, 0) => Course::Fell,
+            _ => Course::InDoubt { fell, doubt_ms },
+        };
+        Self { behind_ms, course }
+    }
+}
+
+impl From<StoredClocks> for Clocks {
+    fn from(StoredClocks { behind_ms, course }: StoredClocks) -> Self {
+        match course {
+            Course::Steady => Self { behind_ms, fell: false, doubt_ms: 0 },
+            Course::Fell => Self { behind_ms, fell: true, doubt_ms: 0 },
+            Course::InDoubt { fell, doubt_ms } => Self { behind_ms, fell, doubt_ms },
+        }
+    }
 }
 
 impl WaveTime {
@@ -35,12 +73,22 @@ impl WaveTime {
         self.time_ms.saturating_sub_signed(self.clocks.unwrap_or_default().behind_ms)
     }
 
+    /// See [`Clocks::doubt_ms`].
+    pub fn doubt_ms(self) -> u64 {
+        self.clocks.map_or(0, |clocks| clocks.doubt_ms)
+    }
+
+    #[must_use]
+    pub fn with_doubt(self, doubt_ms: u64) -> Self {
+        Self { clocks: self.clocks.map(|clocks| Clocks { doubt_ms, ..clocks }), ..self }
+    }
+
     /// The time of the next wave, in which the clocks show `clock_ms`.
     pub fn then(self, time_ms: u64, clock_ms: u64) -> Self {
         let behind_ms = time_ms.wrapping_sub(clock_ms) as i64;
         let gap_ms = time_ms.saturating_sub(self.time_ms);
         let outage_ms = if gap_ms > GAP_MS_MAX && self.time_ms > 0 { gap_ms } else { 0 };
-        Self { time_ms, clocks: Some(Clocks { behind_ms, fell: clock_ms < self.clock_ms() }), outage_ms }
+        Self { time_ms, clocks: Some(Clocks { behind_ms, fell: clock_ms < self.clock_ms(), doubt_ms: 0 }), outage_ms }
     }
 
     /// The wake-ups that are due: those by wave time, those by the clocks, and those that wait for an outage.

@@ -203,6 +203,15 @@ fn a_sum_can_leave_out_what_has_no_value() {
 }
 
 #[test]
+fn readings_of_a_time_that_may_be_right_wait_until_the_clocks_are_believed() {
+    let mut rig = Rig::new(&[json!({"name": "m"}), over("total", &["m"])]);
+    let (live, ahead) = (NOON + HOUR + MINUTE, NOON + HOUR + MINUTE + 1);
+    rig.reading("m", 0, 1, Some(live)).reading("m", 0, 2, Some(ahead)).wave(WaveTime::from(NOON).with_doubt(HOUR));
+    assert_eq!((rig.get("total"), set_aside(&rig, "m")), (0, vec![(ahead, Cause::TooFarAhead)]));
+    assert_eq!(rig.wave(ahead).get("total"), 1);
+}
+
+#[test]
 fn what_is_too_far_ahead_or_forgotten_is_set_aside_and_may_be_sent_again() {
     let mut rig = Rig::new(&[json!({"name": "m", "remember": 2}), over("total", &["m"])]);
     let ahead = NOON + MINUTE + 1;

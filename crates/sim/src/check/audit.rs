@@ -154,7 +154,8 @@ impl Auditor<'_> {
             at = told.map_or(at, |&(_, at)| at);
             let Some(time_ms) = told.map(|&(time_ms, _)| time_ms).or(logged.map(|it| it.time_ms)) else { break };
             let clock_ms = ledger.clocks.median_ms(wave, time_ms).or(logged.map(|it| it.clock_ms()));
-            let time = before.then(time_ms, clock_ms.unwrap_or(time_ms));
+            let time =
+                before.then(time_ms, clock_ms.unwrap_or(time_ms)).with_doubt(logged.map_or(0, WaveTime::doubt_ms));
             if time_ms < std::mem::replace(&mut before, time).time_ms {
                 return Err(violation(
                     Promise::InOrder,

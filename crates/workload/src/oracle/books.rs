@@ -174,12 +174,13 @@ impl Books {
         }
     }
 
-    pub fn write(&mut self, graph: &Graph, mut updates: Vec<Update>, now: Moment) {
+    pub fn write(&mut self, graph: &Graph, mut updates: Vec<Update>, now: Moment, doubt_ms: u64) {
         updates.sort_by_key(|update| update.source);
         let runs = Vec::from_iter(updates.chunk_by(|one, next| one.source == next.source));
         let sources = Vec::from_iter(runs.iter().map(|run| run[0].source));
         for_each_of(&mut self.facts.written, &sources, |place, written| {
-            let (merge, limits) = (graph.merge(sources[place]), limits_of(graph, sources[place]));
+            let (merge, (ahead_ms, remember)) = (graph.merge(sources[place]), limits_of(graph, sources[place]));
+            let limits = (ahead_ms + doubt_ms, remember);
             runs[place].iter().cloned().for_each(|update| match update {
                 Update { at_ms: None, key, value: Some(value), .. } => written.write_undated(key, value, now),
                 _ => written.write(update.into_fact().expect("a withdrawal has a date"), merge, limits, now),

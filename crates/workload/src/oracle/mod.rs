@@ -387,7 +387,7 @@ impl Oracle {
                 if let Some(witness) = self.witness.as_ref().filter(|_| graph.has_keys()) {
                     updates = self.keys.admit(graph, witness, wave, time, updates);
                 }
-                books.write(graph, updates, *now);
+                books.write(graph, updates, *now, time.doubt_ms());
                 books.settle_sources(graph)
             }
         };

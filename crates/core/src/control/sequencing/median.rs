@@ -45,6 +45,8 @@ pub struct Median {
     pub is_unseen: bool,
     /// Times ahead of it, rising, each with since when the clocks have been that far without a break.
     insisted: Vec<(i64, Micros)>,
+    /// The latest time that could be right when a majority was last heard.
+    latest_ms: Option<i64>,
 }
 
 impl Median {
@@ -68,11 +70,13 @@ impl Median {
             former: Vec::from_iter((former_ms > offset_ms).then_some(former)),
             is_unseen: clocks.set_back.is_unseen || offset_ms + STEP_MS < logged_ms,
             insisted: vec![],
+            latest_ms: walls.may_have_reached().or(walls.latest()),
         }
     }
 
     /// Gives where the poll puts it, which it may not have followed.
     pub fn follow(&mut self, cx: &mut Context, poll: &Poll, wave: Wave) -> Option<i64> {
+        self.latest_ms = poll.may_have_reached().or(self.latest_ms);
         let (Some(reached_ms), Some(mut target_ms)) = (poll.reached(), poll.pull(self.offset_ms)) else {
             self.insisted.clear();
             return None;
@@ -138,6 +142,11 @@ impl Median {
         self.insisted.last().map_or(0, |&(ms, _)| ms - self.offset_ms)
     }
 
+    /// How far the right time may be ahead of it: after a jump, or while unheard clocks could outvote a slow one.
+    pub fn doubt_ms(&self) -> u64 {
+        self.latest_ms.map(|ms| ms - self.offset_ms).filter(|&ms| ms > STEP_MS).map_or(0, i64::unsigned_abs)
+    }
+
     pub fn is_lower_bound(&self) -> bool {
         self.ceiling.is_some()
     }
@@ -187,6 +196,20 @@ mod tests {
     fn clocks_return_at_once_to_the_time_that_a_young_leader_took_over() {
         let (right, slow) = (&[0; 3], &[-HOUR_MS; 3]);
         assert_eq!(run(&[(right, 5), (slow, 900), (&[HOUR_MS; 3], 5), (right, 1)]), [0, -HOUR_MS, -HOUR_MS, 0]);
+    }
+
+    #[test]
+    fn it_is_in_doubt_while_most_clocks_may_be_ahead_of_it() {
+        let (mut median, mut cx) = (Median::default(), Context::for_tests());
+        let mut doubt_ms = |heard: &[i64]| {
+            median.follow(&mut cx, &Poll::new(heard.to_vec(), 3), 1);
+            median.doubt_ms() as i64
+        };
+        assert_eq!(doubt_ms(&[0, 0, HOUR_MS]), 0, "a minority changes nothing");
+        assert_eq!(doubt_ms(&[0, HOUR_MS]), HOUR_MS);
+        assert_eq!(doubt_ms(&[0, HOUR_MS, 2 * HOUR_MS]), HOUR_MS);
+        assert_eq!(doubt_ms(&[]), HOUR_MS, "silence ends no doubt");
+        assert_eq!(doubt_ms(&[0, 500]), 0);
     }
 
     #[test]

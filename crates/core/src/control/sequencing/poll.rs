@@ -67,9 +67,14 @@ impl Poll {
         Some(self.offsets_ms[self.offsets_ms.len().checked_sub(self.majority())?])
     }
 
+    /// The latest time that a majority of all members may have reached, whatever the unheard clocks show.
+    pub fn may_have_reached(&self) -> Option<i64> {
+        self.offsets_ms.get(self.majority() - 1).copied()
+    }
+
     /// Moves an offset only as far as a majority of all members is beyond it. With all heard, that gives their median.
     pub fn pull(&self, offset_ms: i64) -> Option<i64> {
-        Some(offset_ms.max(self.reached()?).min(self.offsets_ms[self.majority() - 1]))
+        Some(offset_ms.max(self.reached()?).min(self.may_have_reached()?))
     }
 
     /// Whether no clock that is yet to be heard could move it far.

@@ -81,6 +81,7 @@ impl Writing<'_> {
             rules: self.source.rules,
             wave: self.wave,
             clock_ms: self.time.clock_ms(),
+            doubt_ms: self.time.doubt_ms(),
             expired_ms: self.expired_ms,
             meters: self.meters,
             changes: &mut self.news.changes,

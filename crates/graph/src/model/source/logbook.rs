@@ -52,6 +52,8 @@ pub(crate) struct Intake<'a> {
     pub rules: Rules,
     pub wave: u64,
     pub clock_ms: u64,
+    /// The right time may be so much later. Facts of that time are live, so they wait and are not set aside.
+    pub doubt_ms: u64,
     /// Of a keyed price or mapping: amounts before this time have expired, whatever the clocks say now.
     pub expired_ms: u64,
     /// Of a keyed price or mapping: the same part of the sources whose amounts it concerns.
@@ -86,7 +88,8 @@ impl Logbook {
 
     pub fn take(&mut self, fact: Fact, is_event: bool, sender: Sender, intake: &mut Intake) {
         let (is_replaced, datum) = (fact.is_replaced, datum_of(fact));
-        let is_early = datum.time_ms.saturating_sub(intake.clock_ms) > DUE_LEAD_MS.max(intake.rules.ahead_ms);
+        let latest_ms = intake.clock_ms.saturating_add(intake.doubt_ms);
+        let is_early = datum.time_ms.saturating_sub(latest_ms) > DUE_LEAD_MS.max(intake.rules.ahead_ms);
         let is_late = self.unusual.as_ref().is_some_and(|it| datum.time_ms < it.forgotten_before_ms);
         let outcome = match () {
             () if is_early => Err(Cause::TooFarAhead),

@@ -140,6 +140,7 @@ impl Sources {
                 rules: *rules,
                 wave: self.wave,
                 clock_ms: self.time.clock_ms(),
+                doubt_ms: self.time.doubt_ms(),
                 expired_ms: 0,
                 meters: &[],
                 changes,

@@ -2,6 +2,7 @@
 
 use crate::oracle::rules::time::Moment;
 use std::collections::{BTreeMap, BTreeSet};
+use wavefront_graph::limits::DUE_LEAD_MS;
 use wavefront_graph::{Cause, Engine, Graph, RuleSet, SignalId, Update};
 
 const DAY_MS: u64 = 86_400_000;
@@ -10,7 +11,7 @@ const MAPPING_AHEAD_MS: u64 = 366 * DAY_MS;
 /// How far in advance a source takes readings, and how many it remembers. One that is kept for some days counts none.
 pub fn limits_of(graph: &Graph, source: SignalId) -> (u64, usize) {
     let ahead_ms = graph.options(source).ahead_ms.max(if graph.is_mapping(source) { MAPPING_AHEAD_MS } else { 0 });
-    (ahead_ms, graph.retain_ms(source).map_or(graph.remember(source) as usize, |_| usize::MAX))
+    (ahead_ms.max(DUE_LEAD_MS), graph.retain_ms(source).map_or(graph.remember(source) as usize, |_| usize::MAX))
 }
 
 #[derive(Default)]

@@ -288,7 +288,7 @@ impl Updates {
             skew_ms: 0,
         };
         let is_forgotten = || self.meters.get(&key).is_some_and(|meter| meter.is_forgotten(&new));
-        if at_ms > clock_ms + ahead_ms.max(DUE_LEAD_MS) || is_forgotten() {
+        if at_ms > clock_ms + ahead_ms || is_forgotten() {
             self.set_aside += 1;
             return;
         }
