@@ -34,7 +34,7 @@ pub(crate) struct Editions {
     /// Each with its id, from the first on.
     pub graphs: Vec<(Arc<Graph>, u64)>,
     /// The request for each but the first. It drops all state that it must.
-    pub applies: Vec<Apply>,
+    applies: Vec<Apply>,
     /// The edit and the `from_ms` of each of those.
     pub edits: Vec<(Edit, Option<u64>)>,
     /// A request to try before the first. Every cluster must refuse it for its date.
@@ -89,6 +89,14 @@ impl Editions {
         let has_keyed =
             graphs.iter().any(|(graph, _)| graph.has_keys() || graph.ids().any(|id| graph.value_type(id).is_keyed()));
         Ok(Self { graphs, applies, edits, misfit: None, later_names, has_keyed })
+    }
+
+    /// The request for this edition, with another date if one is given.
+    pub fn apply(&self, edition: usize, from_ms: Option<u64>) -> Apply {
+        let (drawn, (old, base)) = (&self.applies[edition - 1], &self.graphs[edition - 1]);
+        let (edit, _) = &self.edits[edition - 1];
+        let edited = from_ms.and_then(|_| old.edited_from(edit, from_ms).ok());
+        edited.map_or_else(|| drawn.clone(), |edited| Apply::new(*base, edit, &edited, drawn.drop_state.clone()))
     }
 
     /// Few of the drawn changes are such. For a later graph, the answer would depend on when the earlier changes came.

@@ -207,7 +207,8 @@ fn readings_of_a_time_that_may_be_right_wait_until_the_clocks_are_believed() {
     let mut rig = Rig::new(&[json!({"name": "m"}), over("total", &["m"])]);
     let (live, ahead) = (NOON + HOUR + MINUTE, NOON + HOUR + MINUTE + 1);
     rig.reading("m", 0, 1, Some(live)).reading("m", 0, 2, Some(ahead)).wave(WaveTime::from(NOON).with_doubt(HOUR));
-    assert_eq!((rig.get("total"), set_aside(&rig, "m")), (0, vec![(ahead, Cause::TooFarAhead)]));
+    assert_eq!(rig.get("total"), 0);
+    assert_eq!(set_aside(&rig, "m"), [(ahead, Cause::TooFarAhead)]);
     assert_eq!(rig.wave(ahead).get("total"), 1);
 }
 

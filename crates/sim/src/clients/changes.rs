@@ -47,13 +47,15 @@ pub(super) enum Step {
 }
 
 /// Whether it is a refusal that ends as the clocks go on, and can be true. A removed meter may have a reading ahead.
-fn is_too_early(cause: &str, scenario: &Scenario, health: &Health) -> bool {
+fn is_too_early(cause: &str, scenario: &Scenario) -> bool {
     let has_dates = scenario.traffic.dated + scenario.traffic.odd > 0.0;
-    let is_of_removal =
-        ["lies ahead of the clocks", "has been removed: make it from"].iter().any(|it| cause.contains(it));
-    // Version 4 puts no edit off, and version 5 none that would leave live readings to a removed signal.
-    let is_not_put_off = ["once they have caught up", "live readings need what it"].iter().any(|it| cause.contains(it));
-    (is_of_removal && has_dates) || (is_not_put_off && !health.clocks_trusted)
+    has_dates && ["lies ahead of the clocks", "has been removed: make it from"].iter().any(|it| cause.contains(it))
+}
+
+/// The date that a refusal gives an edit because the clocks have been set back, if that can be true.
+fn advised_ms(cause: &str, health: &Health) -> Option<u64> {
+    let advice = cause.split_once("set back, so date it ").filter(|_| !health.clocks_trusted)?.1;
+    Some(advice.split(' ').next()?.parse::<jiff::Timestamp>().ok()?.as_millisecond() as u64)
 }
 
 impl Clients<'_> {
@@ -94,7 +96,7 @@ impl Clients<'_> {
             self.operator.call = Some((id, env.stage.now));
             return;
         }
-        let mut apply = self.setup.editions.applies[next - 1].clone();
+        let mut apply = self.setup.editions.apply(next, env.ledger.advised_ms.get(&next).copied());
         let may_drop = self.operator.sent == next || self.random.random() || apply.drop_state.pop().is_none();
         self.operator.sent = if may_drop { next } else { next - 1 };
         // A change that was put off has the time of one call, which a dead machine would take up.
@@ -148,10 +150,14 @@ impl Clients<'_> {
             (Step::Apply { may_drop: false }, Reply::Refused(Refusal::Invalid(cause))) if cause.contains("drop") => {
                 env.stage.counters.add("change_would_drop_state");
             }
-            // It is tried again until the clocks have caught up.
             (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause)))
-                if is_too_early(cause, self.scenario, env.health) =>
+                if advised_ms(cause, env.health).is_some() =>
             {
+                env.stage.counters.add("change_dated_as_advised");
+                env.ledger.advised_ms.extend(advised_ms(cause, env.health).map(|ms| (operator.applied + 1, ms)));
+            }
+            // It is tried again until the clocks have caught up.
+            (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause))) if is_too_early(cause, self.scenario) => {
                 env.stage.counters.add("change_put_off");
                 operator.put_off = Some((env.stage.now, self.scenario.graph.changes.len() - operator.applied));
             }

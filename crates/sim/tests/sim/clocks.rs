@@ -164,3 +164,22 @@ fn nodes_that_restart_long_after_a_step_back_follow_the_repair() {
 fn a_leader_elected_long_after_a_step_back_follows_the_repair() {
     assert_repair_is_followed_at_once("at = 40, nodes = 'leader', for = 1");
 }
+
+#[test]
+fn live_readings_count_though_the_leader_doubts_that_the_clocks_were_set_right() {
+    let graph = r#"{"sources": [{"name": "m", "merge": "sum"}], "reactors": [{"name": "n", "kind": "count", "inputs": ["m"]}]}"#;
+    let scenario = r#"
+        nodes = 3
+        seconds = 80
+        traffic = { updates_per_s = 10, batch = 1, dated = 1.0 }
+        fault = [{ at = 0, do = "clock-jump", nodes = "all", by = -300, for = 2 }, { at = 9, do = "kill", nodes = "leader", for = 1 }]"#;
+    let counted = Arc::new(Mutex::new(0));
+    let recorder = counted.clone();
+    let simulation = Simulation::new(Kinds::standard())
+        .graph(GraphSpec::from_json(graph).unwrap())
+        .scenario(Scenario::from_toml(scenario).unwrap())
+        .invariant("it counts", move |wave| wave.get::<i64>("n").map(|n| *recorder.lock().unwrap() = n).is_some());
+    let report = simulation.run(0, Watch::default()).unwrap();
+    assert!(report.violations.is_empty() && report.counters.get("clocks_jumped") > 0, "{:?}", report.violations);
+    assert!(*counted.lock().unwrap() > 600, "600 of the 800 came in the minute of doubt: {counted:?}");
+}

@@ -3,7 +3,6 @@
 use super::doubts::{self, Doubt};
 use super::kinds::{Model, is_forgotten, is_unknown};
 use super::number::Number;
-use super::put_off::Change;
 use super::rules::Facts;
 use super::rules::definition::{Definition, Listing, Role};
 use super::rules::edits::EditDate;
@@ -33,8 +32,6 @@ impl Oracle {
             }
             heirs[was.index()] = Some(id);
         }
-        let change = Change { old: &old, new: &new, heirs: &heirs, facts: &books.facts, time };
-        let date_ms = change.date_ms(from_ms, &self.state.doubts)?;
         // Whether a cluster has forgotten what it may forget is its own matter.
         let (unused, mut may_lack) =
             (&new.settlement().expect("the witness has settled it").judgement.unused, Vec::new());
@@ -62,6 +59,8 @@ impl Oracle {
                 books.facts.is_unfed(id).or(has_only_keys.then_some(true)).filter(|_| new.rule_set() >= RuleSet::Five);
         }
         let before = books.facts.definitions[..old.len()].to_vec();
+        // While the clocks are set back, all dates up to wave time are the edit's moment.
+        let date_ms = from_ms.unwrap_or(0).min(time.time_ms).max(time.clock_ms());
         let date = EditDate { wave: Onset { date_ms, time_ms: time.time_ms }, from_ms };
         super::fresh::watched(&old, &books.facts)
             .iter()

@@ -14,7 +14,6 @@ mod kinds;
 mod latches;
 mod number;
 mod periods;
-mod put_off;
 mod recent;
 mod revised;
 mod rules;

@@ -1,7 +1,7 @@
 //! Invoices, holidays and latches, with keys and without. The cases begin in the week of Easter 2027, when the clocks change too.
 
 use crate::case::{Case, MINUTE_MS, Step};
-use crate::play::{Failure, Figures, play, require, require_fair_date, require_no_fault, write};
+use crate::play::{Failure, Figures, play, require, require_no_fault, write};
 use crate::{setting, sweep};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -310,10 +310,7 @@ pub fn play_with_keys(case: &Case) -> Result<Figures, Failure> {
         time = time.then(step.time_ms, step.time_ms - step.behind_ms);
         if let Some((edit, from_ms)) = &step.edit
             && let from_ms = advised_date(&twin, edit, *from_ms, wave, time)
-            && oracle
-                .edit(edit, from_ms, wave, time)
-                .map(|_| true)
-                .or_else(|it| require_fair_date(&it, wave).map(|()| false))?
+            && oracle.edit(edit, from_ms, wave, time).is_ok()
         {
             twin = edited_engine(&twin, edit, from_ms, wave, time).unwrap();
             figures.edits += 1;

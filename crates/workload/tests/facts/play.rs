@@ -70,11 +70,6 @@ pub fn require_no_fault(oracle: &Oracle, wave: u64) -> Result<(), Failure> {
     require(oracle.fault().is_none(), || (sort.into(), format!("in wave {wave}, {detail}")))
 }
 
-/// The oracle's objection to an edit's date is no refusal.
-pub fn require_fair_date(refusal: &str, wave: u64) -> Result<(), Failure> {
-    require(!refusal.starts_with("it is put off"), || ("date".into(), format!("in wave {wave}, {refusal}")))
-}
-
 /// The graph in engines that each own a run of its signals.
 struct Cut(Vec<(Vec<SignalId>, Engine)>);
 
@@ -206,17 +201,15 @@ impl Players {
         let edited = graph.edited_from(edit, *from_ms).unwrap();
         if let Err(refusal) = self.oracle.edit(edit, *from_ms, wave, time) {
             self.figures.refused += 1;
-            require_fair_date(&refusal, wave)?;
             let plan = &edited.plan;
             let drops_signals = !plan.removed.is_empty() || !plan.replaced.is_empty();
             // A price that goes by the waves has no values from before the edit that adds it.
             let lacks_waves = plan.added.iter().any(|name| refusal.contains(&format!("{name:?} goes by the waves")));
-            // A `window`, `peak` or `count` is rewired by the clocks, whatever the date.
+            // A `window`, `peak` or `count` is never rewired from before the clocks.
             let is_set_back = refusal.contains("have been set back");
-            let date_ms = from_ms.filter(|_| !is_set_back).unwrap_or(time.clock_ms());
-            let put_off_ms_max = if is_set_back { 26 * 3_600_000 } else { 0 };
-            let is_fair = date_ms + put_off_ms_max < time.time_ms
-                && (drops_signals || lacks_waves || date_ms < self.oracle.kept_from_ms());
+            let date_ms = from_ms.unwrap_or(time.clock_ms()).max(if is_set_back { time.clock_ms() } else { 0 });
+            let is_fair =
+                date_ms < time.time_ms && (drops_signals || lacks_waves || date_ms < self.oracle.kept_from_ms());
             let may_have_other_inputs =
                 self.figures.edits > 0 || drops_signals || plan.rewired.len() + plan.added.len() > 0;
             let splits_a_period = may_have_other_inputs && refusal.contains("a period keeps its inputs");

@@ -39,7 +39,7 @@ use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
-use wavefront_graph::{Recollections, Settlement, SignalId, WaveTime};
+use wavefront_graph::{Recollections, SignalId, WaveTime};
 
 /// Waves go on under the old program if a hold gets no further in this time, besides what its work is known to take.
 /// Later holds get twice as long, in which a writer can find out which members it reaches.
@@ -496,11 +496,7 @@ impl Leader {
         }
         let (program, wave) = (bridge.new.clone(), self.sequencer.last + 1);
         if program.graph().is_unsettled() {
-            let settlement = Settlement { wave, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement };
-            if settlement.date_ms() > settlement.clock_ms {
-                let later_s = (settlement.date_ms() - settlement.clock_ms).div_ceil(1000);
-                cx.warn("change_dated_ahead", format!("by {later_s} s, since the clocks have been set back"));
-            }
+            let settlement = program.graph().settlement_in(wave, time, judgement);
             checkpoint.program = checkpoint.program.settled(&settlement);
             program.graph().settle(settlement);
         }

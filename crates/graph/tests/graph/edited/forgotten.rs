@@ -35,25 +35,22 @@ fn a_total_that_never_changed_is_new_only_while_all_behind_it_is_kept() {
 
 /// The source has forgotten the first event, and has kept no undated update.
 #[test]
-fn an_edit_holds_from_the_end_of_what_it_lacks_if_the_clocks_have_gone_back_before_that() {
+fn an_edit_is_refused_if_the_clocks_have_gone_back_before_the_end_of_what_it_lacks() {
     let [all, daily] = [plain("all", "total", &["events"]), so_far("undated", "day")];
-    for (reactor, clock_ms, date_ms, right) in [
-        (&all, NOW - 2 * HOUR, NOW - QUARTER + 1, 2.0),
-        (&all, NOW + 1, NOW + 1, 0.0),
-        (&daily, NOW - 2 * HOUR, NOW + 3001, 0.0),
-        (&daily, NOW + 1, NOW + 1, 3.0),
-    ] {
+    for (reactor, right) in [(&all, 0.0), (&daily, 3.0)] {
         let events = json!({"name": "events", "merge": "sum", "remember": 1});
         let mut site = Site::new(&[], &[events, source("undated", "sum"), so_far("undated", "hour")]);
         site.reading("events", 1, NOW - QUARTER).reading("events", 2, NOW - 1).write("undated", 3);
         let edit = serde_json::from_value(json!({"reactors": [reactor]})).unwrap();
-        let time = WaveTime::default().then(site.now() + 1000, clock_ms);
+        let [before, time] = [NOW - 2 * HOUR, NOW + 1].map(|ms| WaveTime::default().then(site.now() + 1000, ms));
+        let refusal = site.0.try_edit(&edit, None, before).err().unwrap().to_string();
+        assert!(refusal.contains("the clocks have been set back"), "{refusal}");
         let graph = site.0.try_edit(&edit, None, time).unwrap().wave(time).engine.graph();
-        assert_eq!(graph.edit_dates(graph.settlement())[0].from_ms, Some(date_ms));
+        assert_eq!(graph.edit_dates(graph.settlement())[0].from_ms, Some(NOW + 1));
         let name = reactor["name"].as_str().unwrap();
         assert_eq!(site.numbers([name]), [right]);
         site.0.wave(NOW + 5000);
-        assert_eq!(site.numbers([name]), [if name == "all" { right } else { 3.0 }], "once the clocks have caught up");
+        assert_eq!(site.numbers([name]), [right], "once the clocks have caught up");
     }
 }
 

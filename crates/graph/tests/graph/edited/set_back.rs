@@ -12,6 +12,16 @@ fn mended(time_ms: u64) -> [WaveTime; 2] {
     [first, first.then(time_ms + 2, NOW + 1002)]
 }
 
+/// Makes an edit that must be refused without a date, from the one that the refusal advises. Gives that.
+fn edit_as_advised(site: &mut Site, edit: Json, time: WaveTime) -> u64 {
+    let edit = serde_json::from_value(edit).unwrap();
+    let refusal = site.0.try_edit(&edit, None, time).err().expect("it is refused").to_string();
+    let advised = refusal.split_once("set back, so date it ").expect(&refusal).1.split(' ').next().unwrap();
+    let date_ms = advised.parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64;
+    site.0.try_edit(&edit, Some(date_ms), time).unwrap().wave(time);
+    date_ms
+}
+
 /// What two readers show once a meter has gone from one to the other, with a reading from six hours ahead.
 fn after_a_move(kind: &str, params: Json) -> Option<[f64; 2]> {
     let readers = [("a", &["meter", "other"][..]), ("b", &["other"])];
@@ -28,7 +38,7 @@ fn after_a_move(kind: &str, params: Json) -> Option<[f64; 2]> {
 fn a_meter_is_moved_with_the_readings_ahead_that_its_reader_still_has() {
     assert_eq!(after_a_move("count", json!(null)), Some([0.0, 1.0]));
     assert_eq!(after_a_move("window", json!({"ms": HOUR})), Some([0.0, 1.0]));
-    assert_eq!(after_a_move("window", json!({"ms": 500})), Some([0.0, 0.0]));
+    assert_eq!(after_a_move("window", json!({"ms": 500})), None, "it has let that go");
 }
 
 #[test]
@@ -44,21 +54,35 @@ fn a_peak_keeps_its_input_while_an_event_that_it_has_taken_for_final_lies_ahead(
         Site::new(&["other"], &[source("events", "sum"), reactor("a", "peak", &["events", "other"], json!({}))]);
     site.0.wave(NOW + 6 * HOUR);
     let [first, time] = mended(site.reading("events", 1, NOW + 5 * HOUR).wave().now());
-    let edit = serde_json::from_value(json!({"rewire": [{"name": "a", "remove": ["events"]}]})).unwrap();
-    site.0.wave(first).try_edit(&edit, None, time).unwrap().wave(time);
+    site.0.wave(first);
+    edit_as_advised(&mut site, json!({"rewire": [{"name": "a", "remove": ["events"]}]}), time);
     let graph = site.0.engine.graph();
-    assert_eq!(graph.edit_dates(graph.settlement())[0].from_ms, Some(NOW + 5 * HOUR + 1));
+    assert_eq!(graph.edit_dates(graph.settlement())[0].from_ms, Some(time.time_ms));
 }
 
 #[test]
-fn an_edit_is_put_off_by_days_only_if_it_has_such_a_date() {
-    let mut site = Site::new(&["meter", "other"], &[reactor("a", "window", &["meter", "other"], json!({"ms": 500}))]);
-    site.0.wave(NOW + 72 * HOUR);
-    let [first, time] = mended(site.reading("meter", 1, NOW + 71 * HOUR).wave().now());
-    let edit = serde_json::from_value(json!({"rewire": [{"name": "a", "remove": ["meter"]}]})).unwrap();
-    let refusal = site.0.wave(first).try_edit(&edit, None, time).err().unwrap().to_string();
-    assert!(refusal.ends_with("date it after the time of the waves"), "{refusal}");
-    assert!(site.0.try_edit(&edit, Some(NOW + 73 * HOUR), time).is_ok());
+fn a_price_that_goes_by_the_waves_gives_no_reading_a_later_value() {
+    let mut site = Site::new(&["p", "use"], &[source("q", "sum"), plain("bill", "bill", &["p", "use"])]);
+    site.write("p", 2).0.wave(NOW + 6 * HOUR);
+    for (source, value) in [("q", 100), ("use", 10), ("q", 1000)] {
+        site.reading(source, value, site.now());
+    }
+    let [first, time] = mended(site.now());
+    site.0.wave(first);
+    edit_as_advised(&mut site, json!({"reactors": [plain("bill", "bill", &["q", "use"])]}), time);
+    assert_eq!(site.numbers(["bill"]), [20.0]);
+}
+
+#[test]
+fn what_an_energy_has_forgotten_of_undated_updates_hinders_no_other_reader() {
+    let [window, anew] = ["old", "new"].map(|input| reactor("w", "window", &[input], json!({"ms": HOUR})));
+    let mut site =
+        Site::new(&["new"], &[json!({"name": "old", "remember": 1}), window, plain("kwh", "energy", &["old"])]);
+    site.write("new", 0).0.wave(NOW + 6 * HOUR);
+    (0..4).for_each(|_| _ = site.write("old", 1));
+    let ([first, time], edit) = (mended(site.now()), serde_json::from_value(json!({"reactors": [anew]})).unwrap());
+    site.0.wave(first).try_edit(&edit, None, time).unwrap().reading("new", 0, 100, Some(NOW + 1002)).wave(time);
+    assert_eq!(site.numbers(["w"]), [104.0]);
 }
 
 #[test]
@@ -76,7 +100,7 @@ fn a_fresh_that_is_added_while_the_clocks_are_back_finds_live_readings_fresh() {
 
 #[test]
 fn a_price_is_not_changed_for_amounts_that_expired_while_the_clocks_were_ahead() {
-    for (days, date_ms) in [([1, 2], Some(NOW + 1002)), ([1, 70], Some(NOW + 24 * HOUR + 1)), ([2, 70], None)] {
+    for (days, date_ms) in [([1, 2], Some(NOW + 1002)), ([1, 70], None), ([2, 70], None)] {
         let mut rig = KeyedRig::new(&[
             per("meter", source("volume", "last")),
             reactor("price", "tariff", &[], json!({"zone": "UTC", "price": 3})),
@@ -105,8 +129,8 @@ fn undated_updates_that_a_keyed_source_never_kept_hinder_no_edit() {
 /// Both meters have forgotten a reading from five hours ahead.
 fn forgetful(more: &[Json]) -> (Site, WaveTime) {
     let meters = ["meter", "other"].map(|name| json!({"name": name, "remember": 1}));
-    let mut site = Site::new(&["price", "next"], &[&meters, more].concat());
-    site.write("price", 3).write("next", 4).0.wave(NOW + 6 * HOUR);
+    let mut site = Site::new(&["price"], &[&meters, more].concat());
+    site.write("price", 3).0.wave(NOW + 6 * HOUR);
     for (meter, ms) in itertools::iproduct!(["meter", "other"], [0, 1000]) {
         site.reading(meter, 0, NOW + 5 * HOUR + ms);
     }
@@ -116,36 +140,17 @@ fn forgetful(more: &[Json]) -> (Site, WaveTime) {
 }
 
 #[test]
-fn an_edit_is_not_put_off_if_live_readings_would_need_what_it_removes() {
-    let swap = |name, old, new| json!([{"name": name, "remove": [old], "add": [new]}]);
-    let [used, anew] = ["used", "anew"].map(|name| plain(name, "register", &["meter"]));
-    let signals = [used, plain("all", "total", &["used"]), plain("bill", "bill", &["price", "other"])];
-    for (mut edit, removed) in [
-        (json!({"reactors": [anew], "rewire": swap("all", "used", "anew")}), "used"),
-        (json!({"reactors": [plain("bill", "bill", &["next", "other"])]}), "price"),
-    ] {
-        let (mut site, time) = forgetful(&signals);
-        let kept = serde_json::from_value(edit.clone()).unwrap();
-        edit["remove"] = json!([removed]);
-        let refusal = site.0.try_edit(&serde_json::from_value(edit).unwrap(), None, time).err().unwrap().to_string();
-        assert!(refusal.ends_with("keep that, and remove it after that date"), "{refusal}");
-        let graph = site.0.try_edit(&kept, None, time).unwrap().wave(time).engine.graph();
-        assert_eq!(graph.settlement().unwrap().date_ms(), NOW + 5 * HOUR + 1);
-    }
-}
-
-#[test]
 fn a_meter_that_moves_later_counts_once_all_along() {
     let totals = [("a", &["meter", "price"][..]), ("b", &["price"])].map(|(name, of)| plain(name, "total", of));
     let (mut site, time) = forgetful(&totals);
     let edit = json!({"rewire": [{"name": "a", "remove": ["meter"]}, {"name": "b", "add": ["meter"]}]});
-    site.0.try_edit(&serde_json::from_value(edit).unwrap(), None, time).unwrap().wave(time);
+    let date_ms = edit_as_advised(&mut site, edit, time);
     site.0.reading("meter", 1, 10, Some(NOW + 1000)).reading("meter", 2, 200, None);
     site.0.wave(time.then(time.time_ms + 1, NOW + 1004));
-    assert_eq!(site.numbers(["a", "b"]), [13.0, 203.0], "a live reading goes by the old graph, and no undated one");
+    assert_eq!(site.numbers(["a", "b"]), [213.0, 3.0]);
     site.0.wave(NOW + 7 * HOUR);
-    site.update("meter", 3, 1000, Some(NOW + 5 * HOUR)).update("meter", 4, 20_000, Some(NOW + 5 * HOUR + 1));
-    assert_eq!(site.numbers(["a", "b"]), [1013.0, 20_203.0]);
+    site.update("meter", 3, 1000, Some(date_ms - 1)).update("meter", 4, 20_000, Some(date_ms));
+    assert_eq!(site.numbers(["a", "b"]), [1213.0, 20_003.0]);
 }
 
 /// The dial has forgotten the reading at which its first rise began, and the undated update that followed that rise.
@@ -157,9 +162,8 @@ fn an_edit_does_not_cut_a_rise_that_a_forgotten_undated_update_hides() {
     site.reading("dial", 0, NOW - HOUR).0.wave(NOW + HOUR);
     site.reading("dial", 200, NOW + HOUR).write("dial", 210).write("dial", 220);
     let [first, time] = mended(site.now());
-    let edit = serde_json::from_value(json!({"rewire": [{"name": "all", "remove": ["used"]}]})).unwrap();
-    let graph = site.0.wave(first).try_edit(&edit, None, time).unwrap().wave(time).engine.graph();
-    assert_eq!(graph.settlement().unwrap().date_ms(), NOW + HOUR + 2001);
+    site.0.wave(first);
+    edit_as_advised(&mut site, json!({"rewire": [{"name": "all", "remove": ["used"]}]}), time);
     assert_eq!(site.numbers(["all"]), [220.0]);
 }
 
@@ -171,7 +175,7 @@ fn new_periods_begin_after_the_undated_updates_of_an_input_that_was_lost_while_t
     site.0.wave(NOW + 3 * HOUR);
     site.write("events", 5).edit(json!({"rewire": [{"name": "it", "remove": ["events"], "add": ["other"]}]}), None);
     let [first, time] = mended(site.now());
-    let edit = serde_json::from_value(json!({"retune": [{"name": "it", "params": {"period": "half_hour"}}]})).unwrap();
-    let graph = site.0.wave(first).try_edit(&edit, None, time).unwrap().wave(time).engine.graph();
-    assert_eq!(graph.settlement().unwrap().date_ms(), NOW + 3 * HOUR + 1001);
+    site.0.wave(first);
+    let edit = json!({"retune": [{"name": "it", "params": {"period": "half_hour"}}]});
+    assert!(edit_as_advised(&mut site, edit, time) > NOW + 3 * HOUR + 1001);
 }

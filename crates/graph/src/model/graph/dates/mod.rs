@@ -14,6 +14,7 @@ pub(crate) mod moves;
 mod needs;
 mod outages;
 mod restating;
+mod set_back;
 mod shown;
 pub(crate) mod starts;
 pub(crate) mod steps;
@@ -59,7 +60,7 @@ pub struct Judgement {
     /// The dated amounts of the inputs that it removes lie before this time, which may be ahead of the clocks.
     pub removed_until_ms: u64,
     /// When the parts of prices that it removes were errors, as far as amounts may have taken a later price for that.
-    /// The [outages] follow, and the time by which the edit is [put off](Settlement::date_ms).
+    /// The [outages] follow, and then the edit's [moment](Settlement::date_ms), if that is after the clocks.
     pub errors: Vec<(SignalId, Spell)>,
     /// The [sizes](Errors::bits) of those parts.
     pub bits: BTreeMap<SignalId, u8>,
@@ -170,10 +171,10 @@ impl Settlement {
         judgement: Judgement { unused: Vec::new(), removed_until_ms: 0, errors: Vec::new(), bits: BTreeMap::new() },
     };
 
-    /// From when an edit without a date holds for readings. That is its wave's clock, unless it is put off.
+    /// From when the parts of an edit that take no date hold for readings. Only [set-back clocks](set_back) are earlier.
     pub fn date_ms(&self) -> u64 {
-        let put_off = self.judgement.errors.last().filter(|(of, _)| *of == UNLISTED);
-        put_off.map_or(0, |(_, spell)| spell.end.0).max(self.clock_ms)
+        let moment = self.judgement.errors.last().filter(|(of, _)| *of == UNLISTED);
+        moment.map_or(0, |(_, spell)| spell.end.0).max(self.clock_ms)
     }
 
     fn is_unused(&self, was: SignalId) -> bool {

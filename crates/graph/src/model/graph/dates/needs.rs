@@ -1,14 +1,13 @@
 //! The facts that an edit needs, and whether the signals still have them.
 
 use super::chronicle::Amendment;
+use super::set_back::{Hindering, advice};
 use super::steps::{Steps, Succession};
-use super::{Dated, Era, Judgement, PriceForm, Settlement, Spell, UNLISTED, Wire};
-use crate::engine::metering::QUARTER_HOUR_MS;
+use super::{Dated, Era, Judgement, PriceForm, Spell, UNLISTED, Wire};
 use crate::types::error::excerpt;
 use crate::{Feed, Graph, GraphError, RuleSet, SignalId, SignalState, Sort, WaveTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 /// What a signal's state tells of its past.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,14 +46,14 @@ impl Kept {
 }
 
 /// A reactor cannot be worked out anew from a time without something.
-struct Need {
-    reactor: SignalId,
-    from_ms: u64,
-    of: Needed,
+pub(super) struct Need {
+    pub reactor: SignalId,
+    pub from_ms: u64,
+    pub of: Needed,
 }
 
 #[derive(Clone, Copy)]
-enum Needed {
+pub(super) enum Needed {
     /// What this signal keeps.
     Kept(SignalId),
     /// That this signal has had no such updates since the time to which the clocks have gone back.
@@ -72,18 +71,6 @@ enum Needed {
     /// What no state has, for this reason.
     Unknowable(&'static str),
 }
-
-/// The updates that stand in an edit's way.
-#[derive(Clone, Copy)]
-enum Hindering {
-    Forgotten,
-    ForgottenDated,
-    Dated,
-    Undated,
-}
-
-/// As far as a wrong time zone takes the clocks. Whoever makes an edit must agree to more, by giving it a date.
-const PUT_OFF_MS_MAX: u64 = 26 * 3_600_000;
 
 const OWN_KIND: &str = "it is of your own kind, whose past cannot be worked out again";
 const REMOVED_PRICE: &str = "its price of that time needs a signal that has been removed";
@@ -156,38 +143,26 @@ impl Graph {
                 _ => time.time_ms.max(time.clock_ms()).max(ahead_ms),
             }
         };
-        let put_off_ms = self.put_off_until_ms(old, time, &kept, counted_until_ms);
-        self.each_need(put_off_ms.unwrap_or(time.clock_ms()), |need| {
+        self.each_need(self.moment_ms(time), |need| {
             if refusal.is_none() && need.from_ms < counted_until_ms(&need) {
-                refusal = self.lack(old, &need, &kept).map(|lack| {
+                refusal = self.lack(old, &need, time, &kept).map(|lack| {
                     let problem = format!("the edit cannot hold from {}, as {lack}", date(need.from_ms));
                     GraphError::about(self.role(need.reactor), self.name(need.reactor), problem)
                 });
             }
         });
-        if let Some((until_ms, id)) =
-            put_off_ms.and_then(|ms| Some((ms, self.bereft(old, time.clock_ms()..ms, reach_ms)?)))
-        {
-            let problem = format!(
-                "with the clocks set back, the edit can only hold from {}, and live readings need what it removes or \
-                 replaces until then: keep that, and remove it after that date",
-                date(until_ms)
-            );
-            refusal.get_or_insert(GraphError::about(self.role(id), self.name(id), problem));
-        }
         let removed = self.dates.annals.amendments.values().flat_map(|amendment| &amendment.removed);
         let removed_until_ms = BTreeSet::from_iter(removed.map(|it| it.0)).into_iter().map(reach_ms).max().unwrap_or(0);
-        let put_off = Vec::from_iter(put_off_ms.map(|until_ms| (UNLISTED, (time.clock_ms(), 0)..(until_ms, 0))));
-        let errors = [self.errors_at_changes(&kept), self.judge_outages(old, &kept), put_off].concat();
+        let errors = [self.errors_at_changes(&kept), self.judge_outages(old, &kept)].concat();
         let bits = self.dates.annals.leaving.values().map(|&(was, _)| (was, kept(was).bits)).collect();
         refusal.map_or(Ok(()), Err)?;
         self.check_moves(old, &kept)?;
         self.check_redated_levels(old, time.time_ms, &kept)?;
         let judgement = Judgement { unused: self.unused(old, &kept), removed_until_ms, errors, bits };
         self.check_replacements(old, &judgement.unused)?;
-        let settlement = Settlement { wave: 0, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement };
+        let settlement = self.settlement_in(0, time, judgement.clone());
         self.check_divided_inputs(old, time.time_ms, |was| !settlement.is_unused(was))?;
-        self.check_whole_periods(&settlement).map(|()| settlement.judgement)
+        self.check_whole_periods(&settlement).map(|()| judgement)
     }
 
     /// The errors of the removed parts of prices that last until some price has another definition.
@@ -257,14 +232,14 @@ impl Graph {
         firsts.remove(&total).unwrap_or(0)
     }
 
-    fn kept_from_ms(&self, id: SignalId, Kept { has_updates, from_ms, undated_until_ms, .. }: Kept) -> u64 {
+    pub(super) fn kept_from_ms(&self, id: SignalId, Kept { has_updates, from_ms, undated_until_ms, .. }: Kept) -> u64 {
         // The edit may itself end the keeping of those.
         let unkept_ms = if !self.is_source(id) || self.keeps_undated(id) { 0 } else { undated_until_ms };
         if has_updates { from_ms.max(unkept_ms) } else { 0 }
     }
 
     /// The inputs from which it takes amounts, or once did.
-    fn ever_metered(&self, id: SignalId) -> impl Iterator<Item = SignalId> {
+    pub(super) fn ever_metered(&self, id: SignalId) -> impl Iterator<Item = SignalId> {
         self.meters(id).chain(self.reseated(id))
     }
 
@@ -290,7 +265,7 @@ impl Graph {
     }
 
     /// Whether the input works its amounts out again for the reader. If not, they must be kept.
-    fn tells_again(&self, reader: SignalId, input: SignalId) -> bool {
+    pub(super) fn tells_again(&self, reader: SignalId, input: SignalId) -> bool {
         self.has_only_amounts_of_inputs(input) && self.feed(reader, input) == Feed::Amounts
     }
 
@@ -307,7 +282,7 @@ impl Graph {
     }
 
     /// The signals whose kept updates those rest on. One may come several times.
-    fn origins(&self, signals: impl Iterator<Item = SignalId>) -> Vec<SignalId> {
+    pub(super) fn origins(&self, signals: impl Iterator<Item = SignalId>) -> Vec<SignalId> {
         let of_total = |id| self.ever_metered(id).filter(move |&input| !self.tells_again(id, input));
         self.totals_behind(signals).into_iter().flat_map(of_total).collect()
     }
@@ -337,7 +312,7 @@ impl Graph {
         let kept = BTreeMap::from_iter(self.asked(old).into_iter().map(ask));
         let time = time.into();
         let judgement = self.judge(old, time, |was| kept[&was].clone())?;
-        self.settle(Settlement { wave, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement });
+        self.settle(self.settlement_in(wave, time, judgement));
         Ok(())
     }
 
@@ -369,77 +344,9 @@ impl Graph {
         signals
     }
 
-    /// While the clocks are set back, the earliest date that works. A refusal could only end in that date or a later one.
-    fn put_off_until_ms(
-        &self,
-        old: &Graph,
-        time: WaveTime,
-        kept: &impl Fn(SignalId) -> Kept,
-        counted_until_ms: impl Fn(&Need) -> u64,
-    ) -> Option<u64> {
-        (time.clock_ms() < time.time_ms && self.rule_set() >= RuleSet::Five).then_some(())?;
-        let mut date_ms = None;
-        self.each_need_ahead(time.clock_ms(), &mut |need| {
-            let until_ms = self.lacking_until_ms(old, &need, kept).min(counted_until_ms(&need));
-            date_ms = date_ms.max(Some(until_ms).filter(|&it| it > need.from_ms));
-        });
-        date_ms.filter(|&it| it <= time.clock_ms() + PUT_OFF_MS_MAX || Some(it) <= self.edited_from_ms())
-    }
-
-    /// A reactor that would go by the `old` graph in these times, but lose an input or a price that still has readings.
-    fn bereft(&self, old: &Graph, times: Range<u64>, reach_ms: impl Fn(SignalId) -> u64) -> Option<SignalId> {
-        let (annals, dated, mut forms) = (&self.dates.annals, self.dated_in(Era::Unsettled), BTreeMap::new());
-        let is_written = |was| !old.is_source(was) || self.find(old.name(was)).is_some();
-        let is_live = |&(was, until_ms): &(SignalId, u64)| {
-            times.start < until_ms
-                && (old.is_source(was) || old.is_total(was))
-                && (reach_ms(was) > 0 || old.rests_on_keys(was) || old.is_users_total(was))
-                && old.feeding([was].into_iter()).into_iter().any(|it| !old.is_fed(it) && is_written(it))
-        };
-        let is_put_off = |it: &Amendment| it.date(self.edited_from_ms()).is_none();
-        let mut amendments = annals.amendments.iter();
-        let starved = amendments.find(|(_, it)| is_put_off(it) && it.removed.iter().any(is_live)).map(|it| *it.0);
-        let lacks_a_price = |&reactor: &SignalId| {
-            let mut lacks = false;
-            dated.each_price_need(reactor, times.start, &mut forms, &mut |from_ms, of| {
-                lacks |= from_ms < times.end && matches!(of, Needed::Unknowable(_));
-            });
-            lacks
-        };
-        let successor = annals.unwired.iter().find(|(_, date_ms)| date_ms.is_none()).map(|it| *it.0);
-        let unpriced = dated.restating().restated.keys().copied().find(lacks_a_price);
-        starved.or(successor.or(unpriced).filter(|_| self.edited_from_ms().is_none()))
-    }
-
-    /// Of a [need ahead](Self::each_need_ahead): from when all that it takes is there.
-    fn lacking_until_ms(&self, old: &Graph, need: &Need, kept: &impl Fn(SignalId) -> Kept) -> u64 {
-        let kept_of = |id| self.predecessor(id, old).map(kept);
-        let (id, hindering) = match need.of {
-            Needed::Ahead(id, hindering) => (id, hindering),
-            Needed::Removed(was) if !kept(was).has_updates => return 0,
-            _ => return u64::MAX,
-        };
-        let Some(kept) = kept_of(id).filter(|it| it.has_updates) else { return 0 };
-        match hindering {
-            Hindering::Forgotten => self.kept_from_ms(id, kept),
-            Hindering::ForgottenDated => kept.dated_from_ms,
-            Hindering::Dated => {
-                let reader = kept_of(need.reactor).filter(|_| self.rule_set() >= RuleSet::Five);
-                let final_ms = reader.map_or(u64::MAX, |it| it.undated_until_ms);
-                kept.dated_until_ms.min(final_ms).max(kept.dated_from_ms)
-            }
-            Hindering::Undated if self.is_source(id) => kept.undated_until_ms,
-            Hindering::Undated => u64::MAX,
-        }
-    }
-
     /// Says what is lacking, and what to do.
-    fn lack(&self, old: &Graph, need: &Need, kept: &impl Fn(SignalId) -> Kept) -> Option<String> {
+    fn lack(&self, old: &Graph, need: &Need, time: WaveTime, kept: &impl Fn(SignalId) -> Kept) -> Option<String> {
         const UNDATED: &str = "make it without a date";
-        let later = match self.rule_set() >= RuleSet::Five {
-            true => "the clocks have been set back, so date it after the time of the waves",
-            false => "the clocks have been set back, so make it again once they have caught up",
-        };
         let (name, kept_of) = (|id| excerpt(self.name(id)), |id| self.predecessor(id, old).map(kept));
         match need.of {
             Needed::Waves(id) if kept_of(id).is_none() => {
@@ -455,7 +362,7 @@ impl Graph {
                 Some(format!("{:?} has forgotten updates of that time: {remedy}", name(id)))
             }
             Needed::Ahead(id, _) => (self.lacking_until_ms(old, need, kept) > need.from_ms)
-                .then(|| format!("the updates of {:?} cannot be counted anew: {later}", name(id))),
+                .then(|| format!("the updates of {:?} cannot be counted anew: {}", name(id), advice(time))),
             Needed::Unkept(id) => {
                 let lack = format!("the past updates of its input {:?} are not kept: {UNDATED}", name(id));
                 kept_of(id)?.has_updates.then_some(lack)
@@ -475,78 +382,10 @@ impl Graph {
                 let has_counted = self.predecessor(need.reactor, old).is_some() && kept_of(id)?.has_updates;
                 has_counted.then(|| format!("{lack}: date it {} or later", date(until_ms)))
             }
-            Needed::Unknowable(reason) if self.edited_from_ms().is_none() => Some(format!("{reason}: {later}")),
+            Needed::Unknowable(reason) if self.edited_from_ms().is_none() => {
+                Some(format!("{reason}: {}", advice(time)))
+            }
             Needed::Unknowable(reason) => Some(format!("{reason}: {UNDATED}")),
-        }
-    }
-
-    /// What holds from the clocks lies before earlier waves, if those have been set back.
-    fn each_need_ahead(&self, clock_ms: u64, each: &mut impl FnMut(Need)) {
-        let (dated, mut forms) = (self.dated_in(Era::Unsettled), BTreeMap::new());
-        for (&reactor, restated) in &dated.restating().restated {
-            let amendment = self.dates.annals.amendments.get(&reactor);
-            let goes_by_the_wave = amendment.is_some_and(|it| it.goes_by_the_wave);
-            if self.edited_from_ms().is_some() && !goes_by_the_wave {
-                continue;
-            }
-            let is_retuned = amendment.is_some_and(|it| it.measure.is_some());
-            let counts_all_anew = is_retuned || dated.restating().recounted.contains_key(&reactor);
-            // An input that it lost while the clocks were ahead still counts for the times up to then.
-            let had = (counts_all_anew && self.rule_set() >= RuleSet::Five).then(|| self.dated_before().wires(reactor));
-            let lost = had.into_iter().flatten().filter(|wire| clock_ms < wire.until_ms && wire.until_ms < u64::MAX);
-            let lost = Vec::from_iter(lost.map(|wire| wire.input));
-            let inputs = Vec::from_iter(restated.iter().map(|&(input, _)| input).chain(lost.iter().copied()));
-            for &id in inputs.iter().filter(|&&id| self.is_source(id) && self.has_parts(id)) {
-                each(Need { reactor, from_ms: clock_ms, of: Needed::Ahead(id, Hindering::Forgotten) });
-            }
-            if self.has_parts(reactor) {
-                continue;
-            }
-            if self.takes_amounts(reactor) && counts_all_anew {
-                let mut need = |of| each(Need { reactor, from_ms: clock_ms, of });
-                let removed = amendment.into_iter().flat_map(|it| &it.removed).filter(|it| clock_ms < it.1);
-                removed.for_each(|&(was, _)| need(Needed::Removed(was)));
-                let until_ms = self.dated_before().removed_until_ms(reactor);
-                if clock_ms < until_ms {
-                    need(Needed::Gone(until_ms));
-                }
-            }
-            let mut need = |from_ms, signals: &[SignalId], hindering| {
-                let plain = signals.iter().filter(|&&id| !self.has_parts(id));
-                plain.for_each(|&id| each(Need { reactor, from_ms, of: Needed::Ahead(id, hindering) }));
-            };
-            let origins = |inputs: &[SignalId]| {
-                let (totals, own): (Vec<_>, Vec<_>) = inputs.iter().partition(|&&it| self.tells_again(reactor, it));
-                [own, self.origins(totals.into_iter())].concat()
-            };
-            need(clock_ms, &origins(&lost), Hindering::ForgottenDated);
-            let own = inputs.iter().copied().filter(|&it| self.is_source(it) || self.is_tracking(reactor));
-            need(clock_ms, &Vec::from_iter(own), Hindering::ForgottenDated);
-            if let Some(amendment) = amendment.filter(|_| goes_by_the_wave) {
-                need(clock_ms, &origins(&inputs), Hindering::ForgottenDated);
-                // It may have taken them for final.
-                let had = BTreeSet::from_iter(self.dated_before().wires(reactor).into_iter().map(|wire| wire.input));
-                let former = amendment.seats.iter().map(|it| it.input).filter(|it| had.contains(it));
-                need(clock_ms, &origins(&Vec::from_iter(former)), Hindering::Dated);
-            }
-            // Undated amounts keep their wiring, but lie in the periods of their clocks. The open one runs to its end.
-            if is_retuned && self.setup(reactor).kind.traits.sort == Sort::Following {
-                need(
-                    clock_ms.div_ceil(QUARTER_HOUR_MS).saturating_mul(QUARTER_HOUR_MS),
-                    &origins(&inputs),
-                    Hindering::Forgotten,
-                );
-            }
-            // It has summed those with the dated ones of their time, whose wiring changes.
-            if self.divides(reactor) {
-                need(clock_ms, &origins(&inputs), Hindering::Undated);
-            }
-            dated.each_price_need(reactor, clock_ms, &mut forms, &mut |from_ms, of| {
-                if let Needed::Waves(price) = of {
-                    let from_ms = if from_ms == Settlement::FAR_AHEAD.clock_ms { clock_ms } else { from_ms };
-                    need(from_ms, &[price], Hindering::Forgotten);
-                }
-            });
         }
     }
 
@@ -599,7 +438,7 @@ impl Graph {
 
 impl Dated<'_> {
     /// What it takes to price the reactor's amounts from a time on. `known` has the forms that were worked out.
-    fn each_price_need(
+    pub(super) fn each_price_need(
         self,
         reactor: SignalId,
         first_ms: u64,

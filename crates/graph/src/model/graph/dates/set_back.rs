@@ -1,0 +1,142 @@
+//! Edits while the clocks are set back.
+//!
+//! An edit without a date holds from the clocks, and so before what earlier waves have counted. It counts that anew, or is
+//! refused. A date after wave time needs nothing of the past.
+
+use super::needs::{Kept, Need, Needed, date};
+use super::{Era, Judgement, Settlement, UNLISTED};
+use crate::engine::metering::QUARTER_HOUR_MS;
+use crate::{Graph, SignalId, Sort, WaveTime};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Time enough to make the edit again before wave time reaches the advised date.
+const ADVICE_LEAD_MS: u64 = 120_000;
+
+/// The updates that stand in an edit's way.
+#[derive(Clone, Copy)]
+pub(super) enum Hindering {
+    Forgotten,
+    ForgottenDated,
+    Dated,
+    Undated,
+    /// The changes of a price that goes by the waves, from before its record begins.
+    Unrecorded,
+}
+
+/// What to do about an edit that cannot hold from the clocks.
+pub(super) fn advice(time: WaveTime) -> String {
+    let later = date((time.time_ms + ADVICE_LEAD_MS).next_multiple_of(60_000));
+    format!("the clocks have been set back, so date it {later} or later, and remove no signal before that date")
+}
+
+impl Graph {
+    /// The date of the parts of the latest edit that hold from its moment. Any date from the clocks up to wave time is that
+    /// moment, so the edit's own chooses among those.
+    pub(super) fn moment_ms(&self, time: WaveTime) -> u64 {
+        self.edited_from_ms().unwrap_or(0).min(time.time_ms).max(time.clock_ms())
+    }
+
+    /// What puts the latest edit in force in this wave.
+    #[doc(hidden)]
+    pub fn settlement_in(&self, wave: u64, time: WaveTime, mut judgement: Judgement) -> Settlement {
+        let (clock_ms, moment_ms) = (time.clock_ms(), self.moment_ms(time));
+        judgement.errors.extend((clock_ms < moment_ms).then_some((UNLISTED, (clock_ms, 0)..(moment_ms, 0))));
+        Settlement { wave, clock_ms, time_ms: time.time_ms, judgement }
+    }
+
+    /// Of a [need ahead](Self::each_need_ahead): from when all that it takes is there.
+    pub(super) fn lacking_until_ms(&self, old: &Graph, need: &Need, kept: &impl Fn(SignalId) -> Kept) -> u64 {
+        let kept_of = |id| self.predecessor(id, old).map(kept);
+        let Needed::Ahead(id, hindering) = need.of else { return u64::MAX };
+        let Some(kept) = kept_of(id).filter(|it| it.has_updates) else { return 0 };
+        // A track may have made dated amounts of undated updates, but only its own readers get those.
+        let is_read_as_it_is = self.is_source(id)
+            && !self.is_tracking(need.reactor)
+            && !self.origins(self.ever_metered(need.reactor)).contains(&id);
+        let forgotten_ms = kept.dated_from_ms.min(if is_read_as_it_is { kept.dated_until_ms } else { u64::MAX });
+        match hindering {
+            Hindering::Forgotten => self.kept_from_ms(id, kept),
+            Hindering::ForgottenDated => forgotten_ms,
+            Hindering::Dated => {
+                let final_ms = kept_of(need.reactor).map_or(u64::MAX, |it| it.undated_until_ms);
+                kept.dated_until_ms.min(final_ms).max(forgotten_ms)
+            }
+            Hindering::Undated if self.is_source(id) => kept.undated_until_ms,
+            Hindering::Undated => u64::MAX,
+            Hindering::Unrecorded => match self.predecessor(id, old).is_some_and(|was| old.is_price_by_waves(was)) {
+                true => self.kept_from_ms(id, kept),
+                false => u64::MAX,
+            },
+        }
+    }
+
+    /// What holds from the clocks lies before earlier waves, if those have been set back.
+    pub(super) fn each_need_ahead(&self, clock_ms: u64, each: &mut impl FnMut(Need)) {
+        let (dated, mut forms) = (self.dated_in(Era::Unsettled), BTreeMap::new());
+        for (&reactor, restated) in &dated.restating().restated {
+            let amendment = self.dates.annals.amendments.get(&reactor);
+            let goes_by_the_wave = amendment.is_some_and(|it| it.goes_by_the_wave);
+            if self.edited_from_ms().is_some() && !goes_by_the_wave {
+                continue;
+            }
+            let is_retuned = amendment.is_some_and(|it| it.measure.is_some());
+            let counts_all_anew = is_retuned || dated.restating().recounted.contains_key(&reactor);
+            // An input that it lost while the clocks were ahead still counts for the times up to then.
+            let had = counts_all_anew.then(|| self.dated_before().wires(reactor));
+            let lost = had.into_iter().flatten().filter(|wire| clock_ms < wire.until_ms && wire.until_ms < u64::MAX);
+            let lost = Vec::from_iter(lost.map(|wire| wire.input));
+            let inputs = Vec::from_iter(restated.iter().map(|&(input, _)| input).chain(lost.iter().copied()));
+            for &id in inputs.iter().filter(|&&id| self.is_source(id) && self.has_parts(id)) {
+                each(Need { reactor, from_ms: clock_ms, of: Needed::Ahead(id, Hindering::Forgotten) });
+            }
+            if self.has_parts(reactor) {
+                continue;
+            }
+            if self.takes_amounts(reactor) && counts_all_anew {
+                let mut need = |of| each(Need { reactor, from_ms: clock_ms, of });
+                let removed = amendment.into_iter().flat_map(|it| &it.removed).filter(|it| clock_ms < it.1);
+                removed.for_each(|&(was, _)| need(Needed::Removed(was)));
+                let until_ms = self.dated_before().removed_until_ms(reactor);
+                if clock_ms < until_ms {
+                    need(Needed::Gone(until_ms));
+                }
+            }
+            let mut need = |from_ms, signals: &[SignalId], hindering| {
+                let plain = signals.iter().filter(|&&id| !self.has_parts(id));
+                plain.for_each(|&id| each(Need { reactor, from_ms, of: Needed::Ahead(id, hindering) }));
+            };
+            let origins = |inputs: &[SignalId]| {
+                let (totals, own): (Vec<_>, Vec<_>) = inputs.iter().partition(|&&it| self.tells_again(reactor, it));
+                [own, self.origins(totals.into_iter())].concat()
+            };
+            need(clock_ms, &origins(&lost), Hindering::ForgottenDated);
+            let own = inputs.iter().copied().filter(|&it| self.is_source(it) || self.is_tracking(reactor));
+            need(clock_ms, &Vec::from_iter(own), Hindering::ForgottenDated);
+            if let Some(amendment) = amendment.filter(|_| goes_by_the_wave) {
+                need(clock_ms, &origins(&inputs), Hindering::ForgottenDated);
+                // It may have taken them for final.
+                let had = BTreeSet::from_iter(self.dated_before().wires(reactor).into_iter().map(|wire| wire.input));
+                let former = amendment.seats.iter().map(|it| it.input).filter(|it| had.contains(it));
+                need(clock_ms, &origins(&Vec::from_iter(former)), Hindering::Dated);
+            }
+            // Undated amounts keep their wiring, but lie in the periods of their clocks. The open one runs to its end.
+            if is_retuned && self.setup(reactor).kind.traits.sort == Sort::Following {
+                need(
+                    clock_ms.div_ceil(QUARTER_HOUR_MS).saturating_mul(QUARTER_HOUR_MS),
+                    &origins(&inputs),
+                    Hindering::Forgotten,
+                );
+            }
+            // It has summed those with the dated ones of their time, whose wiring changes.
+            if self.divides(reactor) {
+                need(clock_ms, &origins(&inputs), Hindering::Undated);
+            }
+            dated.each_price_need(reactor, clock_ms, &mut forms, &mut |from_ms, of| {
+                if let Needed::Waves(price) = of {
+                    let from_ms = if from_ms == Settlement::FAR_AHEAD.clock_ms { clock_ms } else { from_ms };
+                    need(from_ms, &[price], Hindering::Unrecorded);
+                }
+            });
+        }
+    }
+}
