@@ -78,10 +78,11 @@ impl Graph {
         let mut sources = Sources::default();
         let rest = sources.restore(self.source_setup(id), source_rules(self, id), true, value, state)?;
         let outages = split_facts(rest)?.0.unwrap_or_default().outages;
+        let ends = sources.series(0).dated.heads().map(|(_, head)| head.end_ms());
         Ok(Kept {
             has_updates: sources.has_updates(0),
             from_ms: sources.kept_from_ms(0),
-            dated_until_ms: sources.series(0).dated.heads().map(|(_, head)| head.end_ms()).max().unwrap_or(0),
+            dated_until_ms: ends.chain(sources.series(0).lost().dated.map(|times| times.end)).max().unwrap_or(0),
             dated_from_ms: self.dated_from_ms(id, sources.series(0)),
             undated_until_ms: sources.undated_times(0).map_or(0, |times| times.end),
             errors: errors(sources.series(0)).into_iter().chain(outages.spells()).collect(),

@@ -177,7 +177,9 @@ mod tests {
     #[test]
     fn a_short_jump_ahead_is_not_followed() {
         let (mut clock, mut cx) = (clock(), Context::for_tests());
-        let doubted = WaveTime::from(START_MS as u64 + 50_000).with_doubt(HOUR_MS as u64);
+        assert_eq!(run(&mut clock, &mut cx, HOUR_MS, 1).doubt_ms(), 0, "version 5 logs none");
+        cx.bus.set_version(Version::SIX);
+        let doubted = WaveTime::from(START_MS as u64 + 50_001).with_doubt(HOUR_MS as u64);
         assert_eq!(run(&mut clock, &mut cx, HOUR_MS, 50_000), doubted);
         assert_eq!(clock.ahead_ms(), -HOUR_MS);
     }

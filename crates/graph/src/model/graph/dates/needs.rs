@@ -348,7 +348,14 @@ impl Graph {
     fn lack(&self, old: &Graph, need: &Need, time: WaveTime, kept: &impl Fn(SignalId) -> Kept) -> Option<String> {
         const UNDATED: &str = "make it without a date";
         let (name, kept_of) = (|id| excerpt(self.name(id)), |id| self.predecessor(id, old).map(kept));
+        let is_for_clocks = need.from_ms < time.time_ms && need.from_ms == self.moment_ms(time);
         match need.of {
+            Needed::Removed(was) if is_for_clocks && kept(was).has_updates => {
+                Some(format!("that needs the past of {:?}, which it removes: {}", excerpt(old.name(was)), advice(time)))
+            }
+            Needed::Gone(_) if is_for_clocks => {
+                Some(format!("an input of that time has been removed: {}", advice(time)))
+            }
             Needed::Waves(id) if kept_of(id).is_none() => {
                 Some(format!("its price {:?} goes by the waves, and has been in none: {UNDATED}", name(id)))
             }
