@@ -5,10 +5,11 @@ use crate::editions::SPARE;
 use crate::report::Promise;
 use crate::scenario::Scenario;
 use crate::time::{MILLISECOND, Micros, SECOND, from_seconds};
-use crate::world::{ClientEnv, Due, Health};
+use crate::world::{ClientEnv, Due};
 use rand::Rng;
 use wavefront_core::{Refusal, Reply, RequestId};
 use wavefront_graph::{Update, Value};
+use wavefront_workload::advised_ms;
 
 const TURN: Micros = 100 * MILLISECOND;
 const PATIENCE: Micros = 4 * SECOND;
@@ -50,12 +51,6 @@ pub(super) enum Step {
 fn is_too_early(cause: &str, scenario: &Scenario) -> bool {
     let has_dates = scenario.traffic.dated + scenario.traffic.odd > 0.0;
     has_dates && ["lies ahead of the clocks", "has been removed: make it from"].iter().any(|it| cause.contains(it))
-}
-
-/// The date that a refusal gives an edit because the clocks have been set back, if that can be true.
-fn advised_ms(cause: &str, health: &Health) -> Option<u64> {
-    let advice = cause.split_once("set back, so date it ").filter(|_| !health.clocks_trusted)?.1;
-    Some(advice.split(' ').next()?.parse::<jiff::Timestamp>().ok()?.as_millisecond() as u64)
 }
 
 impl Clients<'_> {
@@ -151,10 +146,10 @@ impl Clients<'_> {
                 env.stage.counters.add("change_would_drop_state");
             }
             (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause)))
-                if advised_ms(cause, env.health).is_some() =>
+                if advised_ms(cause).is_some() && !env.health.clocks_trusted =>
             {
                 env.stage.counters.add("change_dated_as_advised");
-                env.ledger.advised_ms.extend(advised_ms(cause, env.health).map(|ms| (operator.applied + 1, ms)));
+                env.ledger.advised_ms.extend(advised_ms(cause).map(|ms| (operator.applied + 1, ms)));
             }
             // It is tried again until the clocks have caught up.
             (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause))) if is_too_early(cause, self.scenario) => {

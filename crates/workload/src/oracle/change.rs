@@ -192,3 +192,9 @@ fn doubt_the_past(
     }
     partial_tracks.into_iter().for_each(|(id, metering)| facts.definitions[id.index()].partial_tracks.push(metering));
 }
+
+/// The date that a refusal gives an edit because the clocks have been set back.
+pub fn advised_ms(refusal: &str) -> Option<u64> {
+    let advice = refusal.split_once("set back, so date it ")?.1;
+    Some(advice.split(' ').next()?.parse::<jiff::Timestamp>().ok()?.as_millisecond() as u64)
+}

@@ -22,6 +22,7 @@ mod successions;
 mod tallies;
 mod witness;
 
+pub use change::advised_ms;
 pub use witness::{edited_engine, whole_engine};
 
 use books::Books;
