@@ -21,6 +21,30 @@ class Table:
         return iter(self.columns)
 
 
+class Labelled:
+    """Like an xarray's DataArray, it has no `tolist`, and its items are arrays that equal nothing."""
+
+    def __array__(self) -> object:
+        return numpy.array([1.5, numpy.nan, 4.0])
+
+    def __iter__(self) -> Iterator["Labelled"]:
+        return iter([self] * 3)
+
+    def __eq__(self, other: object) -> "Labelled":
+        return self
+
+
+def test_a_value_is_sent_or_refused_and_never_taken_for_a_gap(start: Callable[..., LocalCluster]) -> None:
+    at_ms = int(time.time() - 60) * 1000
+    with start(1, graph=GRAPH).connect() as client:
+        writer = client.writer()
+        writer.write([Series("floats", Labelled(), at_ms, 1)])
+        assert client.series("floats", at_ms, at_ms + 9).rows == [(at_ms, 1.5), (at_ms + 2, 4.0)]
+        for values in (numpy.array([1.5], numpy.longdouble), list(Labelled())):
+            with pytest.raises(Invalid, match="cannot be written"):
+                writer.write([Series("floats", values, at_ms, 1)])
+
+
 def test_arrays_with_gaps_and_their_entries_fit_their_sources(start: Callable[..., LocalCluster]) -> None:
     at_ms = int(time.time() - 60) * 1000
     with start(1, graph=GRAPH).connect() as client:

@@ -3,11 +3,14 @@
 Ctrl-C may interrupt this code at any call or loop. So each step records its result at once, and can be repeated.
 """
 
+import math
 import secrets
 import threading
 import time
 from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, field
+from decimal import Decimal
+from numbers import Real
 from operator import index
 from typing import Any, SupportsIndex, TypeAlias
 
@@ -185,15 +188,24 @@ def _readings(series: Series) -> list[Json]:
     # A table, such as a DataFrame, would give the names of its columns.
     if isinstance(series.values, Mapping | Set | str) or hasattr(series.values, "columns"):
         raise Invalid(f"the values of a Series are a list or an array, and not a {type(series.values).__name__}")
-    # Only NaN and pandas's NA are not equal to themselves.
-    values = [value if (value == value) is True else None for value in map(_plain, _plain(series.values))]
-    if not isinstance(series.values, Array):
+    # Such as an xarray's `DataArray`, whose items are arrays again.
+    given = series.values
+    given = given.__array__() if hasattr(given, "__array__") and not isinstance(given, Array) else given
+    values = [None if _is_missing(value) else value for value in map(_plain, _plain(given))]
+    if not isinstance(given, Array):
         return values
     # A larger float may be an int that was rounded. One of unknown width is held to 32 bits.
-    width = getattr(getattr(series.values, "dtype", series.values), "itemsize", 4)
+    width = getattr(getattr(given, "dtype", given), "itemsize", 4)
     exact_below = {2: 2**11, 4: 2**24}.get(width, 2**53)
     # One NaN turns all ints of an array into floats. A source of floats takes ints too.
     return [int(it) if isinstance(it, float) and it.is_integer() and abs(it) < exact_below else it for it in values]
+
+
+def _is_missing(value: object) -> bool:
+    """Any other value is sent, or refused."""
+    if isinstance(value, Real | Decimal) and not isinstance(value, int):
+        return math.isnan(value)
+    return type(value).__name__ in ("NAType", "NaTType")
 
 
 def _plain(value: Any) -> Any:
