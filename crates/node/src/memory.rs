@@ -93,18 +93,22 @@ fn machine() -> Option<Room> {
     Some(Room { total: field(&kilobytes, "MemTotal:")? << 10, free: field(&kilobytes, "MemAvailable:")? << 10 })
 }
 
-/// Those of version 2 that the process is in, and that have a limit. Cached files count as free.
+/// Those of version 2 that the process is in, and that have a limit.
 fn control_groups() -> Vec<Room> {
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let own = groups.lines().find_map(|line| line.strip_prefix("0::/"));
-    let room = |group: &Path| {
-        let read = |file| fs::read_to_string(Path::new("/sys/fs/cgroup").join(group).join(file)).ok();
-        let number = |file| read(file)?.trim().parse::<u64>().ok();
-        let (total, used, stat) = (number("memory.max")?, number("memory.current")?, read("memory.stat")?);
-        let cached = field(&stat, "active_file")? + field(&stat, "inactive_file")?;
-        Some(Room { total, free: (total + cached).saturating_sub(used) })
-    };
+    let room =
+        |group: &Path| group_room(|file| fs::read_to_string(Path::new("/sys/fs/cgroup").join(group).join(file)).ok());
     own.into_iter().flat_map(|own| Path::new(own).ancestors()).filter_map(room).collect()
+}
+
+/// The kernel throttles a group at `memory.high`, and frees cached files, names and inodes on demand.
+fn group_room(read: impl Fn(&str) -> Option<String>) -> Option<Room> {
+    let number = |file| read(file)?.trim().parse::<u64>().ok();
+    let total = ["memory.max", "memory.high"].into_iter().filter_map(number).min()?;
+    let (used, stat) = (number("memory.current")?, read("memory.stat")?);
+    let cached = ["active_file", "inactive_file", "slab_reclaimable"].into_iter().filter_map(|name| field(&stat, name));
+    Some(Room { total, free: (total + cached.sum::<u64>()).saturating_sub(used) })
 }
 
 fn field(text: &str, name: &str) -> Option<u64> {
@@ -114,6 +118,20 @@ fn field(text: &str, name: &str) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_group_has_room_up_to_its_lower_limit_and_in_what_the_kernel_can_free() {
+        let room = |max: &str, high: &str| {
+            let stat = "anon 30\ninactive_file 1\nactive_file 2\nslab_reclaimable 7";
+            let files = [("memory.max", max), ("memory.high", high), ("memory.current", "40"), ("memory.stat", stat)];
+            let read = |file: &str| files.iter().find(|(name, _)| *name == file).map(|(_, text)| format!("{text}\n"));
+            group_room(read).map(|room| (room.total, room.free))
+        };
+        assert_eq!(
+            [room("100", "max"), room("100", "50"), room("max", "max")],
+            [Some((100, 70)), Some((50, 20)), None]
+        );
+    }
 
     #[test]
     fn a_level_begins_in_good_time_and_does_not_flap() {
