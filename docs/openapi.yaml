@@ -829,10 +829,18 @@ components:
           minimum: 946684800001
           maximum: 7258118400000
         revision:
-          $ref: "#/components/schemas/Count"
+          type: integer
+          minimum: 0
+          maximum: 9223372036854775807
           description: >-
-            Of readings with one source, key and `at_ms`, the highest revision stands, and among equals the latest.
-            It is 0 if left out, and any other needs an `at_ms`.
+            Of readings with one source, key, `at_ms` and quality, the highest revision stands, and among equals the
+            latest. It is 0 if left out, and any other needs an `at_ms`.
+        quality:
+          enum: [actual, estimated]
+          default: actual
+          description: >-
+            Every actual reading ranks above every estimate. An estimate needs an `at_ms`, a source whose merge is not
+            `sum`, and a cluster at version 6.
     Receipt:
       type: object
       required: [wave, time_ms, index]
@@ -869,7 +877,7 @@ components:
           - description: A reading's time and value, or a step's start and growth.
             type: array
             prefixItems: [{$ref: "#/components/schemas/Count"}, {$ref: "#/components/schemas/Value"}]
-          - description: A statement. That of an `invoice` also has `difference`, `complete` and `lines`.
+          - description: A statement. That of an `invoice` also has `difference` and `lines`, and with a `meter` `complete`, `missing_ms` and `estimated_ms`.
             type: object
             required: [start_ms, end_ms, amount, revision]
 
@@ -1196,4 +1204,5 @@ components:
               at_ms: {type: [integer, "null"]}
               until_ms: {type: integer}
               revision: {type: integer}
+              quality: {const: estimated, description: It is left out for any other update.}
         left_out: {$ref: "#/components/schemas/Count", description: Inputs or updates that the limits cut off.}

@@ -91,6 +91,13 @@ def test_a_writer_with_a_lifetime_writes_only_within_it(client):
     assert client.read("total").values == {"total": 1}
 
 
+def test_an_estimate_gives_way_to_an_actual_reading(client):
+    client.writer().write([Update("in/b", 1, at_ms=NOON)])
+    client.writer().write([Update("in/b", 2, at_ms=NOON, revision=1, quality="estimated")])
+    client.writer().write([Series("in/b", [3, 4], NOON, 1, revision=1, quality="estimated")])
+    assert client.series("in/b", NOON, NOON + 2).rows == [(NOON, 1), (NOON + 1, 4)]
+
+
 def test_mistakes_are_named_and_leave_the_writer_as_it_was(client):
     writer = client.writer()
     for updates, cause in [
@@ -98,6 +105,7 @@ def test_mistakes_are_named_and_leave_the_writer_as_it_was(client):
         ({"total": 1}, "only sources"),
         ([Update("in/b", 1, at_ms=NOON // 1000)], "looks like seconds"),
         ([Update("in/b", 1, revision=1)], "needs the at_ms"),
+        ([Update("in/b", 1, quality="estimated")], "an estimate needs at_ms"),
         ({"in/a": 0.5}, "whole number"),
         ({"ratio": math.nan}, "cannot be written"),
         ({"in/a": object()}, "cannot be written"),

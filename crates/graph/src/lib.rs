@@ -128,6 +128,9 @@ pub use types::limits;
 #[doc(hidden)]
 pub use types::local_time::offsets_of;
 #[doc(hidden)]
+pub use types::quality::Revision;
+pub use types::quality::{Quality, check_revision};
+#[doc(hidden)]
 pub use types::rule_set::RuleSet;
 #[doc(hidden)]
 pub use types::series::{IntReadings, Steps};

@@ -21,6 +21,7 @@ impl Updates {
         put_column(&mut out, 14, self.until_ms.iter().copied());
         put_column(&mut out, 15, self.withdrawn.iter().map(|&flag| flag.into()));
         put_column(&mut out, 20, self.replaced.iter().map(|&flag| flag.into()));
+        put_column(&mut out, 28, self.estimated.iter().map(|&flag| flag.into()));
         put_column(&mut out, 21, self.further_counts.iter().map(|&count| count.into()));
         put_column(&mut out, 22, self.step_ms.iter().copied());
         put_column(&mut out, 23, self.further_ints.iter().map(zigzag));
@@ -37,6 +38,9 @@ impl Updates {
             uint64::encode(17, &self.origin, &mut out);
             uint64::encode(18, &self.doubted_before_ms, &mut out);
             prost::encoding::int32::encode(19, &self.on_conflict, &mut out);
+        }
+        if self.file != 0 {
+            uint64::encode(8, &self.file, &mut out);
         }
         if self.sender != 0 {
             uint64::encode(10, &self.sender, &mut out);
@@ -100,7 +104,8 @@ mod tests {
             values: vec![(&wavefront_graph::Value::Float(0.5)).into(); 2],
             at_ms_plus_one: edges().cycle().take(50_000).collect(),
             revisions: edges().collect(),
-            file: 0,
+            estimated: vec![false, true],
+            file: 1,
             sender: 7,
             until_ms: edges().collect(),
             withdrawn: vec![false, true],

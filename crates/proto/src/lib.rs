@@ -116,7 +116,9 @@ impl Updates {
         let earlier = self.sources.len();
         push_sparse(&mut self.keys, earlier, update.key);
         push_sparse(&mut self.at_ms_plus_one, earlier, update.at_ms.map_or(0, |at_ms| at_ms.saturating_add(1)));
-        push_sparse(&mut self.revisions, earlier, update.revision);
+        push_sparse(&mut self.revisions, earlier, update.revision_number());
+        push_sparse(&mut self.estimated, earlier, !update.quality().is_actual());
+        self.file |= u64::from(!self.estimated.is_empty());
         push_sparse(&mut self.until_ms, earlier, update.until_ms.map_or(0, |until_ms| until_ms.max(1)));
         push_sparse(&mut self.withdrawn, earlier, update.value.is_none());
         push_sparse(&mut self.replaced, earlier, update.is_replaced);
@@ -160,7 +162,7 @@ impl Updates {
 
     /// [`Update::check_dating`] for all, at no cost where all are plain.
     pub fn check_dating(&self) -> Result<(), String> {
-        if self.dating_lengths() == [0; 7] {
+        if self.dating_lengths() == [0; 8] {
             return Ok(());
         }
         self.rows(|_| graph::Value::Int(0))?.try_for_each(|update| update.check_dating())
@@ -169,6 +171,20 @@ impl Updates {
     /// Its updates, with each reading of a series.
     pub fn reading_count(&self) -> usize {
         self.sources.len() + self.further_ints.len()
+    }
+
+    pub fn check_revisions(&self) -> Result<(), String> {
+        self.revisions.iter().max().map_or(Ok(()), |&highest| graph::check_revision(highest))
+    }
+
+    /// As [`Update`] has it. One that fails [the check](Self::check_revisions) stays as it was sent.
+    #[inline]
+    fn revision(&self, at: usize) -> u64 {
+        let number = self.revisions.get(at).copied().unwrap_or(0);
+        match self.estimated.get(at) {
+            Some(true) => graph::Revision { quality: graph::Quality::Estimated, number }.pack(graph::RuleSet::NEWEST),
+            _ => number,
+        }
     }
 
     pub fn check_note(&self) -> Result<(), String> {
@@ -181,10 +197,11 @@ impl Updates {
     }
 
     #[inline]
-    fn dating_lengths(&self) -> [usize; 7] {
+    fn dating_lengths(&self) -> [usize; 8] {
         [
             self.at_ms_plus_one.len(),
             self.revisions.len(),
+            self.estimated.len(),
             self.until_ms.len(),
             self.withdrawn.len(),
             self.replaced.len(),
@@ -220,8 +237,9 @@ impl Updates {
         }
         let (mut ints, mut all) = (&ints[..], Vec::with_capacity(count));
         for (at, &source) in self.sources.iter().enumerate() {
-            let [key, revision, step_ms, until_ms] =
-                [&self.keys, &self.revisions, &self.step_ms, &self.until_ms].map(|it| it.get(at).copied().unwrap_or(0));
+            let [key, step_ms, until_ms] =
+                [&self.keys, &self.step_ms, &self.until_ms].map(|it| it.get(at).copied().unwrap_or(0));
+            let revision = self.revision(at);
             let (start_ms, ints) = (self.at_ms_plus_one[at].checked_sub(1)?, ints.split_off(..=further_count(at))?);
             let step_ms = if ints.len() > 1 { step_ms } else { until_ms.saturating_sub(start_ms) };
             let shape = if until_ms > 0 { graph::Shape::Span } else { graph::Shape::Point };
@@ -280,7 +298,7 @@ impl Updates {
             until_ms: self.until_ms.get(at).copied().filter(|&until_ms| until_ms > 0),
             is_replaced: self.replaced.get(at) == Some(&true),
             at_ms: self.at_ms_plus_one.get(at).and_then(|time| time.checked_sub(1)),
-            revision: self.revisions.get(at).copied().unwrap_or(0),
+            revision: self.revision(at),
             steps: None,
         };
         Ok(self
@@ -385,7 +403,7 @@ mod tests {
             steps: None,
             key: [0, u64::MAX][choice / 5 % 2],
             at_ms: [None, Some(0), Some(9)][choice / 10 % 3],
-            revision: [0, 0, u64::MAX][choice % 3],
+            revision: [0, u64::MAX >> 1, u64::MAX][choice % 3],
         };
         for choices in 0..30 * 30 * 30 {
             let updates = [choices % 30, choices / 30 % 30, choices / 900].map(update);
@@ -405,6 +423,7 @@ mod tests {
                 keys: vec![u64::MAX, 0],
                 ints: vec![i64::MAX, 7],
                 revisions: vec![0, 2],
+                estimated: vec![true, false],
                 at_ms_plus_one: vec![[at_ms, 0, 5, graph::limits::AT_MS_MAX][time], at_ms],
                 until_ms: vec![[0, 1, at_ms + 9, u64::MAX][until], 0],
                 step_ms: vec![[0, 1, 900_000, u64::MAX][step], 0],

@@ -8,7 +8,7 @@ use crate::{Error, Simulation, hostile};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::sync::Arc;
-use wavefront_graph::{Graph, GraphSpec, Kinds, ReactorSpec, SignalId, Update, Value};
+use wavefront_graph::{Graph, GraphSpec, Kinds, Merge, Quality, ReactorSpec, SignalId, Update, Value};
 use wavefront_workload::{
     Accounts, Dater, Draw, KeyedAccounts, KeyedTraffic, Schedule, Size, Traffic, Workload, billing,
 };
@@ -165,7 +165,7 @@ impl<'a> Setup<'a> {
         let plan @ TrafficPlan { keys, dated, intervals, .. } = &scenario.traffic;
         let (mut exchanges, mut poison) =
             (stream(self.seed, "exchanges", 1), hostile::poison(&scenario.graph, &self.graph));
-        let mut dater = Dater::new(*intervals);
+        let (mut dater, mut estimates) = (Dater::new(*intervals), stream(self.seed, "estimates", 1));
         let mut keyed = self
             .graph
             .has_keys()
@@ -204,6 +204,10 @@ impl<'a> Setup<'a> {
             let mut updates = Vec::from_iter((0..plan.batch).map(update));
             for update in updates.iter_mut().filter(|_| exchanges.random_bool(plan.exchanges)) {
                 retire(&self.graph, update);
+            }
+            let may_be_estimate = |it: &&mut Update| it.at_ms.is_some() && self.graph.merge(it.source) != Merge::Sum;
+            for update in updates.iter_mut().filter(may_be_estimate).filter(|_| estimates.random_bool(plan.estimates)) {
+                *update = update.clone().with_quality(Quality::Estimated);
             }
             updates.extend(poison.extract_if(.., |&mut (due_s, _)| due_s <= at_s).map(|(_, update)| update));
             Some(Batch { at: from_seconds(at_s.min(1e9)), writer: random.random_range(0..plan.writers), updates })

@@ -69,6 +69,7 @@ fn candidates(Shrunk { scenario, violation }: &Shrunk) -> Vec<Scenario> {
     try_out(&|s| s.graph.invoices = 0);
     try_out(&|s| s.graph.latches = 0);
     try_out(&|s| s.traffic.exchanges = 0.0);
+    try_out(&|s| s.traffic.estimates = 0.0);
     try_out(&|s| s.graph.erring.clear());
     try_out(&|s| (s.graph.differing_at, s.graph.slow_replays) = (Vec::new(), Vec::new()));
     try_out(&|s| s.clients = Clients { sinks: 0, rewinding: 0, named: 0, crowd: 0, visits_per_s: 0.0, ..s.clients });

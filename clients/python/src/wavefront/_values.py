@@ -26,6 +26,8 @@ class Update:
     """Of readings with one source, key and `at_ms`, the highest revision stands, and among equals the latest."""
     until_ms: int | None = None
     """The end of the reading's interval."""
+    quality: Literal["actual", "estimated"] = "actual"
+    """Every actual reading ranks above every estimate, whatever their revisions."""
 
 
 @runtime_checkable
@@ -48,6 +50,7 @@ class Series:
     intervals: bool = False
     """Whether each reading lasts until the next step."""
     revision: int = 0
+    quality: Literal["actual", "estimated"] = "actual"
 
 
 @dataclass(frozen=True, slots=True, order=True)
@@ -141,11 +144,15 @@ class Statement:
     amount: "Json | SignalError"
     revision: int
     difference: int | float | None = None
-    """Only an `invoice` has this and the next two. It is the amount less that of the revision before."""
+    """Only an `invoice` has this and the rest. It is the amount less that of the revision before."""
     complete: bool | None = None
-    """Whether the meter has reported up to the period's end."""
+    """Whether the meter has reported up to the period's end, and left no gap in it."""
     lines: Mapping[str, Mapping[str, int | float]] | None = None
     """The `quantity` and the `amount` of each line, by its name."""
+    missing_ms: int | None = None
+    """How much of the period lies between the meter's intervals. This and the next are `None` where unknown."""
+    estimated_ms: int | None = None
+    """How much of it estimates cover."""
 
 
 Row: TypeAlias = "tuple[int, Json | SignalError] | Statement"
@@ -171,7 +178,7 @@ class Rows:
 
 def _row(row: list[Any] | dict[str, Any]) -> Row:
     if isinstance(row, dict):
-        details = row.get("difference"), row.get("complete"), row.get("lines")
+        details = [row.get(name) for name in ("difference", "complete", "lines", "missing_ms", "estimated_ms")]
         return Statement(row["start_ms"], row["end_ms"], _value(row["amount"]), row["revision"], *details)
     return row[0], _value(row[1])
 

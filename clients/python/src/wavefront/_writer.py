@@ -177,6 +177,8 @@ def _as_json(update: Update | Series) -> dict[str, Json]:
     else:
         fields["value"] = _plain(update.value)
         numbers["until_ms"] = update.until_ms
+    if update.quality != "actual":
+        fields["quality"] = update.quality
     for name, number in numbers.items():
         if number is not None:
             # A key or a time that was taken from an array is no `int`.

@@ -6,7 +6,7 @@ use prost::Message;
 use prost::bytes::Bytes;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use wavefront_graph::{Data, Merge, Reading, Sender, SignalId, Update};
+use wavefront_graph::{Data, Merge, Quality, Reading, Sender, SignalId, Update, check_revision};
 use wavefront_proto::{BATCH_READINGS_MAX, BATCH_UPDATES_MAX, REQUEST_BYTES_MAX, Signal, Updates};
 
 /// Leaves room in the message for the writer's name and numbers.
@@ -61,6 +61,7 @@ pub struct Series {
 pub struct Batch {
     updates: Updates,
     flaw: Option<String>,
+    quality: Quality,
 }
 
 impl Batch {
@@ -109,10 +110,15 @@ impl Batch {
         self.updates.note = note.into();
     }
 
+    /// Gives this quality to the readings and withdrawals that are added from now on, until the batch is emptied.
+    pub fn set_quality(&mut self, quality: Quality) {
+        self.quality = quality;
+    }
+
     /// Empties the batch and keeps its memory.
     pub fn clear(&mut self) {
         self.updates.clear();
-        self.flaw = None;
+        (self.flaw, self.quality) = Default::default();
     }
 
     /// Says that none of its updates was given a key, so that a source with `per` refuses it. It holds until the batch
@@ -179,7 +185,7 @@ impl Batch {
         let values = values.into_iter().map(|value| value.into().map(T::into_value).transpose());
         match values.collect::<Result<Vec<_>, _>>() {
             Ok(_) if step_ms == 0 => self.spoil(source, "step_ms must be at least 1"),
-            Ok(values) => like.with_values(step_ms, values, |update| self.push_update(source, &update)),
+            Ok(values) => like.with_values(step_ms, values, |update| self.push_update(source, update)),
             Err(error) => self.spoil(source, error),
         }
     }
@@ -190,27 +196,30 @@ impl Batch {
 
     /// Withdraws the reading of this key and time, unless that has a higher revision.
     pub fn withdraw<T>(&mut self, source: &Source<T>, key: u64, at_ms: u64, revision: u64) {
-        self.push_update(source, &Update { at_ms: Some(at_ms), revision, ..Update::new(source.id, key, None) });
+        self.push_update(source, Update { at_ms: Some(at_ms), revision, ..Update::new(source.id, key, None) });
     }
 
     fn push_any<T: Data>(&mut self, source: &Source<T>, reading: Reading<T>, until_ms: Option<u64>, revision: u64) {
         let Reading { value, key, at_ms } = reading;
         match value.into_value() {
             Ok(value) => {
-                self.push_update(source, &Update { at_ms, until_ms, revision, ..Update::new(source.id, key, value) })
+                self.push_update(source, Update { at_ms, until_ms, revision, ..Update::new(source.id, key, value) })
             }
             Err(error) => self.spoil(source, error),
         }
     }
 
-    fn push_update<T>(&mut self, source: &Source<T>, update: &Update) {
+    fn push_update<T>(&mut self, source: &Source<T>, update: Update) {
+        if let Err(cause) = check_revision(update.revision) {
+            return self.spoil(source, cause);
+        }
         if !self.is_empty() && self.updates.graph != source.graph {
             self.flaw.get_or_insert_with(|| {
                 format!("{:?} was resolved in another graph than the others: resolve all again", source.name)
             });
         }
         self.updates.graph = source.graph;
-        self.updates.push(update);
+        self.updates.push(&update.with_quality(self.quality));
     }
 
     pub fn len(&self) -> usize {

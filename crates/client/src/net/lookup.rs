@@ -30,6 +30,8 @@ pub struct SignalInfo {
     pub is_mapping: Option<bool>,
     /// Of a source: it rises when an edit adds or replaces the source, which then has none of its name's earlier updates.
     pub born_in: u64,
+    /// It is a source with another merge than `sum`, and the cluster is at version 6 or later.
+    pub takes_estimates: bool,
 }
 
 impl SignalInfo {
@@ -65,6 +67,7 @@ impl Client {
             is_source: signal.is_source,
             is_mapping: signal.is_mapping.or((!could_be_mapping(&signal)).then_some(false)),
             born_in: signal.born_in,
+            takes_estimates: signal.takes_estimates,
             merge: signal.is_source.then(|| signal.merge().into()),
             name: signal.name,
             per: Some(signal.per).filter(|per| !per.is_empty()),

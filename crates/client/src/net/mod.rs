@@ -32,6 +32,6 @@ pub use parts::Parts;
 pub use pool::{Retries, WriterId, WriterPool};
 pub use series::{Rows, SeriesRead};
 pub use sink::Sink;
-pub use wavefront_graph::SeriesRow;
+pub use wavefront_graph::{Quality, SeriesRow};
 pub use wavefront_proto::Only;
 pub use writer::{Pending, Writer};

@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
-use wavefront_graph::{Aside, Cause, Holders, RowPage, SeriesQuery, SetAside, SignalId, Value};
+use wavefront_graph::{
+    Aside, Cause, Holders, Quality, Revision, RowPage, RuleSet, SeriesQuery, SetAside, SignalId, Value,
+};
 
 #[derive(Clone, Debug)]
 pub enum Inquiry {
@@ -218,12 +220,20 @@ pub struct Written {
     pub until_ms: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revision: Option<u64>,
+    #[serde(default, skip_serializing_if = "Quality::is_actual")]
+    pub quality: Quality,
 }
 
 impl Written {
     pub fn new(writer: String, seq: u64, index: u32, update: &wavefront_graph::Update) -> Self {
-        let (value, revision) = (update.written_value(), Some(update.revision).filter(|&it| it > 0));
-        Self { writer, seq, index, key: update.key, value, at_ms: update.at_ms, until_ms: update.until_ms, revision }
+        Self::under(RuleSet::NEWEST, writer, seq, index, update)
+    }
+
+    /// In a wave with these rules.
+    pub fn under(rule_set: RuleSet, writer: String, seq: u64, index: u32, update: &wavefront_graph::Update) -> Self {
+        let (&wavefront_graph::Update { key, at_ms, until_ms, .. }, value) = (update, update.written_value());
+        let Revision { quality, number } = Revision::unpack(update.revision, rule_set);
+        Self { writer, seq, index, key, value, at_ms, until_ms, revision: Some(number).filter(|&it| it > 0), quality }
     }
 }
 

@@ -22,6 +22,7 @@ impl Update {
             }
             None if self.until_ms.is_some() => Err("until_ms needs at_ms, the start of the interval".into()),
             None if self.is_replaced => Err("a replaced value needs the at_ms of its reading".into()),
+            None if !self.quality().is_actual() => Err("an estimate needs at_ms, the time that it is for".into()),
             None if self.revision > 0 => Err("a revision needs the at_ms of the reading that it revises".into()),
             None => Ok(()),
         }

@@ -18,6 +18,8 @@ pub const CLOCK_LEAD_MS_MAX: u64 = 1000;
 /// A client may date a reading from the year 2000 to 2200.
 pub const AT_MS_MIN: u64 = 946_684_800_000;
 pub const AT_MS_MAX: u64 = 7_258_118_400_000;
+/// Of a reading.
+pub const REVISION_MAX: u64 = u64::MAX >> 1;
 /// A reading dated up to this far ahead of the clocks is due at once.
 pub const DUE_LEAD_MS: u64 = 60_000;
 /// Of what a reactor with `per` saves for one key.

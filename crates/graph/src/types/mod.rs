@@ -16,6 +16,7 @@ pub(crate) mod key_delta;
 pub mod limits;
 pub(crate) mod local_time;
 pub(crate) mod piece;
+pub(crate) mod quality;
 pub(crate) mod rule_set;
 pub(crate) mod series;
 pub(crate) mod time;

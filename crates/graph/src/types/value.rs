@@ -46,7 +46,8 @@ pub struct Update {
     pub at_ms: Option<u64>,
     /// The end of the reading's interval.
     pub until_ms: Option<u64>,
-    /// Of two values for one reading, that with the higher revision stands.
+    /// Of two values for one reading, that with the higher revision stands. The top bit is for its
+    /// [quality](Self::with_quality).
     pub revision: u64,
     /// See [`Fact::is_replaced`].
     pub is_replaced: bool,

@@ -34,6 +34,7 @@ mod prices;
 mod readings;
 mod rig;
 mod sections;
+mod shortfalls;
 mod shuffled;
 mod sources;
 mod spaces;

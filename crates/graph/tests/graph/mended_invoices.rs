@@ -62,7 +62,7 @@ impl Meter {
     }
 
     /// Gives the statements that the upgrade brings.
-    fn upgrade(&mut self) -> Vec<Json> {
+    pub fn upgrade(&mut self) -> Vec<Json> {
         let (kinds, saved) = (Kinds::standard(), BTreeMap::from_iter(self.rig.whole.save()));
         let graph = Graph::decode(&self.rig.whole.graph().encode(), &kinds).unwrap().under(RuleSet::NEWEST);
         let all = Vec::from_iter(graph.ids().chain(graph.part_ids()));

@@ -41,6 +41,7 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
             is_source: graph.is_source(id),
             is_mapping: (graph.is_source(id) && graph.per(id).is_some()).then(|| graph.is_mapping(id)),
             born_in: graph.born_in(id),
+            takes_estimates: graph.takes_estimates(id),
             merge: if graph.is_source(id) { proto::Merge::from(graph.merge(id)).into() } else { 0 },
         });
         proto::Signals { graph: program.graph_id(), signals: signals.collect() }

@@ -164,7 +164,7 @@ impl WriteStream {
         let writer = self.writers.get(&writer).ok_or_else(unnamed)?;
         Handle::check_batch(writer, seq, packed.sources.len())?;
         Handle::check_readings(packed.reading_count())?;
-        if packed.file != 0 {
+        if packed.file != 0 && packed.estimated.is_empty() {
             return Err(Refusal::Invalid("this import or connector is of an earlier release: upgrade it".into()).into());
         }
         packed.check_note().map_err(Refusal::Invalid)?;
@@ -173,7 +173,13 @@ impl WriteStream {
         let is_keyed_int = |&source: &u32| graph.takes_int(SignalId(source)) && graph.space(SignalId(source)).is_some();
         let is_mapping = |source: SignalId| graph.takes_int(source) && graph.is_mapping(source);
         let mut ends = packed.sources.iter().zip(&packed.until_ms).take_while(|_| is_current && graph.has_keys());
-        let may_not_fit = is_keyless || ends.any(|(&source, &until_ms)| until_ms > 0 && is_mapping(SignalId(source)));
+        let takes_estimates = |source: SignalId| source.index() < graph.len() && graph.takes_estimates(source);
+        let mut qualities = packed.sources.iter().zip(&packed.estimated);
+        let too_high = packed.check_revisions().err();
+        let may_not_fit = is_keyless
+            || too_high.is_some()
+            || ends.any(|(&source, &until_ms)| until_ms > 0 && is_mapping(SignalId(source)))
+            || qualities.any(|(&source, &is_estimate)| is_estimate && !takes_estimates(SignalId(source)));
         if is_current
             && !may_not_fit
             && packed.sources.iter().all(is_keyed_int)
@@ -199,12 +205,12 @@ impl WriteStream {
                 return Err(forbidden(&self.caller));
             }
             let keyless = named.iter().map(|&(name, _)| name).take_while(|_| is_keyless);
-            let Packed { batch, misfit } = match changed_source(packed, &self.aliases, graph).filter(|_| !is_current) {
+            let changed = changed_source(packed, &self.aliases, graph).filter(|_| !is_current);
+            let changed = changed
+                .map(|name| format!("an edit has given {name:?} a `per` or another merge since it was looked up"));
+            let Packed { batch, misfit } = match too_high.or(changed) {
                 None => naming::pack(program, writer, seq, &named, keyless),
-                Some(name) => {
-                    let cause = format!("an edit has given {name:?} a `per` or another merge since it was looked up");
-                    naming::misfit(program, writer, seq, &named, cause)
-                }
+                Some(cause) => naming::misfit(program, writer, seq, &named, cause),
             };
             return Ok(Packed { batch: marked(batch, packed), misfit });
         }

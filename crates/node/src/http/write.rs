@@ -18,7 +18,7 @@ use serde_json::value::RawValue;
 use std::borrow::Cow;
 use wavefront_core::{BATCH_READINGS_MAX, Program, Refusal};
 use wavefront_graph::limits::VALUE_BYTES_MAX;
-use wavefront_graph::{SignalId, Update, Value, check_at_ms};
+use wavefront_graph::{Quality, SignalId, Update, Value, check_at_ms, check_revision};
 
 /// About a millisecond of parsing.
 const SHORT_BODY_BYTES_MAX: usize = 256 << 10;
@@ -53,6 +53,8 @@ struct UpdateJson<'a> {
     until_ms: Option<u64>,
     #[serde(default)]
     revision: u64,
+    #[serde(default)]
+    quality: Quality,
 }
 
 /// `null` is a value too.
@@ -89,16 +91,23 @@ fn encode(program: &Program, caller: &Grant, body: &[u8]) -> Result<Packed, ApiE
     }
     Handle::check_readings(readings)?;
     let keyless = named.iter().filter(|update| update.key.is_none()).map(|update| &*update.source);
-    let packed = naming::pack(program, &writer, seq, &updates, keyless);
+    let packed = match named.iter().find_map(|json| Some((&json.source, check_revision(json.revision).err()?))) {
+        None => naming::pack(program, &writer, seq, &updates, keyless),
+        Some((name, cause)) => {
+            naming::misfit(program, &writer, seq, &updates, format!("the reading for {name:?}: {cause}"))
+        }
+    };
     METERS.updates.inc_by(if packed.misfit.is_none() { readings as u64 } else { 0 });
     Ok(packed)
 }
 
 fn parse(json: &UpdateJson, mut each: impl FnMut(Update)) -> Result<(), String> {
-    let UpdateJson { ref source, key, until_ms, revision, intervals, .. } = *json;
+    let UpdateJson { ref source, key, until_ms, revision, quality, intervals, .. } = *json;
     let at_ms = json.at_ms.as_ref().map(parse_at_ms).transpose();
     let at_ms = at_ms.map_err(|cause| format!("the reading for {source:?}: {cause}"))?;
     let like = Update { at_ms, until_ms, revision, ..Update::new(SignalId(0), key.unwrap_or(0), None) };
+    // A revision that is too high stays as it is, since an earlier release may have saved the batch.
+    let like = if quality.is_actual() { like } else { like.with_quality(quality) };
     match (json.value, json.values, json.step_ms) {
         // Without a time `null` is a value, which a custom type may take.
         (Some(value), None, None) if !intervals && value.get() == "null" && at_ms.is_some() => each(like),

@@ -23,8 +23,7 @@ mod stripes;
 mod tables;
 
 use super::{
-    Action, Bounds, Clients, Count, Fault, GraphChange, GraphPlan, Links, Machines, Scenario, Shape, Storm, Target,
-    TrafficPlan,
+    Action, Clients, Count, Fault, GraphChange, GraphPlan, Links, Machines, Scenario, Shape, Storm, Target, TrafficPlan,
 };
 use crate::random::{Random, stream};
 use rand::Rng;
@@ -102,6 +101,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("keys that hang", 20, keys::that_hang),
     ("changes that are refused", 25, changes::that_are_refused),
     ("reactors that differ beside drains", 15, reactors::that_differ_beside_drains),
+    ("estimates", 50, billing::with_estimates),
 ];
 
 struct Draw(Random);
@@ -231,6 +231,7 @@ impl Draw {
             dated: 0.0,
             intervals: 0.0,
             exchanges: 0.0,
+            estimates: 0.0,
             days_per_s: 0.0,
         }
     }

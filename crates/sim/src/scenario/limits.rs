@@ -69,6 +69,7 @@ impl Scenario {
             ("traffic.days_per_s", traffic.days_per_s, 0.0, 100.0),
             ("machines.file_ms", machines.file_ms, 0.0, SECONDS_MAX * 1e3),
             ("traffic.intervals", traffic.intervals, 0.0, 1.0),
+            ("traffic.estimates", traffic.estimates, 0.0, 1.0),
             ("traffic.exchanges", traffic.exchanges, 0.0, 1.0),
             ("traffic.dated", traffic.dated, 0.0, 1.0),
             ("clients.sinks", clients.sinks as f64, 0.0, 1e4),

@@ -122,6 +122,8 @@ pub struct TrafficPlan {
     pub intervals: f64,
     /// The share of a meter's readings which say that it was taken out. A generated graph then knows `no_meter`.
     pub exchanges: f64,
+    /// The share of readings that are estimates. They are refused before version 6.
+    pub estimates: f64,
     /// With any, the readings begin 100 days ago, and catch up by so many days in each second.
     pub days_per_s: f64,
 }
@@ -310,6 +312,7 @@ impl Default for TrafficPlan {
             dated: 0.0,
             intervals: 0.0,
             exchanges: 0.0,
+            estimates: 0.0,
             days_per_s: 0.0,
         }
     }

@@ -147,10 +147,13 @@ fn tree(
         let is_unprompted = before != value && causes.is_empty() && updates.is_empty() && *left_out == 0;
         let remark = if is_unprompted { ", by the passing of time or a change of the graph" } else { "" };
         writeln!(out, "{indent}{name} ({kind}): {course}{remark}")?;
-        for Written { writer, seq, key, value, at_ms, until_ms, revision, .. } in updates.iter().take(shown_max) {
+        for Written { writer, seq, key, value, at_ms, until_ms, revision, quality, .. } in
+            updates.iter().take(shown_max)
+        {
             let date = at_ms.map(|at_ms| format!(", at_ms {at_ms}")).unwrap_or_default();
             let date = date + &until_ms.map(|until_ms| format!(", until_ms {until_ms}")).unwrap_or_default();
             let date = date + &revision.map(|revision| format!(", revision {revision}")).unwrap_or_default();
+            let date = date + if quality.is_actual() { "" } else { ", estimated" };
             writeln!(out, "{indent}  {} wrote {value} (seq {seq}, key {key}{date})", writer.escape_debug())?;
         }
         let unchanged: Vec<_> = steady.iter().take(shown_max).map(|it| format!("{} = {}", it.name, it.value)).collect();

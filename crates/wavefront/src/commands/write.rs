@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 use wavefront_client::{Batch, Client, Error, Options, Receipt};
-use wavefront_graph::{SignalId, Update, Value};
+use wavefront_graph::limits::REVISION_MAX;
+use wavefront_graph::{Quality, SignalId, Update, Value};
 
 /// How long after it has given up a write can be repeated under the name that it made up.
 const REPEATABLE_FOR: Duration = Duration::from_secs(24 * 3600);
@@ -31,8 +32,11 @@ pub struct Args {
     #[arg(long, value_name = "TIME", requires = "at")]
     until: Option<Timestamp>,
     /// Of readings with one source, key and time, the highest revision stands, and among equals the latest
-    #[arg(long, default_value_t = 0, requires = "at")]
+    #[arg(long, default_value_t = 0, requires = "at", value_parser = clap::value_parser!(u64).range(..=REVISION_MAX))]
     revision: u64,
+    /// The values are estimates, which give way to every actual reading
+    #[arg(long, requires = "at")]
+    estimated: bool,
     /// With --seq, makes the command safe to repeat [default: a new name, good for a day]
     #[arg(long, value_name = "NAME", requires = "seq")]
     writer: Option<String>,
@@ -56,12 +60,14 @@ pub fn shielded(word: OsString) -> OsString {
     word.to_str().filter(is_mistaken).map(|text| format!(" {text}").into()).unwrap_or(word)
 }
 
-pub fn run(Args { updates, key, at, until, revision, writer, seq, timeout_s, json, target }: Args) -> Result<ExitCode> {
+pub fn run(args: Args) -> Result<ExitCode> {
+    let Args { updates, key, at, until, revision, estimated, writer, seq, timeout_s, json, target } = args;
     let (pairs, rest) = updates.as_chunks::<2>();
     ensure!(rest.is_empty(), "{:?} has no value: follow each source with one", rest[0]);
     let ms = |time: Option<Timestamp>| time.map(|time| u64::try_from(time.as_millisecond())).transpose();
     let (at_ms, until_ms) = (ms(at).context("--at is before 2000")?, ms(until).context("--until is before 2000")?);
     let blank = Update { at_ms, until_ms, revision, ..Update::new(SignalId(0), key.unwrap_or(0), None) };
+    let blank = blank.with_quality(if estimated { Quality::Estimated } else { Quality::Actual });
     let batch = Batch::of_names(pairs.iter().map(|pair| named(pair, blank.clone())).collect::<Result<_>>()?);
     let batch = if key.is_some() { batch } else { batch.without_keys() };
     let (timeout, started) = (Duration::from_secs(timeout_s.into()), Instant::now());

@@ -13,6 +13,7 @@ mod client;
 mod cold;
 mod commands;
 mod dated_edits;
+mod estimates;
 mod exchanges;
 mod files;
 mod formats;

@@ -15,8 +15,8 @@ use crate::storage::store::{Sample, Series};
 use crate::types::amounts::empty_for_next_wave;
 use crate::types::piece::Arrival;
 use crate::{
-    Cause, Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, RuleSet,
-    Sender, SetAside, Settlement, SignalId, Tracking, Value, WaveTime,
+    Cause, Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, Revision,
+    RuleSet, Sender, SetAside, Settlement, SignalId, Tracking, Value, WaveTime,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -255,7 +255,8 @@ impl SourcePart {
         if std::mem::take(&mut self.must_drop_ends) {
             for held in Vec::from_iter(self.held_intervals().cloned()) {
                 self.book.unusual().held.remove(held.place());
-                let (key, at_ms, value, revision) = (held.key, held.time_ms, held.value, held.tag);
+                let revision = held.revision().pack(writing.source.rule_set);
+                let (key, at_ms, value) = (held.key, held.time_ms, held.value);
                 let fact = Fact { key, at_ms, until_ms: None, value, revision, is_replaced: false };
                 self.take(fact, Sender::default(), &mut writing);
             }
@@ -302,6 +303,7 @@ impl SourcePart {
     /// The usual case, which needs no work for each reading. Tells whether it applies.
     fn take_run(&mut self, run: Run, revision: u64, writing: &mut Writing) -> bool {
         let Writing { source, wave, time, news, .. } = writing;
+        let revision = Revision::unpack(revision, source.rule_set);
         let is_usual = source.takes_runs() && run.start_ms >= source.horizon_ms(*time);
         let is_usual = is_usual && self.undated.get(run.key).is_none();
         let is_unsorted = self.late_runs.get(&run.key) == Some(&LATE_RUNS_MAX);

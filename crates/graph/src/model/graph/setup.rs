@@ -183,6 +183,9 @@ impl Graph {
         let mut custom = Vec::new();
         for (place, update) in updates.iter_mut().enumerate() {
             let source = update.source;
+            if !update.quality().is_actual() {
+                self.admit_estimate(source)?;
+            }
             let Some(value) = update.value.take() else {
                 self.admit_withdrawal(source)?;
                 continue;
@@ -203,6 +206,23 @@ impl Graph {
             |(place, problem): (usize, _)| GraphError::about("source", self.name(updates[place].source), problem);
         admitted.map_err(refusal)?.into_iter().for_each(|(place, value)| updates[place].value = Some(value));
         Ok(())
+    }
+
+    /// Whether it is a source that may be written an [estimate](crate::Quality) now.
+    pub fn takes_estimates(&self, id: crate::SignalId) -> bool {
+        self.is_source(id) && self.merge(id) != Merge::Sum && self.rule_set() >= crate::RuleSet::Six
+    }
+
+    fn admit_estimate(&self, source: crate::SignalId) -> Result<(), GraphError> {
+        if !self.is_source(source) {
+            return self.admit(source, Value::Int(0)).map(drop);
+        }
+        let problem = match self.merge(source) {
+            _ if self.takes_estimates(source) => return Ok(()),
+            Merge::Sum => "its updates are events, which nothing replaces, so it takes no estimates",
+            _ => "estimates need version 6: upgrade every node, and run `wavefront upgrade finish`",
+        };
+        Err(GraphError::about("source", self.name(source), problem))
     }
 
     fn admit_withdrawal(&self, source: crate::SignalId) -> Result<(), GraphError> {

@@ -59,9 +59,8 @@ impl Logbook {
         let crowd = self.unusual().crowds.entry(new.key).or_default();
         crowd.times.add(new.time_ms..new.end_ms());
         crowd.news.extend(old.as_ref().is_none_or(|old| old.value != new.value).then(|| new.place()));
-        let was = old.as_ref().and_then(counted);
-        let new = Datum { count: (was.is_some() && new.value.is_some()).into(), ..new };
-        intake.change(&new, was, counted(&new), final_ms);
+        let new = Datum { count: (old.as_ref().and_then(counted).is_some() && new.value.is_some()).into(), ..new };
+        intake.replace(old.as_ref(), &new, final_ms);
         if old.is_some() { self.series.dated.replace(new) } else { self.insert_reading(new) }
     }
 

@@ -6,7 +6,7 @@
 use super::logbook::{Intake, Logbook};
 use crate::storage::store::{Datum, Direction};
 use crate::types::change::pair_ends;
-use crate::{Cause, RuleSet, Value};
+use crate::{Cause, Change, Reading, RuleSet, Value};
 use std::cmp::Reverse;
 
 /// Longer intervals have an index. Else, after one estimate for a year, each late reading would look through a year.
@@ -44,7 +44,7 @@ impl Logbook {
     /// Stores a due reading that overlaps no other, in place of the `old` one.
     pub(super) fn count_alone(&mut self, old: Option<&Datum>, new: &Datum, final_ms: u64, intake: &mut Intake) {
         let new = Datum { count: new.value.is_some().into(), ..new.clone() };
-        intake.change(&new, old.and_then(counted), new.value.clone(), final_ms);
+        intake.replace(old, &new, final_ms);
         if old.is_some() { self.series.dated.replace(new) } else { self.insert_reading(new) }
     }
 
@@ -98,9 +98,20 @@ impl Logbook {
                 intake,
             );
         }
-        intake.change(&new, old.and_then(counted), counted(&new), final_ms);
+        intake.replace(old, &new, final_ms);
         if new.count != stored.count {
             self.series.dated.replace(new);
+        }
+    }
+}
+
+impl Intake<'_> {
+    /// An actual reading that confirms an estimate is a change too, since an `invoice` tells how much was estimated.
+    pub(super) fn replace(&mut self, old: Option<&Datum>, new: &Datum, final_ms: u64) {
+        let (was, is) = (old.and_then(counted), counted(new));
+        if was != is || (is.is_some() && old.is_some_and(|old| old.revision().quality != new.revision().quality)) {
+            let dated = Change::from(Reading { value: Value::Int(0), key: new.key, at_ms: Some(new.time_ms) });
+            self.changes.push(Change { until_ms: new.until_ms(), old: was, new: is, final_ms, ..dated });
         }
     }
 }
@@ -110,7 +121,7 @@ pub(super) fn counted(reading: &Datum) -> Option<Value> {
 }
 
 pub(super) fn rank(reading: &Datum) -> impl Ord + use<> {
-    (reading.tag, Reverse(reading.span_ms), reading.time_ms)
+    (reading.revision(), Reverse(reading.span_ms), reading.time_ms)
 }
 
 /// Whether the one keeps the other from counting. A reading without a span gives way to any interval of its time.

@@ -7,7 +7,7 @@ use super::logbook::{Intake, Logbook, Unusual, datum_of};
 use super::overlaps::SHORT_SPAN_MS_MAX;
 use crate::limits::DUE_LEAD_MS;
 use crate::storage::store::{Datum, Direction, KeyHead, KnownBy};
-use crate::{Cause, OnConflict, Run, Sender, Shape};
+use crate::{Cause, OnConflict, Revision, Run, Sender, Shape};
 use itertools::Either;
 
 /// What holds for all readings of a run.
@@ -31,8 +31,8 @@ struct Addressed {
 
 impl Logbook {
     /// `None` if these readings must be judged one by one.
-    pub fn judge_run(&self, run: Run, revision: u64, clock_ms: u64) -> Option<Arrived> {
-        let (store, last) = (&self.series.dated, run.ints.len() - 1);
+    pub fn judge_run(&self, run: Run, revision: impl Into<Revision>, clock_ms: u64) -> Option<Arrived> {
+        let (store, last, revision) = (&self.series.dated, run.ints.len() - 1, revision.into());
         let (head, times) = (store.head(run.key), run.times());
         let is_usual = |it: &Unusual| {
             let is_held = || (0..=last).any(|step| it.held.at(run.key, run.time_ms(step)).next().is_some());
@@ -54,26 +54,26 @@ impl Logbook {
             let (first, sent) = (&stored.first, run.ints.get(known..known + stored.len())?);
             let is_in_step = first.time_ms == run.time_ms(known) && [0, run.step_ms].contains(&stored.step_ms());
             if let (Some(old), 1, [_], 0) = (first.int(), first.count, run.ints, head.span_ms_max.max(span_ms))
-                && first.tag < revision
+                && first.revision().quality == revision.quality
+                && first.revision() < revision
                 && self.unusual.as_ref().is_none_or(|it| run.start_ms >= it.untraced_before_ms)
             {
                 return Some(Arrived::Revised { old, final_ms: head.horizon_ms() });
             }
-            let stands = first.tag > revision || (first.tag == revision && stored.ints() == Some(sent));
+            let stands = first.revision() > revision || (first.revision() == revision && stored.ints() == Some(sent));
             known += (is_in_step && first.span_ms == span_ms && stands).then_some(sent.len())?;
         }
         if known == 0 { Some(Arrived::Late) } else { (known == run.ints.len()).then_some(Arrived::Again) }
     }
 
     /// Adds readings that are [new](Arrived).
-    pub fn add_run(&mut self, run: Run, revision: u64) {
-        let first = datum_of(run.facts(revision).next().expect("a run has a value"));
-        self.series.dated.insert_column(first, run.step_ms, &run.ints[1..]);
+    pub fn add_run(&mut self, run: Run, revision: impl Into<Revision>) {
+        self.series.dated.insert_column(first_of(run, revision.into()), run.step_ms, &run.ints[1..]);
     }
 
     /// Takes a reading that is [revised](Arrived::Revised).
-    pub fn revise(&mut self, run: Run, revision: u64, old: i64, final_ms: u64, intake: &mut Intake) {
-        let reading = datum_of(run.facts(revision).next().expect("a run has a value"));
+    pub fn revise(&mut self, run: Run, revision: Revision, old: i64, final_ms: u64, intake: &mut Intake) {
+        let reading = first_of(run, revision);
         intake.change(&reading, Some(crate::Value::Int(old)), reading.value.clone(), final_ms);
         self.series.dated.replace(reading);
     }
@@ -85,6 +85,7 @@ impl Logbook {
         sender: Sender,
         intake: &mut Intake,
     ) -> Result<(), Cause> {
+        let fact = &fact.clone().with_revision(Revision::unpack(fact.tag, intake.rules.rule_set));
         let head = self.series.dated.head(fact.key);
         let is_held = self.unusual.as_ref().is_some_and(|it| it.held.at(fact.key, fact.time_ms).next().is_some());
         let is_prompt = intake.is_due(fact) && !is_held && !is_replaced;
@@ -118,7 +119,7 @@ impl Logbook {
         }
         let untraced_ms = self.unusual.as_ref().map_or(0, |it| it.untraced_before_ms);
         let is_corrected =
-            |it: &Addressed| it.is_stored && it.reading.tag <= fact.tag && it.reading.value != fact.value;
+            |it: &Addressed| it.is_stored && it.reading.revision() <= fact.revision() && it.reading.value != fact.value;
         let is_untraced = fact.time_ms < untraced_ms.min(intake.rules.mended_from_ms.unwrap_or(u64::MAX));
         if is_untraced && addressed.iter().any(is_corrected) { Err(Cause::Forgotten) } else { Ok(true) }
     }
@@ -149,7 +150,7 @@ impl Logbook {
                 self.note_replaced(&reading);
             }
             if is_revised {
-                (reading.value, reading.tag) = (fact.value.clone(), fact.tag);
+                reading = Datum { value: fact.value.clone(), ..reading }.with_revision(fact.revision());
             }
             if is_stored {
                 changed.extend(is_revised.then_some(reading));
@@ -220,12 +221,17 @@ impl Logbook {
     }
 }
 
+#[inline]
+fn first_of(run: Run, revision: Revision) -> Datum {
+    datum_of(run.facts(0).next().expect("a run has a value")).with_revision(revision)
+}
+
 fn rivals(fact: &Datum, reading: &Datum) -> bool {
-    reading.tag == fact.tag && reading.value != fact.value
+    reading.revision() == fact.revision() && reading.value != fact.value
 }
 
 fn revises(fact: &Datum, reading: &Datum) -> bool {
-    rivals(fact, reading) || reading.tag < fact.tag
+    rivals(fact, reading) || reading.revision() < fact.revision()
 }
 
 /// It stands for all spans of its time. A withdrawal has a span only so that its place is no value's.

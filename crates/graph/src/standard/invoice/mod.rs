@@ -7,7 +7,7 @@ pub use params::{InvoiceParams, Item, Line};
 use crate::engine::keyed::metering::KeyedInvoices;
 use crate::engine::keyed::{Amounts, Operators, Site};
 use crate::engine::metering::QUARTER_HOUR_MS;
-use crate::engine::metering::invoices::{Book, Input, Page, Past, Readings, Terms, by_quarters};
+use crate::engine::metering::invoices::{Book, Changed, Input, Page, Past, Readings, Terms, by_quarters};
 use crate::engine::metering::long_spans::LongSpans;
 use crate::engine::metering::periods::Stated;
 use crate::engine::plain::Facts;
@@ -18,6 +18,7 @@ use crate::{
     Custom, Error, ExactSum, Inputs, Number, Reactor, Result, RuleSet, SeriesRow, SignalId, Table, View, Wave,
 };
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -34,9 +35,16 @@ pub struct Invoice<N = i64> {
     pub revision: Option<u64>,
     /// The amount, less the last one that was stated for this period.
     pub difference: N,
-    /// Whether the `meter` has reported up to the period's end. `None` without that param.
+    /// Whether the `meter` has reported up to the period's end, and left no gap in it. `None` without that param.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub complete: Option<bool>,
+    /// How much of the period no interval covers, between each key's first and last. This and the next are `None`
+    /// without a `meter`, and for a period with readings from before version 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing_ms: Option<u64>,
+    /// How much of it estimates cover.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub estimated_ms: Option<u64>,
     pub lines: BTreeMap<String, Item<N>>,
 }
 
@@ -52,7 +60,7 @@ impl Custom for Invoice<f64> {
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Invoices<N: Number = i64> {
-    book: Book<N, Table<u64, Stated<Page<N>>>>,
+    book: Book<N, Table<u64, Stated<Page<N>>>, Table<(u64, u64), u64>>,
     /// Each input's growth, by the [hash](Input::hash) of its name and the quarter hour. Its sources may forget sooner.
     quarters: Table<(u64, u64), N::Sum>,
     /// By the hash of their input. One of no input only opens its periods.
@@ -87,6 +95,10 @@ impl<N: Number> Past for Kept<'_, N> {
     fn readings(&self, source: SignalId) -> Readings<'_> {
         let series = self.facts.series(source).expect("what a reactor uses is held");
         Readings { series, tracks: self.facts.tracks(source), keys: series.keys().collect() }
+    }
+
+    fn changed(&self, source: SignalId) -> Cow<'_, [Changed]> {
+        Changed::joined(self.facts.changes(source).filter_map(Changed::of)).into()
     }
 }
 

@@ -1,6 +1,6 @@
 //! One row of a store, and the order of rows.
 
-use crate::Value;
+use crate::{Quality, Revision, Value};
 use serde::{Deserialize, Serialize};
 
 /// A field that is the same in a whole page takes no room there, so all stores share this one form.
@@ -14,6 +14,7 @@ pub(crate) struct Datum {
     pub tag: u64,
     /// How many times it counts.
     pub count: u64,
+    /// Of a reading, 1 if it is an estimate. Of any other datum, its place among its like.
     pub number: u32,
     pub known_by: KnownBy,
     /// `None` if it is withdrawn.
@@ -87,6 +88,17 @@ impl Datum {
             KnownBy::Arrival => [self.tag, 0, self.number.into(), 0],
         };
         Place { key: self.key, time_ms: self.time_ms, rest }
+    }
+
+    /// Of a reading.
+    #[inline]
+    pub fn revision(&self) -> Revision {
+        Revision { quality: if self.number == 0 { Quality::Actual } else { Quality::Estimated }, number: self.tag }
+    }
+
+    #[inline]
+    pub fn with_revision(self, Revision { quality, number }: Revision) -> Self {
+        Self { tag: number, number: (!quality.is_actual()).into(), ..self }
     }
 
     #[inline]

@@ -45,7 +45,8 @@ impl Sample {
     pub fn of(datum: Datum) -> Option<Self> {
         let Datum { key, time_ms, span_ms, tag: wave, number, known_by, .. } = datum;
         let arrival = (known_by == KnownBy::Arrival).then_some(Arrival { wave, time_ms, behind_ms: span_ms as i64 });
-        Some(Self { key, time_ms, until_ms: datum.until_ms(), value: datum.value?, arrival, number: number.into() })
+        let number = if known_by == KnownBy::Span { 0 } else { number.into() };
+        Some(Self { key, time_ms, until_ms: datum.until_ms(), value: datum.value?, arrival, number })
     }
 
     /// Of an undated one.
@@ -176,6 +177,20 @@ impl Series {
             Direction::Rising => floor.take().or_else(|| kept.next()),
             Direction::Falling => kept.next().or_else(|| floor.take()),
         })
+    }
+
+    /// The key's data of both sorts that count and begin in these times, with the floor of each.
+    pub fn counted(&self, key: u64, times: Range<u64>, direction: Direction) -> impl Iterator<Item = Datum> + use<'_> {
+        let times = times.start.max(u64::from(times.end == 0))..=times.end.saturating_sub(1);
+        let [dated, undated] = [&self.dated, self.undated()].map(|store| {
+            let mut floor = store.floor(key).filter(|it| it.value.is_some() && times.contains(&it.time_ms));
+            let mut kept = store.range((key, store.head(key)), times.clone(), direction).filter(|it| it.count > 0);
+            std::iter::from_fn(move || match direction {
+                Direction::Rising => floor.take().or_else(|| kept.next()),
+                Direction::Falling => kept.next().or_else(|| floor.take()),
+            })
+        });
+        dated.merge_by(undated, move |one, other| direction.compare((one.time_ms, 0), (other.time_ms, 1)).is_le())
     }
 
     /// All samples that have not expired and whose time or span touches the range, key by key and the dated first.

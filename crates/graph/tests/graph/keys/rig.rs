@@ -119,6 +119,10 @@ impl KeyedRig {
         self
     }
 
+    pub fn update(&mut self, update: Update) {
+        self.writes.push(Write::One(update));
+    }
+
     /// Gives the last reading an end.
     pub fn until(&mut self, until_ms: u64) -> &mut Self {
         let Some(Write::One(update)) = self.writes.last_mut() else { panic!("it follows a write") };

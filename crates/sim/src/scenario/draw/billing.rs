@@ -25,3 +25,9 @@ pub(super) fn with_exchanges(draw: &mut Draw, scenario: &mut Scenario) {
         scenario.traffic.exchanges = draw.pick(&[0.02, 0.15]);
     }
 }
+
+pub(super) fn with_estimates(draw: &mut Draw, scenario: &mut Scenario) {
+    if scenario.traffic.dated > 0.0 {
+        scenario.traffic.estimates = draw.pick(&[0.05, 0.4]);
+    }
+}

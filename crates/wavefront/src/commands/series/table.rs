@@ -35,6 +35,8 @@ pub struct Table {
 struct Details<'a> {
     difference: Option<serde_json::Value>,
     complete: Option<bool>,
+    missing_ms: Option<i64>,
+    estimated_ms: Option<i64>,
     #[serde(borrow)]
     lines: Option<&'a RawValue>,
 }
@@ -59,6 +61,7 @@ impl Table {
         }
         if has_details {
             columns.extend([("difference", number), ("complete", Type::Bool), ("lines", Type::Text)]);
+            columns.extend([("missing_ms", Type::Int), ("estimated_ms", Type::Int)]);
         }
         Self { columns, has_keys, has_details }
     }
@@ -76,7 +79,9 @@ impl Table {
         let details: Details = details.as_deref().map(serde_json::from_str).transpose()?.unwrap_or_default();
         let values = [details.difference.as_ref().map(Value::from_json), details.complete.map(Value::Bool)];
         values.iter().try_for_each(|value| each(value.as_ref().map_or(Cell::Empty, Cell::Value)))?;
-        each(details.lines.map_or(Cell::Empty, |lines| Cell::Text(lines.get())))
+        each(details.lines.map_or(Cell::Empty, |lines| Cell::Text(lines.get())))?;
+        let counts = [details.missing_ms, details.estimated_ms].map(|ms| ms.map(Value::Int));
+        counts.iter().try_for_each(|value| each(value.as_ref().map_or(Cell::Empty, Cell::Value)))
     }
 }
 
@@ -87,8 +92,17 @@ mod tests {
     #[test]
     fn a_total_by_key_grows_by_numbers() {
         let (id, name, value_type) = (wavefront_graph::SignalId(0), "used".into(), "keyed".into());
-        let signal =
-            SignalInfo { id, name, value_type, is_source: false, merge: None, per: None, is_mapping: None, born_in: 0 };
+        let signal = SignalInfo {
+            id,
+            name,
+            value_type,
+            is_source: false,
+            merge: None,
+            per: None,
+            is_mapping: None,
+            born_in: 0,
+            takes_estimates: false,
+        };
         for (value, expected) in [(Value::Int(5), Type::Int), (Value::Float(0.5), Type::Float)] {
             let table = Table::of(&signal, false, &[SeriesRow { at_ms: 0, value, statement: None, details: None }]);
             assert!(table.columns[1] == ("value", expected));

@@ -9,6 +9,7 @@ use crate::oracle::rules::readings::Entry;
 use crate::oracle::rules::time::{Moment, NEVER};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use wavefront_graph::{SignalId, Value};
 
 /// The facts of one key of one reactor.
@@ -27,7 +28,10 @@ pub struct Right {
     pub start_ms: u64,
     /// The quantity and the amount of each. `None` if an amount has no price or no plan.
     pub lines: Option<BTreeMap<String, [Number; 2]>>,
-    pub complete: Option<bool>,
+    /// Whether its `meter` has reported up to its end.
+    pub has_reported: Option<bool>,
+    /// How much of it is missing, and how much is estimated.
+    pub shortfall: [u64; 2],
 }
 
 /// A float may differ by the roundings of both.
@@ -74,6 +78,11 @@ impl<'a> Account<'a> {
         bounds.skip(1).take_while(|&end_ms| end_ms <= until_ms).collect()
     }
 
+    /// That of the readings of each source that has been its meter.
+    pub fn hulls(&self) -> Vec<Range<u64>> {
+        self.definition.form.all().map(|form| self.supply(&form.params["meter"]).hull()).collect()
+    }
+
     fn source(&self, name: &Json) -> Option<SignalId> {
         self.scene.graph.find(name.as_str()?)
     }
@@ -104,7 +113,7 @@ impl<'a> Account<'a> {
             BTreeMap::from_iter(quarters.map(|ms| (ms, mapping.and_then(|it| self.plan_at(it, &readings, ms)))));
 
         let supply = self.supply(params.get("meter").unwrap_or(&params["plan"]));
-        let (served, complete) =
+        let (served, has_reported) =
             (supply.served(), params.get("meter").map(|_| supply.is_complete(&(start_ms..end_ms))));
         // By input, the quarter hours in which a line needs a plan that was never sent.
         let mut unplanned = BTreeMap::<_, BTreeSet<u64>>::new();
@@ -163,7 +172,8 @@ impl<'a> Account<'a> {
         let is_unused = |(input, quarters): (_, BTreeSet<u64>)| {
             quarters.into_iter().filter_map(|ms| Some(self.growth.get(&(input, ms))?.0)).sum::<Number>().is_zero()
         };
-        Some(Right { start_ms, lines: lines.filter(|_| unplanned.into_iter().all(is_unused)), complete })
+        let shortfall = has_reported.map(|_| supply.shortfall(&(start_ms..end_ms))).unwrap_or_default();
+        Some(Right { start_ms, lines: lines.filter(|_| unplanned.into_iter().all(is_unused)), has_reported, shortfall })
     }
 }
 

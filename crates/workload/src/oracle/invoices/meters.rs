@@ -11,6 +11,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use wavefront_graph::SignalId;
 
+const MINUTE_MS: u64 = 60_000;
+
 /// One source, as one key of an invoice sees it.
 pub struct Supply<'a> {
     /// Those that have readings, each with these in order of time.
@@ -63,6 +65,38 @@ impl<'a> Supply<'a> {
         };
         let since_ms = firsts.map(|it| it.at.time_ms.next_multiple_of(QUARTER_MS)).min();
         since_ms.unwrap_or(NEVER)..self.meters.iter().map(end_ms).max().unwrap_or(0)
+    }
+
+    /// How much of the period is missing, and how much is estimated.
+    pub fn shortfall(&self, period: &Range<u64>) -> [u64; 2] {
+        let within = |times: Range<u64>| times.end.min(period.end).saturating_sub(times.start.max(period.start));
+        let (mut missing_ms, mut estimated_ms) = (0, 0);
+        for (_, readings) in &self.meters {
+            // The end of the intervals so far, and the parts of the hole after them in which the meter was in service.
+            let (mut covered_ms, mut hole) = (None::<u64>, Vec::<Range<u64>>::new());
+            for (place, reading) in readings.iter().enumerate() {
+                let (start_ms, next_ms) = (reading.at.time_ms, readings.get(place + 1).map(|it| it.at.time_ms));
+                if reading.length_ms > 0 {
+                    missing_ms += hole.drain(..).filter(|it| it.end - it.start > MINUTE_MS).map(within).sum::<u64>();
+                    covered_ms = covered_ms.max(Some(reading.end_ms()));
+                }
+                if let Some((covered_ms, next_ms)) = covered_ms.zip(next_ms).filter(|_| !self.retires(reading)) {
+                    let from_ms = covered_ms.max(start_ms);
+                    let from_ms = hole.pop_if(|last| last.end == from_ms).map_or(from_ms, |last| last.start);
+                    hole.extend((from_ms < next_ms).then_some(from_ms..next_ms));
+                }
+                let own_ms = if reading.length_ms > 0 { reading.end_ms() } else { next_ms.unwrap_or(start_ms) };
+                estimated_ms +=
+                    if reading.is_estimate() { within(start_ms..own_ms.min(next_ms.unwrap_or(NEVER))) } else { 0 };
+            }
+        }
+        [if self.meterings(period.clone()).any(Metering::is_dial) { 0 } else { missing_ms }, estimated_ms]
+    }
+
+    /// From its first reading to the end of its last.
+    pub fn hull(&self) -> Range<u64> {
+        let all = || self.meters.iter().flat_map(|(_, readings)| readings);
+        all().map(|it| it.at.time_ms).min().unwrap_or(0)..all().map(|it| it.end_ms()).max().unwrap_or(0)
     }
 
     pub fn is_complete(&self, period: &Range<u64>) -> bool {

@@ -12,7 +12,8 @@ use lines::{Account, Right};
 use serde_json::{Value as Json, json};
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_graph::{Engine, SeriesQuery, SeriesRow, SignalId, Value};
+use std::ops::Range;
+use wavefront_graph::{Engine, RuleSet, SeriesQuery, SeriesRow, SignalId, Value};
 
 /// By the reactor's name and the key.
 #[derive(Default)]
@@ -29,6 +30,10 @@ struct Issued {
     last: BTreeMap<u64, Json>,
     /// An error does not tell its period, so a revision may have gone unseen.
     has_failed: bool,
+    /// Those of the last wave.
+    rule_set: Option<RuleSet>,
+    /// The times of its meters' readings from before version 6.
+    uncounted: Vec<Range<u64>>,
 }
 
 fn number(json: &Json) -> Number {
@@ -39,10 +44,21 @@ fn end_of(statement: &Json) -> u64 {
     statement["end_ms"].as_u64().unwrap_or(0)
 }
 
-/// A period that a later calendar has done away with has no lines.
-fn check(told: &Json, right: Option<Right>) -> Result<(), String> {
-    let gone = Right { start_ms: told["start_ms"].as_u64().unwrap_or(0), lines: Some(BTreeMap::new()), complete: None };
-    let Right { start_ms, lines, complete } = right.unwrap_or(gone);
+/// As a signal has it, which leaves out the fields that are null in a series.
+fn statement_of(row: &SeriesRow) -> Json {
+    let mut statement = json!(row.as_json());
+    statement.as_object_mut().into_iter().for_each(|fields| fields.retain(|_, value| !value.is_null()));
+    statement
+}
+
+/// A period that a later calendar has done away with has no lines. `may_lack_counts` is given the right ones.
+fn check(told: &Json, right: Option<Right>, may_lack_counts: impl Fn([u64; 2]) -> bool) -> Result<(), String> {
+    let (start_ms, lines) = (told["start_ms"].as_u64().unwrap_or(0), Some(BTreeMap::new()));
+    let gone = Right { start_ms, lines, has_reported: None, shortfall: [0; 2] };
+    let Right { start_ms, lines, has_reported, shortfall } = right.unwrap_or(gone);
+    let has_counts = has_reported.is_some() && !(told["missing_ms"].is_null() && may_lack_counts(shortfall));
+    let [missing_ms, estimated_ms] = shortfall.map(|ms| has_counts.then_some(ms));
+    let complete = has_reported.map(|has_reported| has_reported && missing_ms.unwrap_or(0) == 0);
     let amount: Number = lines.iter().flat_map(BTreeMap::values).map(|item| item[1]).sum();
     let fits =
         |lines: &BTreeMap<_, [Number; 2]>| lines.values().flatten().chain([&amount]).all(|it| it.to_value().is_some());
@@ -59,6 +75,8 @@ fn check(told: &Json, right: Option<Right>) -> Result<(), String> {
         (told["start_ms"] != start_ms, format!("it starts at {start_ms}")),
         (told["lines"].as_object().map(|told| told.len()) != Some(lines.len()), "it has other lines".into()),
         (!agrees(&told["amount"], amount), format!("its amount is {amount}")),
+        (told["missing_ms"] != json!(missing_ms), format!("missing_ms is {missing_ms:?}")),
+        (told["estimated_ms"] != json!(estimated_ms), format!("estimated_ms is {estimated_ms:?}")),
         (told["complete"] != json!(complete), format!("complete is {complete:?}")),
     ];
     faults.into_iter().find(|fault| fault.0).map_or(Ok(()), |(_, fault)| Err(fault))
@@ -104,6 +122,9 @@ impl Invoices {
         let (graph, walk) = (scene.graph, Walk { scene, members: &keys.members, is_open: Cell::new(false) });
         let (account, shown) = (Account::of(&walk, id, key), scene.shown_of(id, key).ok_or("is absent")?);
         let issued = self.issued.entry((graph.name(id).into(), key)).or_default();
+        if issued.rule_set.replace(graph.rule_set()).unwrap_or(graph.rule_set()) < RuleSet::Six {
+            issued.uncounted = account.hulls();
+        }
         let is_new = issued.shown.replace(shown.clone()).as_ref() != Some(shown);
         issued.has_failed |= shown.is_error();
         let listings = scene.facts.definitions[id.index()].listings.iter().filter(|it| it.input.index() < graph.len());
@@ -119,7 +140,7 @@ impl Invoices {
         let query =
             SeriesQuery::new(graph, id, graph.per(id).map(|_| key), 0..u64::MAX, None).expect("it has a series");
         let (page, _) = witness.extract(&query).page(Default::default()).map_err(|error| error.to_string())?;
-        let rows = page.keys.iter().flat_map(|(_, rows)| rows).map(|row| json!(row.as_json()));
+        let rows = page.keys.iter().flat_map(|(_, rows)| rows).map(statement_of);
         let rows = BTreeMap::from_iter(rows.map(|row| (end_of(&row), row)));
         let settle_after_ms = scene.facts.definitions[id.index()].form.newest().params["settle_after_ms"].as_u64();
         let due_ms = scene.now.date_ms.saturating_sub(settle_after_ms.unwrap_or(0));
@@ -129,7 +150,15 @@ impl Invoices {
             if end_ms > due_ms && !issued.last.contains_key(&end_ms) && !issued.has_failed {
                 return Err(format!("has {row}, which is not due"));
             } else if !is_excused {
-                check(row, account.statement(end_ms)).map_err(|why| format!("has {row}, but {why}"))?;
+                let (start_ms, last) = (row["start_ms"].as_u64().unwrap_or(0), issued.last.get(&end_ms));
+                let may_lack_counts = |shortfall| {
+                    graph.rule_set() < RuleSet::Six
+                        || start_ms < kept_ms
+                        || issued.uncounted.iter().any(|it| it.start < end_ms && start_ms < it.end)
+                        || (shortfall == [0; 2] && last == Some(row))
+                };
+                check(row, account.statement(end_ms), may_lack_counts)
+                    .map_err(|why| format!("has {row}, but {why}"))?;
                 self.judged += u64::from(!number(&row["amount"]).is_zero());
             }
         }

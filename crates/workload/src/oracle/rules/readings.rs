@@ -9,6 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use wavefront_graph::limits::DUE_LEAD_MS;
 use wavefront_graph::{Fact, Merge, Value};
 
+/// Updates have this bit of their revision set if they are estimates.
+const ACTUAL: u64 = 1 << 63;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Entry {
     pub at: Moment,
@@ -16,7 +19,7 @@ pub struct Entry {
     pub length_ms: u64,
     /// `None` if it is withdrawn.
     pub value: Option<Value>,
-    /// Of an undated update, its place among the source's.
+    /// With the top bit set if it is actual. Of an undated update, its place among the source's.
     revision: u64,
     /// The clock at which it became due, or `NEVER`.
     pub due_ms: u64,
@@ -88,6 +91,10 @@ impl Entry {
     /// The wave time that is as long ago as its end is by the clocks.
     fn by_clocks_ms(&self, now: Moment) -> u64 {
         self.end_ms().saturating_add_signed(now.skew_ms()).min(now.time_ms)
+    }
+
+    pub fn is_estimate(&self) -> bool {
+        self.at.is_dated() && self.revision < ACTUAL
     }
 
     pub fn number(&self) -> Option<Number> {
@@ -282,7 +289,7 @@ impl Updates {
             at: Moment::dated(at_ms),
             length_ms: end_ms - at_ms,
             value,
-            revision,
+            revision: revision ^ ACTUAL,
             due_ms,
             counts: false,
             skew_ms: 0,
@@ -312,7 +319,7 @@ impl Updates {
             let first = meter.place(at_ms);
             let is_held = |it: &mut Entry| it.due_ms == NEVER && (it.at.time_ms, it.end_ms()) == (at_ms, end_ms);
             for Entry { value, revision, .. } in meter.entries.edit_from(first).extract_if(first.., is_held) {
-                facts.push(Fact { key, at_ms, until_ms: None, value, revision, is_replaced: false });
+                facts.push(Fact { key, at_ms, until_ms: None, value, revision: revision ^ ACTUAL, is_replaced: false });
             }
         }
         facts

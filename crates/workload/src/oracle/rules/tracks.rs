@@ -46,6 +46,10 @@ enum Method {
 }
 
 impl Metering {
+    pub fn is_dial(&self) -> bool {
+        matches!(self.method, Method::Dial(_))
+    }
+
     pub fn new(kind: &str, params: &Json, is_float: bool) -> Self {
         let method = match params["interval_ms"].as_u64() {
             _ if kind == "register" => Method::Dial(Face {

@@ -7,7 +7,7 @@ use super::periods::expired_ms;
 use super::pull::{ALWAYS, join};
 use super::{Intake, Sought, value_of};
 use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Site};
-use crate::engine::metering::invoices::{Book, Input, Past, Readings, Terms};
+use crate::engine::metering::invoices::{Book, Changed, Input, Past, Readings, SpellList, Terms};
 use crate::engine::metering::periods::PackedStatements;
 use crate::engine::plain::widen;
 use crate::engine::rows::Asked;
@@ -15,6 +15,7 @@ use crate::standard::Invoice;
 use crate::storage::store::Lost;
 use crate::{Custom, Data, Error, Graph, Number, Result, RuleSet, SeriesRow, SignalId, Value};
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -49,16 +50,19 @@ pub(crate) struct Books {
     /// It has run by the rules of version 5. The bytes of version 4 end before this field.
     #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "crate::types::append::take_if_any")]
     is_reviewed: bool,
+    /// Likewise by those of version 6.
+    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "crate::types::append::take_if_any")]
+    counts_gaps: bool,
 }
 
 impl Books {
     fn is_outdated(&self, rule_set: RuleSet) -> bool {
-        rule_set >= RuleSet::Five && !self.is_reviewed
+        (rule_set >= RuleSet::Five && !self.is_reviewed) || (rule_set >= RuleSet::Six && !self.counts_gaps)
     }
 }
 
 impl Row {
-    fn open<N: Number>(&self) -> Book<N, PackedStatements> {
+    fn open<N: Number>(&self) -> Book<N, PackedStatements, SpellList> {
         if self.book.is_empty() {
             Book::default()
         } else {
@@ -73,6 +77,8 @@ struct KeyPast<'a, N> {
     terms: &'a Terms<N>,
     intakes: &'a [(usize, Intake)],
     skew_ms: u64,
+    /// Of all keys.
+    changed: &'a BTreeMap<SignalId, Vec<Changed>>,
 }
 
 impl<N> KeyPast<'_, N> {
@@ -101,6 +107,11 @@ impl<N> Past for KeyPast<'_, N> {
         let source = self.part.source(source).expect("the graph is checked");
         Readings { series: source.series(), tracks: Some(source.tracks()), keys: vec![self.key] }
     }
+
+    fn changed(&self, source: SignalId) -> Cow<'_, [Changed]> {
+        let all = &self.changed[&source];
+        all[all.partition_point(|it| it.key < self.key)..all.partition_point(|it| it.key <= self.key)].into()
+    }
 }
 
 fn hull(lost: Lost, wave: KeyedWave) -> Option<Range<u64>> {
@@ -117,6 +128,12 @@ fn heard(part: PartView, source: SignalId) -> BTreeMap<u64, u64> {
         heard.entry(key).and_modify(|first_ms| *first_ms = at_ms.min(*first_ms)).or_insert(at_ms);
     }
     heard
+}
+
+fn changed(part: PartView, source: SignalId) -> Vec<Changed> {
+    let news = part.news(source);
+    let runs = news.amounts.runs().map(|run| Changed { key: run.key, times: run.times(), has_loss: false });
+    Changed::joined(runs.chain(news.changes.iter().filter_map(Changed::of)))
 }
 
 impl<N: Number> KeyedInvoices<N>
@@ -175,7 +192,7 @@ where
     /// Books one key's news. Gives its value if that may be another, and when it is due.
     fn settle(
         &self,
-        book: &mut Book<N, PackedStatements>,
+        book: &mut Book<N, PackedStatements, SpellList>,
         past: &KeyPast<N>,
         (mut news, mut lost): (Vec<Amounts>, Lost),
         changed_ms: impl Fn(SignalId) -> Option<u64>,
@@ -228,9 +245,11 @@ where
         let (intakes, arrival, mut due) = (self.intakes(part.wave), part.wave.facts.arrival(), self.due(books, part));
         let sources = self.terms().into_iter().flat_map(|terms| &terms.sources).filter_map(|source| source.id);
         let heard = BTreeMap::from_iter(sources.map(|source| (source, heard(part, source))));
+        let changed = BTreeMap::from_iter(heard.keys().map(|&source| (source, changed(part, source))));
         due.extend(heard.values().flat_map(BTreeMap::keys).filter(|&&key| books.rows.get(key).is_some()));
         due.extend(self.unbooked(books, part, &heard));
         books.is_reviewed = self.graph.rule_set() >= RuleSet::Five;
+        books.counts_gaps = self.graph.rule_set() >= RuleSet::Six;
         let mut news = BTreeMap::<_, (Vec<Amounts>, Lost)>::from_iter(due.iter().map(|&key| (key, Default::default())));
         books.skew_ms = books.skew_ms.max(arrival.behind_ms.unsigned_abs());
         // A key that only a former input brings is new to the plain inputs too, so those come last.
@@ -251,7 +270,7 @@ where
             let (row, changed_ms) = (books.rows.entry(key), |source| heard[&source].get(&key).copied());
             let mut book = row.open();
             let settled = self.terms().and_then(|terms| {
-                let past = KeyPast { part, key, terms, intakes, skew_ms: books.skew_ms };
+                let past = KeyPast { part, key, terms, intakes, skew_ms: books.skew_ms, changed: &changed };
                 self.settle(&mut book, &past, news, changed_ms, out.shown.get(key))
             });
             let (value, due_ms) = settled.unwrap_or_else(|error| (Some(Err(error)), u64::MAX));

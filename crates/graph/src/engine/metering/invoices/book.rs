@@ -1,8 +1,10 @@
 //! The periods of one key, and which of them to close next.
 
+use super::coverage::{News, Shortfall};
 use super::gaps::Gaps;
 use super::page::{Issued, OpenPage};
 use super::readings::{Doubted, Known, Reported};
+use super::spells::Spells;
 use super::{Page, Past, Source, Terms};
 use crate::engine::metering::QUARTER_HOUR_MS;
 use crate::engine::metering::long_spans::LongSpans;
@@ -22,7 +24,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub(crate) struct Book<N: Number, L: StatedPeriods<Page<N>>> {
+pub(crate) struct Book<N: Number, L: StatedPeriods<Page<N>>, S: Spells> {
     pages: L,
     /// By their end, the periods that may owe a statement, each with whether it has had one.
     unstated: BTreeMap<u64, bool>,
@@ -32,7 +34,7 @@ pub(crate) struct Book<N: Number, L: StatedPeriods<Page<N>>> {
     last_ms: u64,
     /// By the source's [hash](Source::hash).
     reported: BTreeMap<u64, Reported>,
-    gaps: Gaps,
+    gaps: Gaps<S>,
     /// The periods before this bound keep those that the zone's earlier rules gave them.
     fixed_ms: u64,
     zone_updates: u32,
@@ -45,13 +47,18 @@ const RECENT_MS: u64 = 32 * 86_400_000;
 /// The starts of the periods that a wave concerns, by their end.
 type Touched = BTreeMap<u64, u64>;
 
-impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
+impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
     pub fn lose(&mut self, times: Option<Range<u64>>) {
         widen(&mut self.gaps.lost, times, &(0..u64::MAX));
     }
 
-    /// Whether version 4 has kept it, and its statements are yet to be checked by these later rules.
+    /// Whether an earlier version has kept it, so that it must run before it takes a reading.
     pub fn is_outdated(&self, rule_set: RuleSet) -> bool {
+        self.needs_review(rule_set) || (rule_set >= RuleSet::Six && self.opened_ms > 0 && self.gaps.coverage.is_none())
+    }
+
+    /// Whether version 4 has kept it, and its statements are yet to be checked by these later rules.
+    fn needs_review(&self, rule_set: RuleSet) -> bool {
         rule_set >= RuleSet::Five && self.opened_ms > 0 && self.gaps.doubted.is_none()
     }
 
@@ -65,7 +72,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
         changed_ms: impl Fn(SignalId) -> Option<u64>,
     ) -> Result<()> {
         let (clock_ms, is_new, mut touched) = (facts.arrival().clock_ms(), self.opened_ms == 0, Touched::new());
-        let is_outdated = self.is_outdated(terms.rule_set);
+        let is_outdated = self.needs_review(terms.rule_set);
         if terms.rule_set >= RuleSet::Five {
             self.gaps.doubted.get_or_insert_default();
         }
@@ -74,6 +81,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
         if has_new_rules {
             self.take_new_rules(terms, clock_ms)?;
         }
+        let regapped = self.cover(terms, past, facts, has_new_rules, &changed_ms);
         let edited_ms = terms.edited_ms.filter(|_| facts.is_edit_wave());
         let restated = edited_ms.map(|from_ms| self.restate(from_ms, terms, past, &mut touched)).transpose()?;
         let mut replanned_ms = if has_new_rules || (terms.is_replanned && facts.is_edit_wave()) { 0 } else { u64::MAX };
@@ -120,12 +128,59 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
         }
         for (end_ms, start_ms) in touched {
             let Stated { amount: page, revision, .. } = self.pages.get(end_ms).unwrap_or_default();
+            let shortfall = page.is_void().then(|| self.shortfall(start_ms..end_ms, terms));
             let mut open = OpenPage::new(page, start_ms..end_ms, terms)?;
+            shortfall.into_iter().for_each(|it| open.page.set_shortfall(it));
             let all = restated.as_ref().filter(|(from_ms, _)| *from_ms < end_ms);
             open.follow(all.map_or(news, |(_, all)| all), replanned_ms < end_ms, past);
             self.put(end_ms, Stated { start_ms, amount: open.page, revision });
         }
+        regapped.into_iter().for_each(|times| self.recount_gaps(times, terms));
         if is_outdated { self.review(terms, past) } else { Ok(()) }
+    }
+
+    /// Follows the readings of its meters. Gives the times in which a page may have another shortfall now.
+    fn cover(
+        &mut self,
+        terms: &Terms<N>,
+        past: &impl Past,
+        facts: Facts,
+        has_new_rules: bool,
+        changed_ms: impl Fn(SignalId) -> Option<u64>,
+    ) -> Vec<Range<u64>> {
+        if terms.rule_set < RuleSet::Six {
+            return Vec::new();
+        }
+        let is_raised = self.is_outdated(terms.rule_set);
+        let has_new_terms = self.gaps.coverage.is_none() || facts.is_edit_wave() || has_new_rules;
+        let (coverage, mut regapped) = (self.gaps.coverage.get_or_insert_default(), Vec::new());
+        for (_, source) in terms.sources.iter().enumerate().filter(|&(place, _)| terms.is_meter(place)) {
+            let Some(id) = source.id.filter(|&id| has_new_terms || changed_ms(id).is_some()) else { continue };
+            let (time_ms, first_ms) = (facts.arrival().time_ms, terms.calendar.first_ms);
+            let news = News { changed: &past.changed(id), time_ms, is_raised, first_ms };
+            regapped.extend(coverage.follow(source, &past.readings(id), &news));
+        }
+        regapped.extend(has_new_terms.then(|| coverage.gap_times()).flatten());
+        regapped.sort_unstable_by_key(|times| times.start);
+        let join = |one: Range<u64>, next: Range<u64>| {
+            if next.start <= one.end { Ok(one.start..one.end.max(next.end)) } else { Err((one, next)) }
+        };
+        regapped.into_iter().coalesce(join).collect()
+    }
+
+    fn shortfall(&self, period: Range<u64>, terms: &Terms<N>) -> Shortfall {
+        self.gaps.coverage.as_ref().map(|it| it.shortfall(terms.meters(&period), &period)).unwrap_or_default()
+    }
+
+    fn recount_gaps(&mut self, times: Range<u64>, terms: &Terms<N>) {
+        let pages = self.pages.touching([times.start, times.end]).filter(|(_, it)| !it.amount.is_void());
+        for (end_ms, mut stated) in Vec::from_iter(pages) {
+            let shortfall = self.shortfall(stated.start_ms..end_ms, terms);
+            if shortfall != stated.amount.shortfall() {
+                stated.amount.set_shortfall(shortfall);
+                self.put(end_ms, stated);
+            }
+        }
     }
 
     /// Version 4 took a `flat` bracket around 0 without a `meter` or `plan`. That is charged from the first period on that
@@ -287,8 +342,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
         let Source { hash, ref times, .. } = terms.sources[source];
         let known = self.reported.insert(hash, new);
         let old = known.unwrap_or(Reported::NEVER);
-        let is_meter = terms.editions().any(|(it, _)| it.meter.as_ref().is_some_and(|all| all.contains(&source)));
-        if old.until_ms != new.until_ms && (is_meter || terms.rule_set < RuleSet::Five) {
+        if old.until_ms != new.until_ms && (terms.is_meter(source) || terms.rule_set < RuleSet::Five) {
             self.reconsider(old.until_ms.min(new.until_ms), |period| period.end <= old.until_ms.max(new.until_ms));
         }
         // Until it reports, a source that has replaced another goes by that one.
@@ -330,7 +384,13 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
             _ => OpenPage::new(stated.amount.clone(), start_ms..end_ms, terms)
                 .and_then(|open| open.statement(|source| self.reported(source), is_doubted)),
         };
-        let hash = xxh3_64(&postcard::to_stdvec(&statement.as_ref().ok()).expect("numbers and names encode"));
+        let (period, shortfall) = (start_ms..end_ms, stated.amount.shortfall());
+        // One that version 5 has issued is not issued again merely to say that it has no gaps.
+        let is_as_issued = || before.is_some_and(|before| before.hash == hash_of(&statement));
+        let has_counts = self.gaps.coverage.as_ref().is_some_and(|it| it.knows(terms.meters(&period), &period))
+            && (shortfall != Shortfall::default() || !is_as_issued());
+        let statement = statement.map(|it| if has_counts { with_shortfall(it, shortfall) } else { it });
+        let hash = hash_of(&statement);
         let same = before.filter(|before| before.hash == hash);
         let last = before.map_or(N::default(), |before| before.amount);
         stated.revision += u64::from(before.is_some() && same.is_none());
@@ -425,7 +485,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
             crate::types::work::step();
             let Current { statement, stated, .. } = self.current(end_ms, stated, terms);
             let statement = if end_ms <= waiting_ms { Err(LongSpans::error()) } else { statement };
-            let details = statement.as_ref().ok().map(details);
+            let details = statement.as_ref().ok().map(|it| details(it, terms.rule_set));
             let value = statement.and_then(|it| it.amount.into_value()).unwrap_or_else(|error| error.into_value(name));
             SeriesRow { at_ms: stated.start_ms, value, statement: Some((end_ms, stated.revision)), details }
         };
@@ -440,6 +500,16 @@ struct Current<N: Number> {
     is_owed: bool,
 }
 
+fn hash_of<N: Number>(statement: &Result<Invoice<N>>) -> u64 {
+    xxh3_64(&postcard::to_stdvec(&statement.as_ref().ok()).expect("numbers and names encode"))
+}
+
+fn with_shortfall<N>(invoice: Invoice<N>, Shortfall { missing_ms, estimated_ms }: Shortfall) -> Invoice<N> {
+    let Some(has_reported) = invoice.complete else { return invoice };
+    let complete = Some(has_reported && missing_ms == 0);
+    Invoice { complete, missing_ms: Some(missing_ms), estimated_ms: Some(estimated_ms), ..invoice }
+}
+
 fn as_issued<N: Number>(
     statement: Result<Invoice<N>>,
     end_ms: u64,
@@ -449,13 +519,22 @@ fn as_issued<N: Number>(
     statement.map_err(|error| error.of_period([stated.start_ms, end_ms, stated.revision], terms.rule_set))
 }
 
-fn details<N: Number>(Invoice { difference, complete, lines, .. }: &Invoice<N>) -> std::sync::Arc<str> {
+fn details<N: Number>(invoice: &Invoice<N>, rule_set: RuleSet) -> std::sync::Arc<str> {
     #[derive(Serialize)]
     struct Details<N, L> {
         difference: N,
         #[serde(skip_serializing_if = "Option::is_none")]
         complete: Option<bool>,
+        #[serde(flatten)]
+        counts: Option<Counts>,
         lines: L,
     }
-    serde_json::to_string(&Details { difference, complete: *complete, lines }).expect("numbers and names encode").into()
+    #[derive(Serialize)]
+    struct Counts {
+        missing_ms: Option<u64>,
+        estimated_ms: Option<u64>,
+    }
+    let &Invoice { difference, complete, missing_ms, estimated_ms, ref lines, .. } = invoice;
+    let counts = (complete.is_some() && rule_set >= RuleSet::Six).then_some(Counts { missing_ms, estimated_ms });
+    serde_json::to_string(&Details { difference, complete, counts, lines }).expect("numbers and names encode").into()
 }

@@ -1,51 +1,59 @@
 //! The times of which a book lacks something.
 
+use super::coverage::Coverage;
 use super::readings::Doubted;
-use serde::{Deserialize, Serialize};
+use super::spells::Spells;
+use serde::{Deserialize, Serialize, Serializer};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// By the [hash](super::Source::hash) of the meter's source. No list is empty.
 type BySource = BTreeMap<u64, Vec<Doubted>>;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(from = "Stored", into = "Stored")]
-pub(super) struct Gaps {
+#[derive(Default, Deserialize)]
+#[serde(bound = "", from = "Stored<BySource, Coverage<S>>")]
+pub(super) struct Gaps<S: Spells> {
     /// The times whose amounts it has needed after they had expired.
     pub lost: Option<Range<u64>>,
     /// `None` in a book that only version 4 has kept.
     pub doubted: Option<BySource>,
+    /// `None` in a book that version 6 has not kept yet.
+    pub coverage: Option<Coverage<S>>,
 }
 
-impl Gaps {
+impl<S: Spells> Gaps<S> {
     pub fn doubted_of(&self, source: u64) -> &[Doubted] {
         self.doubted.as_ref().and_then(|all| all.get(&source)).map_or(&[], Vec::as_slice)
     }
 }
 
-/// Version 4 has the first two.
+/// Version 4 has the first two, and version 5 the third.
 #[derive(Serialize, Deserialize)]
-enum Stored {
+enum Stored<D, C> {
     None,
     Lost(Range<u64>),
-    Both(Option<Range<u64>>, BySource),
+    Both(Option<Range<u64>>, D),
+    All(Option<Range<u64>>, D, C),
 }
 
-impl From<Gaps> for Stored {
-    fn from(Gaps { lost, doubted }: Gaps) -> Self {
-        match doubted {
-            Some(doubted) => Self::Both(lost, doubted),
-            None => lost.map_or(Self::None, Self::Lost),
-        }
+impl<S: Spells> Serialize for Gaps<S> {
+    fn serialize<T: Serializer>(&self, serializer: T) -> Result<T::Ok, T::Error> {
+        let stored = match (self.lost.clone(), &self.doubted, &self.coverage) {
+            (lost, Some(doubted), Some(coverage)) => Stored::All(lost, doubted, coverage),
+            (lost, Some(doubted), None) => Stored::Both(lost, doubted),
+            (lost, None, _) => lost.map_or(Stored::None, Stored::Lost),
+        };
+        stored.serialize(serializer)
     }
 }
 
-impl From<Stored> for Gaps {
-    fn from(stored: Stored) -> Self {
+impl<S: Spells> From<Stored<BySource, Coverage<S>>> for Gaps<S> {
+    fn from(stored: Stored<BySource, Coverage<S>>) -> Self {
         match stored {
             Stored::None => Self::default(),
-            Stored::Lost(lost) => Self { lost: Some(lost), doubted: None },
-            Stored::Both(lost, doubted) => Self { lost, doubted: Some(doubted) },
+            Stored::Lost(lost) => Self { lost: Some(lost), ..Self::default() },
+            Stored::Both(lost, doubted) => Self { lost, doubted: Some(doubted), coverage: None },
+            Stored::All(lost, doubted, coverage) => Self { lost, doubted: Some(doubted), coverage: Some(coverage) },
         }
     }
 }

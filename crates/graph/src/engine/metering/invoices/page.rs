@@ -1,5 +1,6 @@
 //! What is kept of one period of one key.
 
+use super::coverage::Shortfall;
 use super::grid::{Grid, by_quarters};
 use super::readings::{Plan, Reported};
 use super::terms::Edition;
@@ -23,7 +24,8 @@ type Plans = Vec<(u64, Plan)>;
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(crate) struct Page<N: Number> {
-    /// By line, and then any about missing plans or huge intervals. A period that a later calendar has done away with has none.
+    /// By line, and then any about missing plans, huge intervals or gaps. A period that a later calendar has done away with
+    /// has none.
     tallies: Vec<Tally<N>>,
     plans: Plans,
     /// The sum of its [doubts](Amounts::doubts).
@@ -59,6 +61,8 @@ enum Tally<N: Number> {
     Waived,
     /// The growth of this line's interval at this place, for which its records have only the greatest int.
     Huge(u32, u32, N::Sum),
+    /// It is not 0.
+    Shortfall(Shortfall),
 }
 
 impl<N: Number> Tally<N> {
@@ -104,6 +108,17 @@ impl<N: Number> Page<N> {
     /// Whether version 4 may have taken a missing plan for one that no line lists.
     pub(super) fn may_lack_a_plan(&self) -> bool {
         self.plans.iter().any(|&(_, plan)| plan == Plan::Other)
+    }
+
+    pub(super) fn shortfall(&self) -> Shortfall {
+        let own = |tally: &Tally<N>| if let Tally::Shortfall(it) = *tally { Some(it) } else { None };
+        self.tallies.iter().find_map(own).unwrap_or_default()
+    }
+
+    /// It must not be void.
+    pub(super) fn set_shortfall(&mut self, shortfall: Shortfall) {
+        self.tallies.retain(|tally| !matches!(tally, Tally::Shortfall(_)));
+        self.tallies.extend((shortfall != Shortfall::default()).then_some(Tally::Shortfall(shortfall)));
     }
 
     pub(super) fn voided(&self) -> Self {
@@ -434,7 +449,7 @@ impl<'a, N: Number> OpenPage<'a, N> {
         Some((sum, N::from_int(len as i64)))
     }
 
-    /// Without its revision and its difference.
+    /// Without its revision, its difference and its [`Shortfall`].
     pub fn statement(
         &self,
         reported: impl Fn(&Source) -> Reported,

@@ -3,7 +3,7 @@
 use crate::engine::metering::tracks::is_no_meter;
 use crate::storage::store::Sample;
 use crate::types::piece::Scalar;
-use crate::{Graph, RuleSet, SignalId, Tracking};
+use crate::{Graph, RuleSet, SignalId, Tracking, Value};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -22,8 +22,12 @@ pub(crate) struct Source {
 
 impl Source {
     pub(super) fn is_no_meter(&self, Sample { time_ms, value, .. }: &Sample) -> bool {
+        self.retires(*time_ms, value)
+    }
+
+    pub(super) fn retires(&self, time_ms: u64, value: &Value) -> bool {
         (self.no_meter.is_some() && Scalar::of_value(value).map(Scalar::to_float) == self.no_meter)
-            || self.trackings.iter().any(|(of, times)| times.contains(time_ms) && is_no_meter(of.no_meter(), value))
+            || self.trackings.iter().any(|(of, times)| times.contains(&time_ms) && is_no_meter(of.no_meter(), value))
     }
 }
 

@@ -171,6 +171,17 @@ impl<N: Number> Terms<N> {
         self.sources[places.clone()].iter().take_while(move |source| source.times.start < time_ms)
     }
 
+    /// Those that have been the meter by the end of this period.
+    pub(super) fn meters(&self, period: &Range<u64>) -> impl Iterator<Item = &Source> {
+        let (places, end_ms) = (self.edition(period.start).meter.as_ref(), period.end);
+        places.into_iter().flat_map(move |places| self.sources_before(places, end_ms))
+    }
+
+    /// Whether the source of this place is the meter of any period.
+    pub(super) fn is_meter(&self, source: usize) -> bool {
+        self.editions().any(|(it, _)| it.meter.as_ref().is_some_and(|all| all.contains(&source)))
+    }
+
     /// A period goes by the params of its start.
     pub(super) fn edition(&self, start_ms: u64) -> &Edition<N> {
         step_at(&self.editions, start_ms).0

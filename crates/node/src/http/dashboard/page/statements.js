@@ -6,8 +6,10 @@ import { count, h, value } from "./dom.js";
 const ROWS_MAX = 200;
 /** The end of the year 9999. */
 const LAST_MS = 253_402_300_800_000;
-/** Those that only some kinds have are left out of the others' tables. */
-const COLUMNS = { amount: "Amount", revision: "Revision", difference: "Difference", complete: "Complete" };
+/** Those that only some kinds have are left out of the others' tables, and so are times that are all 0. */
+const COLUMNS = {
+  amount: "Amount", revision: "Revision", difference: "Difference", complete: "Complete", missing_ms: "Missing (ms)", estimated_ms: "Estimated (ms)",
+};
 
 const moment = (timeMs) => new Date(timeMs).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "long" });
 
@@ -21,7 +23,7 @@ export async function loadStatements({ names, key }) {
 }
 
 function table(rows) {
-  const fields = Object.keys(COLUMNS).filter((field) => rows.some((row) => field in row));
+  const fields = Object.keys(COLUMNS).filter((field) => rows.some((row) => (field.endsWith("_ms") ? row[field] > 0 : field in row)));
   const lines = [...new Set(rows.flatMap((row) => Object.keys(row.lines ?? {})))];
   const cell = (json) => h("td", {}, typeof json === "boolean" ? (json ? "yes" : "no") : json != null && value(json));
   const line = (own) => h("td", {}, own?.amount != null && [value(own.amount), h("span.quiet", {}, " for ", value(own.quantity))]);

@@ -1,0 +1,239 @@
+//! The times that a meter's readings leave out, and those for which it has only estimates.
+//!
+//! It follows the readings as they change, and outlasts them. So no period is read again, also when an edit gives it
+//! other bounds.
+
+use super::spells::{OPEN_MS, Spells, Times};
+use super::{Readings, Source};
+use crate::storage::store::{Datum, Direction, KnownBy, Series};
+use crate::{Change, Tracking, Value};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Some meters end each interval a minute before the next begins.
+const HOLE_MS_MAX: u64 = 60_000;
+/// Changes that are no further apart are read in one pass.
+const PASS_MS: u64 = 86_400_000;
+
+/// Times in which some of a key's readings have changed in the open wave.
+#[derive(Clone)]
+pub(crate) struct Changed {
+    pub key: u64,
+    pub times: Range<u64>,
+    /// An interval has ceased to count.
+    pub has_loss: bool,
+}
+
+impl Changed {
+    /// `None` if it is undated.
+    pub fn of(change: &Change<Value>) -> Option<Self> {
+        let times = change.at_ms?..change.until_ms.unwrap_or(change.at_ms? + 1);
+        Some(Self { key: change.key, times, has_loss: change.until_ms.is_some() && change.new.is_none() })
+    }
+
+    /// By key and time.
+    pub fn joined(all: impl Iterator<Item = Self>) -> Vec<Self> {
+        let join = |one: Self, next: Self| match one.key == next.key && next.times.start <= one.times.end + PASS_MS {
+            true => {
+                let times = one.times.start..one.times.end.max(next.times.end);
+                Ok(Self { times, has_loss: one.has_loss || next.has_loss, ..one })
+            }
+            false => Err((one, next)),
+        };
+        all.sorted_unstable_by_key(|it| (it.key, it.times.start)).coalesce(join).collect()
+    }
+}
+
+/// Of one period, summed over the meter's keys.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Shortfall {
+    pub missing_ms: u64,
+    pub estimated_ms: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(super) struct Coverage<S: Spells> {
+    /// Each source that has been the meter.
+    sources: Vec<Followed>,
+    spells: S,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Followed {
+    /// See [`Source::hash`].
+    hash: u64,
+    /// A hash of the terms by which its readings were read.
+    terms: u32,
+    /// The hull of its readings that came under version 5, or had expired before it was followed.
+    unknown: Range<u64>,
+}
+
+/// What a wave has done to a source.
+pub(super) struct News<'a> {
+    pub changed: &'a [Changed],
+    /// The date of an undated update.
+    pub time_ms: u64,
+    /// All its readings came under version 5.
+    pub is_raised: bool,
+    /// No period begins earlier.
+    pub first_ms: u64,
+}
+
+impl<S: Spells> Coverage<S> {
+    /// Gives the times in which a period may have another [`Shortfall`] now.
+    pub fn follow(&mut self, source: &Source, readings: &Readings, news: &News) -> Vec<Range<u64>> {
+        let (Readings { series, keys, .. }, terms) = (readings, hash_of_terms(source, news.first_ms));
+        let place = self.sources.iter().position(|it| it.hash == source.hash).unwrap_or_else(|| {
+            let unknown = keys.iter().filter_map(|&key| unknown_times(series, key, news.is_raised));
+            let unknown = unknown.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end));
+            self.sources.push(Followed { hash: source.hash, terms: !terms, unknown: unknown.unwrap_or_default() });
+            self.sources.len() - 1
+        });
+        let Followed { terms: known, unknown, .. } = &mut self.sources[place];
+        let since_ms = (std::mem::replace(known, terms) != terms).then(|| news.first_ms.max(unknown.end));
+        let kept = |key| Some(since_ms?.max(series.dated.head(key).first_ms)..OPEN_MS);
+        let whole = keys.iter().filter_map(|&key| Some(Changed { key, times: kept(key)?, has_loss: true }));
+        let undated = keys.iter().filter(|&&key| series.has_undated_of(key));
+        let undated = undated.map(|&key| Changed { key, times: news.time_ms..news.time_ms + 1, has_loss: false });
+        let follow =
+            |changed: Changed| Meter::new(place, changed.key).follow(&mut self.spells, series, source, changed);
+        whole.chain(undated).chain(news.changed.iter().cloned()).filter_map(follow).collect()
+    }
+
+    /// Whether it knows what these sources, of which each has replaced the one before, lack in a period.
+    pub fn knows<'a>(&self, sources: impl Iterator<Item = &'a Source>, period: &Range<u64>) -> bool {
+        let is_known = |it: &Followed| period.end <= it.unknown.start || it.unknown.end <= period.start;
+        let mut all = sources.map(|source| self.sources.iter().find(|it| it.hash == source.hash).map(is_known));
+        all.try_fold(true, |_, is_known| (is_known != Some(false)).then_some(is_known.is_some())) == Some(true)
+    }
+
+    pub fn shortfall<'a>(&self, sources: impl Iterator<Item = &'a Source>, period: &Range<u64>) -> Shortfall {
+        let overlap_ms = |it: &Range<u64>| it.end.min(period.end).saturating_sub(it.start.max(period.start));
+        let mut sum = Shortfall::default();
+        for source in sources {
+            let Some(place) = self.sources.iter().position(|it| it.hash == source.hash) else { continue };
+            let is_dial =
+                source.trackings.iter().any(|it| matches!(it.0, Tracking::Dial { .. }) && overlap_ms(&it.1) > 0);
+            for meter in self.spells.keys().map(|key| Meter::new(place, key)) {
+                let [missing, estimated] = meter.gaps(&self.spells, period).map(|it| it.iter().map(overlap_ms).sum());
+                sum.missing_ms += if is_dial { 0 } else { missing };
+                sum.estimated_ms += estimated;
+            }
+        }
+        sum
+    }
+
+    /// The hull of the times in which some period may have a [`Shortfall`].
+    pub fn gap_times(&self) -> Option<Range<u64>> {
+        let meters = self.spells.keys().cartesian_product(0..self.sources.len());
+        let gaps = meters.flat_map(|(key, place)| Meter::new(place, key).gaps(&self.spells, &(0..OPEN_MS))).flatten();
+        gaps.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))
+    }
+}
+
+fn hash_of_terms(source: &Source, first_ms: u64) -> u32 {
+    let retiring = Vec::from_iter(source.trackings.iter().filter_map(|(of, times)| Some((of.no_meter()?, times))));
+    xxh3_64(&postcard::to_stdvec(&(first_ms, source.no_meter, retiring)).expect("numbers encode")) as u32
+}
+
+fn unknown_times(series: &Series, key: u64, is_raised: bool) -> Option<Range<u64>> {
+    let expired = series.dated.floor(key).map(|_| 0..series.dated.head(key).horizon_ms());
+    if !is_raised {
+        return expired;
+    }
+    let (first, newest) = (series.since(key, 0).next()?, series.newest(key)?);
+    Some(expired.map_or(first.time_ms, |it| it.start)..series.reach_ms(&newest))
+}
+
+/// One key of a source.
+#[derive(Clone, Copy)]
+struct Meter {
+    /// By intervals, with the short holes between them.
+    covered: Times,
+    estimated: Times,
+    retired: Times,
+}
+
+impl Meter {
+    fn new(source: usize, key: u64) -> Self {
+        let [covered, estimated, retired] = [0, 1, 2].map(|set| Times { key, number: 3 * source as u64 + set });
+        Self { covered, estimated, retired }
+    }
+
+    /// The spells that are missing and those that are estimated: all that touch these times, and maybe others.
+    fn gaps(self, all: &impl Spells, times: &Range<u64>) -> [Vec<Range<u64>>; 2] {
+        let covered =
+            self.covered.before(all, times.start + 1).into_iter().chain(self.covered.since(all, times.start + 1));
+        let holes = covered.tuple_windows().map(|(one, next)| one.end..next.start);
+        let mut missing = Vec::new();
+        for Range { mut start, end } in holes.take_while(|hole| hole.start <= times.end) {
+            for retired in self.retired.since(all, start).take_while(|it| it.start < end).chain([end..end]) {
+                missing.extend((retired.start > start + HOLE_MS_MAX).then_some(start..retired.start));
+                start = retired.end;
+            }
+        }
+        [missing, self.estimated.since(all, times.start).take_while(|it| it.start <= times.end).collect()]
+    }
+
+    /// Reads the changed times again, up to the readings beside them. Gives the hull of what its gaps differ in.
+    fn follow(self, all: &mut impl Spells, series: &Series, source: &Source, changed: Changed) -> Option<Range<u64>> {
+        let Changed { key, times, has_loss } = changed;
+        let earlier = || series.counted(key, 0..times.start, Direction::Falling);
+        let later = || series.counted(key, times.end..u64::MAX, Direction::Rising);
+        let (previous, next_ms) = (earlier().next(), later().next().map(|it| it.time_ms));
+        let read = previous.as_ref().map_or(times.start, |it| it.time_ms)..next_ms.unwrap_or(OPEN_MS);
+        let head = series.dated.head(key);
+        let bare = (has_loss && head.span_ms_max > 0).then(|| {
+            let (before, after) = (earlier().find_map(|it| span(&it)), later().find_map(|it| span(&it)));
+            let start_ms = before.as_ref().map_or(head.horizon_ms(), |it| it.end).min(times.start);
+            (start_ms..after.as_ref().map_or(OPEN_MS, |it| it.start), [before, after])
+        });
+        let seen = bare.iter().fold(read.clone(), |it, (bare, _)| it.start.min(bare.start)..it.end.max(bare.end));
+        let old = self.gaps(all, &seen);
+
+        if let Some((bare, neighbours)) = bare {
+            self.covered.clear(all, bare);
+            neighbours.into_iter().flatten().for_each(|it| self.covered.add(all, it, HOLE_MS_MAX));
+        }
+        self.estimated.clear(all, read.clone());
+        self.retired.clear(all, read);
+        self.add(all, previous.into_iter().chain(series.counted(key, times, Direction::Rising)), next_ms, source);
+
+        let bounds = |spells: Vec<Range<u64>>| spells.into_iter().flat_map(|it| [it.start, it.end]);
+        let differing = old.into_iter().zip(self.gaps(all, &seen)).flat_map(|(old, new)| {
+            bounds(old).merge_join_by(bounds(new), u64::cmp).filter(|it| !it.is_both()).map(|it| it.into_left())
+        });
+        differing.minmax().into_option().map(|(start_ms, end_ms)| start_ms..end_ms)
+    }
+
+    /// Takes readings that follow each other, and the time of the one after them.
+    fn add(self, all: &mut impl Spells, readings: impl Iterator<Item = Datum>, next_ms: Option<u64>, source: &Source) {
+        let sets = [(self.covered, HOLE_MS_MAX), (self.estimated, 0), (self.retired, 0)];
+        let (mut readings, mut open) = (readings.peekable(), [0..0, 0..0, 0..0]);
+        while let Some(reading) = readings.next() {
+            let (start_ms, next_ms) = (reading.time_ms, readings.peek().map(|it| it.time_ms).or(next_ms));
+            let is_estimate = reading.known_by == KnownBy::Span && !reading.revision().quality.is_actual();
+            let retires = reading.value.as_ref().is_some_and(|value| source.retires(start_ms, value));
+            let ends = [
+                reading.until_ms(),
+                reading.until_ms().into_iter().chain(next_ms).min().filter(|_| is_estimate),
+                retires.then_some(next_ms.unwrap_or(OPEN_MS)),
+            ];
+            for ((spell, end_ms), (set, bridge_ms)) in open.iter_mut().zip(ends).zip(sets) {
+                match end_ms {
+                    Some(end_ms) if start_ms <= spell.end + bridge_ms => spell.end = spell.end.max(end_ms),
+                    Some(end_ms) => set.add(all, std::mem::replace(spell, start_ms..end_ms), bridge_ms),
+                    None => {}
+                }
+            }
+        }
+        open.into_iter().zip(sets).for_each(|(spell, (set, bridge_ms))| set.add(all, spell, bridge_ms));
+    }
+}
+
+fn span(reading: &Datum) -> Option<Range<u64>> {
+    Some(reading.time_ms..reading.until_ms()?)
+}
