@@ -304,7 +304,7 @@ impl SourcePart {
     fn take_run(&mut self, run: Run, revision: u64, writing: &mut Writing) -> bool {
         let Writing { source, wave, time, news, .. } = writing;
         let revision = Revision::unpack(revision, source.rule_set);
-        let is_usual = source.takes_runs() && run.start_ms >= source.horizon_ms(*time);
+        let is_usual = source.takes_runs() && run.start_ms >= source.horizon_ms(*time).max(source.rules.untraced_ms);
         let is_usual = is_usual && self.undated.get(run.key).is_none();
         let is_unsorted = self.late_runs.get(&run.key) == Some(&LATE_RUNS_MAX);
         let is_usual = is_usual && !is_unsorted;

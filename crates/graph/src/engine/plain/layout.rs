@@ -12,6 +12,7 @@ use crate::model::live::{Board, Live, Role, Tallied};
 use crate::model::runner::Runner;
 use crate::{Feed, Graph, SignalId, Sort, Tracking, Use, Value, Wire};
 use rustc_hash::FxHashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -139,7 +140,19 @@ impl<'a> Wirer<'a> {
             let hears = Hears { value: false, amounts: true, marks };
             Edge { signal: Some(signal), hears, is_reading, feeding, is_tallied: false, needs_each_update: is_reading }
         };
-        fed.into_iter().chain(self.watched().into_iter().map(|signal| (signal, NONE))).map(edge).collect()
+        let watched = self.watched().into_iter().map(|signal| (signal, NONE));
+        let mut edges = Vec::from_iter(fed.into_iter().chain(watched).map(edge));
+        edges
+            .extend(graph.spoiling_times(self.id).into_iter().map(|(source, times)| self.spoiling_edge(source, times)));
+        edges
+    }
+
+    /// For a source behind a former level. It carries only that a reading has come.
+    fn spoiling_edge(&mut self, source: SignalId, dated: Range<u64>) -> Edge {
+        let tap = Tap { supply: Supply::Own, dated, undated: 0..0, factor: None, via: 0 };
+        let feeding = self.number(Feeding { taps: vec![tap], form: Form::Nothing, is_fragile: true });
+        let hears = Hears { marks: true, ..Hears::default() };
+        Edge { hears, feeding, needs_each_update: true, ..Edge::without_news(source) }
     }
 
     /// The signals behind its inputs whose every change it must see.
@@ -184,7 +197,10 @@ impl<'a> Wirer<'a> {
             _ if port.is_tally() && taps.iter().all(|tap| !matches!(tap.supply, Supply::Track(_))) => Form::Tallied,
             _ => Form::Pieces,
         };
-        let feeding = Feeding { taps, form, is_fragile: is_level && matches!(sort, Sort::Adding | Sort::Following) };
+        self.number(Feeding { taps, form, is_fragile: is_level && matches!(sort, Sort::Adding | Sort::Following) })
+    }
+
+    fn number(&mut self, feeding: Feeding) -> u32 {
         // Neighbours are mostly wired alike, and only those that are can share a tally.
         let recent = self.feedings.iter().enumerate().rev().take(4).find(|(_, known)| **known == feeding);
         recent.map(|(place, _)| place).unwrap_or_else(|| {

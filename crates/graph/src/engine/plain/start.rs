@@ -206,7 +206,8 @@ pub(crate) fn source_rules(graph: &Graph, source: SignalId) -> Rules {
         is_borrowed: graph.options(source).starts_empty && !graph.is_mapping(source),
     });
     let (keeps_undated, rule_set) = (graph.keeps_undated(source), graph.rule_set());
-    Rules { remember, spared_ms, expiry, ahead_ms, mended_from_ms, keeps_undated, rule_set }
+    let untraced_ms = graph.untraced_before_ms(source);
+    Rules { remember, spared_ms, expiry, ahead_ms, mended_from_ms, untraced_ms, keeps_undated, rule_set }
 }
 
 /// Finds the first values of other engines' reactors with a second engine, which owns them and all unsaved reactors

@@ -2,7 +2,7 @@
 
 use super::assemble::Assembly;
 use super::births::Births;
-use super::dates::{Annals, Dates, Handovers, Unwired};
+use super::dates::{Annals, Dates, FormerLevels, Handovers, Marks, Unwired};
 use super::lineage::Lineage;
 use super::packed::{NameReader, read_inputs};
 use super::remembering::Remembering;
@@ -83,6 +83,10 @@ enum Extra {
     NewlyWatched(std::collections::BTreeSet<SignalId>),
     MadeBy(u64),
     Births(Births),
+    /// Follows the dates.
+    Marks(Marks),
+    /// Follows the dates.
+    FormerLevels(FormerLevels),
 }
 
 impl Default for Extras {
@@ -139,6 +143,8 @@ impl Extras {
             successors,
             unwired,
             watched,
+            Some(self.annals.untraced.clone()).filter(|it| !it.is_empty()).map(Extra::Marks),
+            Some(self.annals.former_levels.clone()).filter(|it| !it.is_empty()).map(Extra::FormerLevels),
             tenures,
             formers,
             prices,
@@ -174,6 +180,8 @@ impl Extras {
                 Extra::Successors(all) => Arc::get_mut(&mut extras.annals).expect("they are new").successors = all,
                 Extra::Unwired(all) => Arc::get_mut(&mut extras.annals).expect("they are new").unwired = all,
                 Extra::NewlyWatched(all) => Arc::get_mut(&mut extras.annals).expect("they are new").newly_watched = all,
+                Extra::Marks(all) => Arc::get_mut(&mut extras.annals).expect("they are new").untraced = all,
+                Extra::FormerLevels(all) => Arc::get_mut(&mut extras.annals).expect("they are new").former_levels = all,
                 Extra::TypedByAmounts(setups) => extras.typed_by_amounts = setups,
                 Extra::UpgradedTo(rule_set) => extras.lineage.upgraded_to = Some(rule_set),
                 Extra::Births(births) => extras.births = births,

@@ -359,6 +359,8 @@ impl<'a> Draft<'a> {
         let plan = ChangePlan { dates, mends_from_ms, ..old.plan_by(&graph, &namesakes) };
         graph.lineage.edits = old.edits() + u64::from(!plan.is_empty());
         let graph = graph.with_remembering_after(old, &namesakes).with_births_after(old, &namesakes, &plan);
+        graph.check_untraced(old, &plan)?;
+        graph.check_retired_prices()?;
         let is_listed = |id: SignalId| namesakes[id.index()].is_none_or(|was| self.entries.contains_key(&was.0));
         graph.check_keyed_prices(&unset)?;
         graph

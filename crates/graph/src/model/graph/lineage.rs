@@ -32,9 +32,9 @@ impl Graph {
     /// The same signals, computed by these rules.
     #[doc(hidden)]
     pub fn under(self, rule_set: RuleSet) -> Self {
-        let lineage = Lineage { rule_set, ..self.lineage };
-        let leaves_four = self.rule_set() == RuleSet::Four && rule_set > RuleSet::Four;
-        if leaves_four { self.noting_replacements() } else { self }.with_lineage(lineage)
+        let (before, lineage) = (self.rule_set(), Lineage { rule_set, ..self.lineage });
+        let leaves_four = before == RuleSet::Four && rule_set > RuleSet::Four;
+        if leaves_four { self.noting_replacements() } else { self }.with_lineage(lineage).marking_the_untraced(before)
     }
 
     /// How many edits have led to it. Unlike its [digest](Self::digest), that never comes back when an edit is undone.

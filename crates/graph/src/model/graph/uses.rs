@@ -118,6 +118,7 @@ impl Graph {
         let formers = ports.flat_map(|port| self.reseated(id).map(move |input| (input, self.use_at(id, input, port))));
         let (mut uses, mut may_reprice) = (Vec::from_iter(formers), false);
         uses.extend(self.inherited_price_sources(id).inspect(|_| may_reprice = true).map(with_facts));
+        uses.extend(self.former_level_sources(id).map(|source| (source, Use::EACH_UPDATE)));
         for (price, used) in self.price_uses(id) {
             uses.extend(used.sources.iter().copied().chain(used.is_ever_by_waves.then_some(price)).map(with_facts));
             may_reprice |= used.is_ever_by_waves || used.can_come_late();

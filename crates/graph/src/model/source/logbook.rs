@@ -93,6 +93,7 @@ impl Logbook {
         let is_late = self.unusual.as_ref().is_some_and(|it| datum.time_ms < it.forgotten_before_ms);
         let outcome = match () {
             () if is_early => Err(Cause::TooFarAhead),
+            () if datum.time_ms < intake.rules.untraced_ms => Err(Cause::Forgotten),
             () if is_late || self.could_change_expired(&datum, intake) => Err(Cause::Forgotten),
             () if is_event => self.take_event(&datum, is_replaced, sender, intake),
             () => self.take_reading(&datum, is_replaced, sender, intake),

@@ -39,6 +39,8 @@ pub(crate) struct Rules {
     pub keeps_undated: bool,
     /// An edit has vouched for the wiring from this time on, which an earlier release did not record.
     pub mended_from_ms: Option<u64>,
+    /// A fact before this time might miss a reader, since an earlier release lost track of that.
+    pub untraced_ms: u64,
     pub rule_set: RuleSet,
 }
 

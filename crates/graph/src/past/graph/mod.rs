@@ -86,7 +86,8 @@ impl Graph {
             real.settlement().into_iter().for_each(|settlement| self.settle(settlement.clone()));
             lineage.upgraded_to = self.lineage.upgraded_to;
         }
-        self.with_lineage(lineage)
+        let before = self.rule_set();
+        self.with_lineage(lineage).marking_the_untraced(before)
     }
 
     /// This graph as what an edit has made of the `old` one, if that has past rules.

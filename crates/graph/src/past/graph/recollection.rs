@@ -90,7 +90,7 @@ impl Graph {
         }
         let inherited = former_prices.into_iter().map(|(reader, source, _)| (reader, source)).collect();
         graph.dates = Dates::of_upgrade(edited_ms, untraced_ms, chronicles, inherited);
-        graph.under(rule_set)
+        graph.under(rule_set).marking_the_untraced(RuleSet::Three)
     }
 
     fn chronicle_of(&self, reactor: SignalId, FormerWiring { listings, trackings }: &FormerWiring) -> Chronicle {

@@ -163,3 +163,31 @@ fn it_is_not_dated_back_under_a_reader_that_would_count_its_past_twice() {
         assert_eq!(site.edit(to_the_register(), None).write("dial", 110).numbers(["so_far"]), [110.0]);
     }
 }
+
+#[test]
+fn a_late_reading_for_the_time_before_a_level_became_a_total_is_an_error_as_a_timely_one() {
+    let others = json!({"sources": [{"name": "smart"}], "reactors": [plain("net", "register", &["smart"])]});
+    for edit in [to_the_register(), others] {
+        let mut site = of_a_dial();
+        let edited_ms = site.write("dial", 5).edit(edit.clone(), None).now();
+        site.put(&[plain("unrelated", "max", &["dial"])]).reading("dial", 5, edited_ms).numbers(["all", "so_far"]);
+        site.reading("dial", 3, NOW - HOUR);
+        assert!(["all", "so_far"].iter().all(|name| site.0.error(name).contains("under another name")), "{edit}");
+        assert_eq!(site.0.wave(NOW + DAY).get("so_far"), 0, "{edit}");
+    }
+}
+
+#[test]
+fn so_it_is_through_another_level() {
+    let mut site = of_a_dial();
+    site.put(&[plain("outer", "sum", &["net"]), plain("last", "total", &["outer"])]).write("dial", 5);
+    site.edit(to_the_register(), None).reading("dial", 3, NOW + 1500);
+    assert!(site.0.error("last").contains("under another name"));
+}
+
+#[test]
+fn but_not_if_the_level_never_changed_and_the_total_has_all_times() {
+    let mut site = of_a_dial();
+    site.edit(to_the_register(), None).reading("dial", 1000, NOW - 2 * HOUR).reading("dial", 1100, NOW - HOUR);
+    assert_eq!(site.numbers(["all", "so_far"]), [100.0; 2]);
+}

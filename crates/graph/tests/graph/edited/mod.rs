@@ -10,6 +10,7 @@ mod unknowns;
 
 use crate::rig::{Rig, reactor};
 use serde_json::{Value as Json, json};
+use wavefront_graph::{Graph, RuleSet};
 
 const QUARTER: u64 = 900_000;
 const HOUR: u64 = 4 * QUARTER;
@@ -37,6 +38,13 @@ impl Site {
         let readers = [("a", "meter"), ("all", "meter"), ("b", "spare")];
         let readers = readers.map(|(name, input)| reactor(name, kind, &["other", input], params.clone()));
         Self::new(&["meter", "other", "spare"], &readers)
+    }
+
+    /// As `upgrade finish` does.
+    fn raise(&mut self) -> &mut Self {
+        let old = self.0.engine.graph();
+        self.0.switch_to(Graph::decode(&old.encode(), old.kinds()).unwrap().under(RuleSet::NEWEST).into());
+        self.wave()
     }
 
     fn now(&self) -> u64 {

@@ -1,8 +1,10 @@
 //! An amount costs the price of its date, in a bill that was rewired or added since.
 
 use super::{HOUR, NOW, Site, plain};
+use crate::meters::under;
 use crate::rig::{reactor, source};
 use serde_json::{Value as Json, json};
+use wavefront_graph::RuleSet;
 
 fn bill(price: &str) -> Json {
     plain("bill", "bill", &[price, "meter"])
@@ -180,8 +182,59 @@ fn a_close_that_comes_to_floats_with_its_bill_gets_the_periods_since_its_own_dat
     assert_eq!(come_to_floats(None).connect("bill", "days", Some(0)).0.get("days")["amount"], 3000.0);
 }
 
+fn retuned(price: f64) -> Json {
+    json!({"retune": [{"name": "flat", "params": {"price": price}}]})
+}
+
 #[test]
-#[should_panic = "an open bug"]
 fn a_tariff_that_has_come_to_floats_is_dated_back() {
-    assert_eq!(come_to_floats(None).edit(to_floats(), Some(0)).numbers(["bill"]), [3050.0], "an open bug");
+    assert_eq!(come_to_floats(None).edit(to_floats(), Some(0)).numbers(["bill"]), [3050.0]);
+    let mut site = come_to_floats(None);
+    site.reading("meter", 1, NOW - 48 * HOUR).edit(retuned(40.5), Some(NOW - 30 * HOUR));
+    assert_eq!(site.numbers(["bill"]), [4080.0]);
+    assert_eq!(site.edit(retuned(20.5), Some(0)).numbers(["bill"]), [2070.5]);
+}
+
+/// `bill` reads the price `flat` through `taxed`, and has had 100. So has `direct`, which reads it itself.
+fn taxed_under(rule_set: RuleSet) -> Site {
+    let signals = [
+        json!({"name": "meter"}),
+        json!({"name": "fixed", "initial": 1}),
+        reactor("flat", "tariff", &[], json!({"zone": "UTC", "price": 30})),
+        reactor("taxed", "linear", &["flat"], json!({"weights": [2]})),
+        bill("taxed"),
+        plain("direct", "bill", &["flat", "meter"]),
+    ];
+    let mut site = Site(under(rule_set, &signals));
+    site.0.wave(NOW);
+    site.reading("meter", 100, NOW - 24 * HOUR);
+    site
+}
+
+#[test]
+fn so_it_is_behind_a_formula_and_if_version_5_took_it_to_floats() {
+    for rule_set in [RuleSet::Five, RuleSet::NEWEST] {
+        let mut site = taxed_under(rule_set);
+        site.edit(to_floats(), None).raise().edit(retuned(40.5), Some(0));
+        assert_eq!(site.numbers(["bill", "direct"]), [8100.0, 4050.0], "{rule_set:?}");
+    }
+}
+
+#[test]
+fn a_retune_reaches_the_time_until_a_tariff_comes_to_floats() {
+    let mut site = taxed_under(RuleSet::NEWEST);
+    let now = site.edit(to_floats(), Some(NOW + HOUR)).edit(retuned(40.5), None).now();
+    assert_eq!(site.reading("meter", 1, now).numbers(["bill", "direct"]), [6081.0, 3040.5]);
+}
+
+#[test]
+fn a_float_price_is_not_dated_back_past_a_former_reader_of_ints() {
+    let mut site = taxed_under(RuleSet::NEWEST);
+    let left_ms = site.put(&[plain("direct", "bill", &["fixed", "meter"])]).now();
+    site.edit(to_floats(), None);
+    let refusal = site.try_edit(retuned(40.5), Some(0)).err().expect("it is refused");
+    assert!(refusal.contains("\"direct\"") && refusal.contains("reads a former \"flat\""), "{refusal}");
+    site.edit(retuned(40.5), Some(left_ms));
+    let both = json!({"retune": retuned(40.5)["retune"], "reactors": [plain("direct", "bill", &["flat", "meter"])]});
+    assert_eq!(site.edit(both, Some(0)).numbers(["bill", "direct"]), [8100.0, 4050.0]);
 }

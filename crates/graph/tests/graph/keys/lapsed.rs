@@ -91,17 +91,23 @@ fn no_total_of_a_users_kind_gives_way_to_one_that_would_not_hear_its_meters() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_late_reading_is_not_lost_if_version_4_has_replaced_its_total_by_one_of_other_meters() {
-    let mut rig = metered(RuleSet::Four, None, "total");
-    edit(
-        &mut rig,
-        json!({"sources": [{"name": "smart"}], "reactors": [own(None, "net", "register", "smart")]}),
-        NOW + 1,
-    );
-    let mut rig = upgraded(rig);
-    rig.write("dial", 7, 1140, Some(THEN + DAY)).wave(NOW + 3);
-    assert!(days(&rig, "days", None)[0] != 100 || rig.whole.set_aside_count() > 0, "an open bug");
+    let kinds = [("total", "register"), ("total", "max"), ("sum", "register"), ("sum", "max")];
+    for ((old, new), space) in itertools::iproduct!(kinds, [None, Some("meter")]) {
+        let mut rig = metered(RuleSet::Four, space, old);
+        let change =
+            json!({"sources": [{"name": "smart", "per": space}], "reactors": [own(space, "net", new, "smart")]});
+        let Ok(edited) = rig.edit(change, None, NOW + 1) else {
+            assert_eq!((new, space), ("max", Some("meter")), "only a keyed `close` takes no level");
+            continue;
+        };
+        edited.wave(NOW + 1);
+        let mut rig = upgraded(rig);
+        rig.write("dial", 7, 1140, Some(THEN + DAY)).series("dial", 7, THEN + 2 * DAY, HOUR, &[1150]).wave(NOW + 3);
+        assert_eq!(listed(&rig, "dial"), json!([[7, 1, 1140], [7, 2, 1150]]), "{old} {new} {space:?}");
+        rig.write("dial", 7, 1200, Some(NOW + 1)).write("smart", 7, 5, Some(NOW + 1)).wave(NOW + 4);
+        assert_eq!(rig.whole.set_aside_count(), 2, "{old} {new} {space:?}");
+    }
 }
 
 #[test]

@@ -93,7 +93,9 @@ fn drawn_histories_are_billed_as_if_there_had_been_no_upgrade() {
             if hour == case.upgraded_at {
                 raise_after_edits(&mut rigs[0], edited_ms);
             } else if hour == 15 && case.edit.is_none() && random.random() {
-                rigs[0].try_edit(&Edit::default(), Some(NOW - 9 * 24 * HOUR), start_ms).unwrap().wave(start_ms);
+                let is_untraced = case.past == RuleSet::Two && case.kind == Some("energy");
+                let mended = rigs[0].try_edit(&Edit::default(), Some(NOW - 9 * 24 * HOUR), start_ms);
+                assert_eq!(mended.map(|rig| _ = rig.wave(start_ms)).is_err(), is_untraced, "seed {seed}");
             }
             let (meter, key) = (random.random_range(0..meters(hour)), random.random_range(0..2));
             for (part, rise) in [(1, 0), (2, random.random_range(1..99))] {

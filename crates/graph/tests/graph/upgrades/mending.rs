@@ -1,12 +1,14 @@
 //! Amounts that no kept fact accounts for outlast a mending edit, and no late price misses them silently.
 
 use super::raise_after_edits;
+use crate::keys::replaced::raised;
+use crate::keys::rig::{KeyedRig, graph as keyed_graph, per};
 use crate::meters::under;
 use crate::rig::{Rig, reactor, source};
 use rand::{Rng, SeedableRng};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
-use wavefront_graph::{Graph, RuleSet};
+use wavefront_graph::{Graph, Kinds, RuleSet};
 
 const HOUR: u64 = 3_600_000;
 /// A midnight in UTC.
@@ -27,6 +29,19 @@ fn chain(kinds: &[&str], meters: &[&str]) -> Vec<Json> {
 fn edit(rig: &mut Rig, edit: Json, from_ms: u64) -> Json {
     let now_ms = rig.time_ms + 1;
     rig.try_edit(&serde_json::from_value(edit).unwrap(), Some(from_ms), now_ms).unwrap().wave(now_ms).get("today")
+}
+
+#[track_caller]
+fn assert_refused(rig: &mut Rig, edit: Json, from_ms: u64) {
+    let outcome = rig.try_edit(&serde_json::from_value(edit).unwrap(), Some(from_ms), rig.time_ms + 1);
+    let refusal = outcome.err().expect("it is refused").to_string();
+    assert!(refusal.contains("an earlier release kept no record of all amounts"), "{refusal}");
+}
+
+/// What a `so_far` shows that is added for all times.
+fn anew(rig: &mut Rig, total: &str, period: &str) -> Json {
+    edit(rig, json!({"reactors": [reactor("anew", "so_far", &[total], json!({"zone": "UTC", "period": period}))]}), 0);
+    rig.get("anew")
 }
 
 fn without_b(rig: &mut Rig, kinds: &[&str]) {
@@ -67,7 +82,7 @@ fn a_mending_edit_keeps_the_undated_amounts_of_rule_set_two() {
 }
 
 #[test]
-fn edits_that_describe_an_old_rewiring_count_nothing_twice() {
+fn no_edit_rewires_the_times_whose_inputs_were_not_recorded() {
     let signals = |inputs: &[&str]| {
         let mut signals = chain(&["total", "sum"], &["a"]);
         signals[2]["inputs"] = json!(inputs);
@@ -77,9 +92,10 @@ fn edits_that_describe_an_old_rewiring_count_nothing_twice() {
     rig.reading("a", 0, 1, Some(NOW + HOUR)).reading("b", 0, 20, Some(NOW + HOUR)).wave(NOW + 3 * HOUR);
     raise_after_edits(rig.edit_to(&signals(&["total"])).wave(NOW + 4 * HOUR), Some(NOW + 4 * HOUR));
     rig.wave(NOW + 5 * HOUR).reading("b", 0, 300, Some(NOW + 5 * HOUR)).wave(NOW + 6 * HOUR);
-    let rewire = |how: &str| json!({"rewire": [{"name": "sum", how: ["other"]}]});
-    let edits = [(json!({}), 0), (rewire("add"), NOW), (rewire("remove"), NOW + 4 * HOUR)];
-    assert_eq!(edits.map(|(it, from_ms)| edit(&mut rig, it, from_ms)), [21, 321, 21]);
+    let rewire = json!({"rewire": [{"name": "sum", "add": ["other"]}]});
+    assert_eq!(edit(&mut rig, json!({}), 0), 21);
+    assert_refused(&mut rig, rewire.clone(), NOW);
+    assert_eq!(edit(&mut rig, rewire, NOW + 4 * HOUR), 321);
 }
 
 /// `invoice` follows the dials through these reactors, each of which reads the one before.
@@ -103,10 +119,11 @@ fn invoiced(way: &[&str], meters: &[&str]) -> Vec<Json> {
     [signals, meters.iter().map(|name| source(name, "last")).collect()].concat()
 }
 
-/// Adds the statements of the next waves to those by day.
+/// Adds the statements of the next waves to those by day. They are those of `anew`, once there is one.
 fn note_statements(rig: &mut Rig, by_day: &mut BTreeMap<u64, i64>) {
     for _ in 0..8 {
-        let statement = rig.wave_without_failover(rig.time_ms).get("invoice");
+        let name = if rig.engine.graph().find("anew").is_some() { "anew" } else { "invoice" };
+        let statement = rig.wave_without_failover(rig.time_ms).get(name);
         if let Some(day) = statement["start_ms"].as_u64().unwrap_or_else(|| panic!("{statement}")).checked_sub(NOW) {
             by_day.insert(day / (24 * HOUR), statement["amount"].as_i64().unwrap());
         }
@@ -114,7 +131,8 @@ fn note_statements(rig: &mut Rig, by_day: &mut BTreeMap<u64, i64>) {
 }
 
 /// The twin has always had the present rules, and keeps the dial `b`. That one rises only where all rules agree.
-fn mends_as_without_an_upgrade(way: &[&str], removes_b: bool) -> bool {
+/// An invoice that `is_untraced` must be left alone, and one that is added anew takes its place.
+fn mends_as_without_an_upgrade(way: &[&str], removes_b: bool, is_untraced: bool) -> bool {
     [1, 3, 5].into_iter().all(|step| {
         let (random, mut dial) = (&mut rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(step as u64), 5000);
         let mut rigs = [RuleSet::Three, RuleSet::NEWEST].map(|it| under(it, &invoiced(way, &["a", "b"])));
@@ -135,14 +153,30 @@ fn mends_as_without_an_upgrade(way: &[&str], removes_b: bool) -> bool {
         let mut edited = invoiced(way, if removes_b { &["a"] } else { &["a", "b"] });
         edited.push(source("unrelated", "last"));
         raise_after_edits(rigs[0].edit_to(&edited).wave(now_ms), Some(now_ms)).wave(now_ms + 1);
-        for (rig, by_day) in rigs.iter_mut().zip(&mut statements) {
+        for (nth, (rig, by_day)) in rigs.iter_mut().zip(&mut statements).enumerate() {
             rig.reading("a", 0, 4900, Some(NOW - 2 * HOUR)).reading("spot", 0, 5, Some(NOW + 30 * HOUR));
             note_statements(rig, by_day);
+            if nth == 0 && is_untraced {
+                assert_refused(rig, json!({}), NOW + 48 * HOUR);
+                let (stated, mut anew) = (rig.get("invoice"), edited[way.len() + 3].clone());
+                anew["name"] = "anew".into();
+                let edit = serde_json::from_value(json!({"reactors": [anew]})).unwrap();
+                by_day.clear();
+                note_statements(rig.try_edit(&edit, Some(0), rig.time_ms).unwrap(), by_day);
+                assert_eq!(rig.get("invoice"), stated);
+                continue;
+            }
             for from_ms in [NOW + 48 * HOUR, NOW - 48 * HOUR] {
                 note_statements(rig.try_edit(&Default::default(), Some(from_ms), rig.time_ms).unwrap(), by_day);
             }
         }
-        statements[0].len() == 5 && statements[0] == statements[1]
+        let is_whole = statements[1].len() == 5;
+        if is_untraced {
+            // The new invoice states no empty day, and nothing tells it of a dial that was removed after the second.
+            statements[0].entry(4).or_default();
+            statements.iter_mut().for_each(|by_day| by_day.retain(|&day, _| day != 1 || !removes_b));
+        }
+        is_whole && statements[0] == statements[1]
     })
 }
 
@@ -150,21 +184,20 @@ fn mends_as_without_an_upgrade(way: &[&str], removes_b: bool) -> bool {
 fn mended_invoices_keep_a_removed_dial_and_spread_the_rises_of_the_others() {
     let ways: [&[&str]; _] = [&[], &["sum"], &["total"], &["tariff"], &["spot"], &["total", "sum"], &["tariff", "sum"]];
     for (way, removes_b) in itertools::iproduct!(ways, [false, true]) {
-        assert!(mends_as_without_an_upgrade(way, removes_b), "{way:?}, {removes_b}");
+        assert!(mends_as_without_an_upgrade(way, removes_b, false), "{way:?}, {removes_b}");
     }
 }
 
 #[test]
-fn invoices_that_went_by_the_values_of_a_sum_are_mended_after_an_old_edit() {
+fn invoices_that_went_by_the_values_of_a_sum_are_added_anew_after_an_old_edit() {
     for way in [&["tax"][..], &["spot", "double", "sum"], &["sum", "tariff"], &["sum", "spot"], &["double", "total"]] {
-        assert!(mends_as_without_an_upgrade(way, false), "{way:?}");
+        assert!(mends_as_without_an_upgrade(way, false, true), "{way:?}");
     }
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_mending_edit_leaves_a_removed_meter_in_the_periods_of_a_linear() {
-    assert!(mends_as_without_an_upgrade(&["tariff", "double"], true), "an open bug");
+    assert!(mends_as_without_an_upgrade(&["tariff", "double"], true, true));
 }
 
 #[test]
@@ -178,15 +211,12 @@ fn a_mending_edit_fills_a_period_that_began_before_its_reactor() {
 }
 
 #[test]
-fn a_mending_edit_that_gives_other_periods_spreads_each_rise_once() {
+fn other_periods_for_an_untraced_time_take_another_reactor() {
     let mut rig = under(RuleSet::Three, &chain(&["register"], &["a", "b"]));
     rig.reading("a", 0, 100, Some(NOW - HOUR)).reading("a", 0, 108, Some(NOW + HOUR)).wave(NOW + 2 * HOUR);
     without_b(&mut rig, &["register"]);
-    let mut signals = chain(&["register"], &["a"]);
-    signals.last_mut().unwrap()["params"]["period"] = "month".into();
-    let old = rig.engine.graph();
-    let retune = old.edit_to(&crate::rig::graph(old.kinds(), &signals).unwrap());
-    assert_eq!(rig.try_edit(&retune, Some(0), NOW + 6 * HOUR).unwrap().wave(NOW + 6 * HOUR).get("today"), 8);
+    assert_refused(&mut rig, json!({"retune": [{"name": "today", "params": {"period": "month"}}]}), 0);
+    assert_eq!(anew(&mut rig, "register", "month"), 8);
 }
 
 fn copy(rig: &Rig) -> Graph {
@@ -194,10 +224,14 @@ fn copy(rig: &Rig) -> Graph {
 }
 
 fn finish(rig: &mut Rig) -> &mut Rig {
+    raise_to(rig, RuleSet::NEWEST)
+}
+
+fn raise_to(rig: &mut Rig, rule_set: RuleSet) -> &mut Rig {
     let (graph, saved) = (copy(rig), BTreeMap::from_iter(rig.engine.save()));
     let recollections =
         graph.to_relink().into_iter().map(|id| (id, graph.former_stays(id, &saved[&id]).into())).collect();
-    rig.switch_to(graph.under(RuleSet::Five).relinked(&recollections).into())
+    rig.switch_to(graph.under(rule_set).relinked(&recollections).into())
 }
 
 /// As 0.4.0 did it.
@@ -211,13 +245,14 @@ fn raise_to_four(rig: &mut Rig) -> &mut Rig {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_mending_edit_leaves_a_removed_meter_in_periods_that_version_4_has_upgraded() {
     let mut rig = under(RuleSet::Three, &chain(&["total"], &["a", "b"]));
     rig.reading("a", 0, 1, Some(NOW + HOUR)).reading("b", 0, 20, Some(NOW + HOUR)).wave(NOW + 3 * HOUR);
     raise_to_four(rig.edit_to(&chain(&["total"], &["a"])).wave(NOW + 4 * HOUR));
     assert_eq!(finish(rig.wave(NOW + 5 * HOUR)).wave(NOW + 6 * HOUR).get("today"), 21);
-    assert_eq!(edit(&mut rig, json!({}), 0), 21, "an open bug");
+    assert_refused(&mut rig, json!({}), 0);
+    assert_eq!([anew(&mut rig, "total", "day"), rig.get("today")], [1, 21]);
+    assert_eq!(rig.reading("a", 0, 5, Some(NOW + 2 * HOUR)).wave(NOW + 7 * HOUR).get("today"), 26);
 }
 
 #[test]
@@ -230,44 +265,76 @@ fn a_late_price_reaches_the_rises_beside_an_undated_update_after_version_4() {
     assert_eq!(rig.reading("price", 0, 2, Some(NOW)).wave(NOW + 5 * HOUR).get("bill"), 42, "an open bug");
 }
 
-/// The bill after each of two late prices. Rule set three's last edit has left it these meters.
-fn late_prices_after_version_4(kinds: &[&str], meters: &[&str]) -> [Json; 2] {
+/// Its bill is 21. Rule set three's last edit, if any, has left it these meters. It comes to version 6 by that `way`.
+fn billed_after_version_4(kinds: &[&str], meters: Option<&[&str]>, way: &[RuleSet]) -> Rig {
     let mut rig = under(RuleSet::Three, &chain(kinds, &["a", "b"]));
     rig.reading("a", 0, 0, Some(NOW + HOUR)).reading("b", 0, 0, Some(NOW + HOUR)).wave(NOW + HOUR);
     rig.reading("a", 0, 1, Some(NOW + 2 * HOUR)).reading("b", 0, 20, Some(NOW + 2 * HOUR)).wave(NOW + 3 * HOUR);
-    raise_to_four(rig.edit_to(&chain(kinds, meters)).wave(NOW + 4 * HOUR));
-    finish(rig.wave(NOW + 5 * HOUR)).reading("price", 0, 9, Some(NOW + 5 * HOUR)).wave(NOW + 6 * HOUR);
-    assert_eq!(rig.get("bill"), 21);
-    [2, 3].map(|price| rig.reading("price", 0, price, Some(NOW)).wave(NOW + 7 * HOUR).get("bill"))
+    meters.into_iter().for_each(|meters| _ = rig.edit_to(&chain(kinds, meters)));
+    raise_to_four(rig.wave(NOW + 4 * HOUR)).wave(NOW + 5 * HOUR);
+    way.iter().for_each(|&rule_set| _ = raise_to(&mut rig, rule_set).wave(NOW + 5 * HOUR));
+    assert_eq!(rig.reading("price", 0, 9, Some(NOW + 5 * HOUR)).wave(NOW + 6 * HOUR).get("bill"), 21);
+    rig
 }
 
+const WAYS: [&[RuleSet]; 2] = [&[RuleSet::Six], &[RuleSet::Five, RuleSet::Six]];
+const BILLS: [&[&str]; 2] = [&["bill"], &["register", "bill"]];
+
 #[test]
-fn late_prices_reach_all_kept_meters_after_version_4() {
-    for kinds in [&["bill"][..], &["register", "bill"]] {
-        assert_eq!(late_prices_after_version_4(kinds, &["a", "b", "c"]), [42, 63]);
+fn late_prices_reach_all_meters_after_version_4_if_none_can_have_been_removed() {
+    for (kinds, way) in itertools::iproduct!(BILLS, WAYS) {
+        let mut rig = billed_after_version_4(kinds, None, way);
+        let bills = [2, 3].map(|price| rig.reading("price", 0, price, Some(NOW)).wave(NOW + 7 * HOUR).get("bill"));
+        assert_eq!(bills, [42, 63]);
     }
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_late_price_does_not_silently_miss_a_meter_whose_amounts_version_4_has_dropped() {
-    for kinds in [&["bill"][..], &["register", "bill"]] {
-        let [bill, _] = late_prices_after_version_4(kinds, &["a"]);
-        assert!(bill.as_i64().is_none_or(|it| it == 42), "an open bug");
+    for (kinds, way) in itertools::iproduct!(BILLS, WAYS) {
+        let mut rig = billed_after_version_4(kinds, Some(&["a"]), way);
+        edit(&mut rig, json!({"sources": [source("unrelated", "last")]}), 0);
+        assert_eq!(rig.reading("price", 0, 2, Some(NOW)).wave(NOW + 7 * HOUR).get("bill"), 21);
+        assert_eq!(rig.engine.set_aside_count(), 1);
+        assert_refused(&mut rig, json!({"sources": [{"name": "price", "initial": 2}]}), NOW);
+
+        // The times since count as ever.
+        rig.reading("a", 0, 1, Some(NOW + 4 * HOUR)).reading("a", 0, 3, Some(NOW + 4 * HOUR + 9)).wave(NOW + 8 * HOUR);
+        let before = rig.get("bill").as_i64().unwrap();
+        rig.reading("price", 0, 2, Some(NOW + 4 * HOUR)).wave(NOW + 9 * HOUR);
+        assert_eq!(rig.get("bill"), 21 + 2 * (before - 21));
+        assert_eq!(rig.engine.set_aside_count(), 1);
     }
 }
 
 #[test]
 fn a_bill_follows_a_former_price_that_an_edit_of_version_4_has_cut_off() {
-    let mut signals = [chain(&["bill"], &["a"]), vec![json!({"name": "other", "initial": 7})]].concat();
-    let mut rig = under(RuleSet::Three, &signals);
-    rig.reading("a", 0, 10, Some(NOW + HOUR)).wave(NOW + HOUR);
-    signals[1]["inputs"][0] = "other".into();
-    raise_to_four(rig.edit_to(&signals).wave(NOW + 2 * HOUR)).wave(NOW + 3 * HOUR);
-    assert_eq!(rig.reading("price", 0, 2, Some(NOW)).wave(NOW + 3 * HOUR).get("bill"), 20);
-    signals.push(source("unrelated", "last"));
-    finish(rig.edit_to(&signals).wave(NOW + 4 * HOUR));
-    assert_eq!(rig.reading("price", 0, 3, Some(NOW)).wave(NOW + 5 * HOUR).get("bill"), 30);
+    for (rule_set, bill, set_aside) in [(RuleSet::Five, 30, 0), (RuleSet::Six, 20, 1)] {
+        let mut signals = [chain(&["bill"], &["a"]), vec![json!({"name": "other", "initial": 7})]].concat();
+        let mut rig = under(RuleSet::Three, &signals);
+        rig.reading("a", 0, 10, Some(NOW + HOUR)).wave(NOW + HOUR);
+        signals[1]["inputs"][0] = "other".into();
+        raise_to_four(rig.edit_to(&signals).wave(NOW + 2 * HOUR)).wave(NOW + 3 * HOUR);
+        assert_eq!(rig.reading("price", 0, 2, Some(NOW)).wave(NOW + 3 * HOUR).get("bill"), 20);
+        signals.push(source("unrelated", "last"));
+        raise_to(rig.edit_to(&signals).wave(NOW + 4 * HOUR), rule_set);
+        assert_eq!(rig.reading("price", 0, 3, Some(NOW)).wave(NOW + 5 * HOUR).get("bill"), bill);
+        assert_eq!(rig.engine.set_aside_count(), set_aside);
+    }
+}
+
+#[test]
+fn each_key_of_a_window_keeps_the_step_that_it_had_under_version_4() {
+    let window = per("meter", reactor("window", "window", &["m"], json!({"ms": 2 * HOUR, "step_ms": HOUR})));
+    let graph = keyed_graph(&Kinds::standard(), &[per("meter", source("m", "last")), window]).unwrap();
+    let mut rig = KeyedRig::of(graph.under(RuleSet::Four));
+    rig.write("m", 7, 100, Some(NOW + 10)).wave(NOW + 20);
+    let mut rig = raised(rig);
+    let retune = json!({"retune": [{"name": "window", "params": {"step_ms": 1}}]});
+    rig.wave(NOW + 30).edit(retune, None, NOW + 40).unwrap().wave(NOW + 40);
+    assert_eq!(rig.write("m", 7, 1, Some(NOW + 10)).wave(NOW + 50).json("window"), json!({"7": 1}));
+    let shown = rig.wave(NOW + 2 * HOUR + 20).json("window");
+    assert!(shown == json!({"7": 1}), "the correction leaves with the reading: {shown}");
 }
 
 fn peak_of_a_division(readings_under_four: usize) -> Json {

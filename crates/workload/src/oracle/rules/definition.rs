@@ -26,6 +26,8 @@ pub struct Definition {
     pub partial_tracks: Vec<Metering>,
     /// It has taken the place of a signal of its name, whose forms it has for the times before.
     pub is_replacement: bool,
+    /// It is a formula, and the latest edit has set that.
+    pub is_redefined: bool,
     /// Whether it had had no amount before the latest edit, if its inputs tell that.
     pub was_unfed: Option<bool>,
     /// The signal of its name, during the edit that replaces it.
@@ -71,6 +73,7 @@ pub struct PricePart {
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Form {
+    pub kind: String,
     pub params: Json,
     pub inputs: Vec<SignalId>,
     pub rule: Rule,
@@ -103,6 +106,10 @@ impl Rule {
             _ => Stateless::new(kind, params, is_float).map(Self::Stateless),
         };
         rule.unwrap_or(Self::Other)
+    }
+
+    pub fn is_formula(&self) -> bool {
+        matches!(self, Self::Stateless(_) | Self::Tariff(_))
     }
 }
 

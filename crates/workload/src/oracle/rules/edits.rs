@@ -6,8 +6,9 @@ use super::stateless::Stateless;
 use super::time::{Onset, Steps};
 use crate::oracle::number::Number;
 use crate::oracle::{is_float, params, standard_kind};
+use std::cell::Cell;
 use std::collections::BTreeMap;
-use wavefront_graph::{Graph, Merge, SignalId, Value};
+use wavefront_graph::{Data, Graph, Merge, RuleSet, SignalId, Value};
 
 /// A number that a `lookup` has no plan for, though it has later ones.
 pub const NO_PLAN: SignalId = SignalId(u32::MAX);
@@ -34,6 +35,8 @@ impl Facts {
         let (new, kind) = (self.timeless(graph, id), standard_kind(graph, id));
         let namesakes = self.namesakes_of_set_inputs(graph, id, is_added);
         let (form, old) = (new.form.newest().clone(), &mut self.definitions[id.index()]);
+        let is_redefined =
+            if is_added { old.is_replacement && date.from_ms.is_some() } else { *old.form.newest() != form };
         if is_added {
             self.former_rules.remove(&id);
             let replaced = std::mem::replace(old, new);
@@ -69,6 +72,45 @@ impl Facts {
             old.start = new.start;
         }
         self.rewire(graph, id, &form, date);
+        if graph.rule_set() >= RuleSet::Six {
+            let is_renewed = self.follow_names(graph, id, date.onset());
+            self.definitions[id.index()].is_redefined = (is_redefined || is_renewed) && form.rule.is_formula();
+        }
+    }
+
+    /// From the edit's date, it reads each redefined signal in place of the removed ones of that name, if it can.
+    /// Tells whether that has changed its own forms.
+    fn follow_names(&mut self, graph: &Graph, id: SignalId, onset: Onset) -> bool {
+        let reader = &self.definitions[id.index()];
+        let can_read = |it: SignalId| {
+            let is_alike =
+                graph.value_type(it) == graph.value_type(id) || graph.value_type(it) == i64::TYPE && reader.is_float;
+            graph.inputs(id).contains(&it) || (is_alike && !graph.rests_on_keys(it))
+        };
+        let successor = |&was: &SignalId| {
+            let removed = self.definitions.get(was.index()).filter(|_| was.index() >= graph.len())?;
+            let next = graph.find(&removed.name).filter(|&it| it < id && self.definitions[it.index()].is_redefined)?;
+            (removed.form.newest().rule.is_formula() && can_read(next)).then_some((was, next))
+        };
+        let read = reader.form.all().flat_map(|form| &form.inputs).chain(reader.price.iter().flat_map(Steps::all));
+        let successors = BTreeMap::from_iter(read.filter_map(successor));
+        if successors.is_empty() {
+            return false;
+        }
+        let (reader, kind) = (&mut self.definitions[id.index()], standard_kind(graph, id));
+        let renewed = |was: &SignalId| *successors.get(was).unwrap_or(was);
+        reader.price.iter_mut().for_each(|price| price.amend(onset, renewed));
+        let (present, is_renewed) = (reader.form.newest().clone(), Cell::new(false));
+        reader.form.amend(onset, |then| {
+            let (inputs, is_float) =
+                (Vec::from_iter(then.inputs.iter().map(renewed)), then.is_float || present.is_float);
+            if inputs == then.inputs || then.kind != kind {
+                return then.clone();
+            }
+            is_renewed.set(true);
+            Form { inputs, is_float, rule: Rule::new(kind, &then.params, is_float), ..then.clone() }
+        });
+        is_renewed.get()
     }
 
     /// The reactor's inputs of any time that have the name of one which the edit adds or takes away.
@@ -76,7 +118,7 @@ impl Facts {
         let (forms, name) =
             (&self.definitions[id.index()].form, |it: &SignalId| Some(&self.definitions.get(it.index())?.name));
         let (old, new) = (&forms.newest().inputs[..], graph.inputs(id));
-        if is_added || old == new || graph.rule_set() < wavefront_graph::RuleSet::Five {
+        if is_added || old == new || graph.rule_set() < RuleSet::Five {
             return Vec::new();
         }
         let times = |list: &[SignalId], input| list.iter().filter(|&it| it == input).count();
@@ -123,7 +165,7 @@ impl Facts {
                 || (role == Role::Relays && all(|input| input.has_increments)),
             is_float,
             start: start.unwrap_or_default(),
-            form: Steps::new(Form { params, inputs: graph.inputs(id).to_vec(), rule, is_float }),
+            form: Steps::new(Form { kind: kind.into(), params, inputs: graph.inputs(id).to_vec(), rule, is_float }),
             price: has_price.then(|| Steps::new(graph.inputs(id)[0])),
             ..Definition::default()
         }
@@ -246,5 +288,5 @@ fn patched(then: &Form, [before, after]: [&Form; 2], namesakes: &[SignalId], kin
         return after.clone();
     }
     let (params, is_float) = (params.into(), is_float || then.is_float);
-    Form { rule: Rule::new(kind, &params, is_float), params, inputs, is_float }
+    Form { kind: kind.into(), rule: Rule::new(kind, &params, is_float), params, inputs, is_float }
 }

@@ -19,7 +19,7 @@ use crate::engine::plain::{pieces, wiring_hash};
 use crate::model::runner::Runner;
 use crate::storage::chunk::staggered;
 use crate::types::guard::on_key;
-use crate::{Change, Graph, Keying, Result, SetAside, SignalId, Value};
+use crate::{Change, Graph, Keying, Result, RuleSet, SetAside, SignalId, Value};
 use news::{Item, Topic};
 use stage::Stage;
 use state::{Blank, Keys, Row};
@@ -33,6 +33,8 @@ pub(crate) struct PerKey {
     wiring: u32,
     /// From the first wave on.
     stage: Option<Stage>,
+    /// The open wave is the first since its parts were restored.
+    is_first: bool,
 }
 
 impl PerKey {
@@ -43,7 +45,8 @@ impl PerKey {
         // A new `initial` moves the input of each key that lacks it, and no news tells of that.
         let absent = graph.inputs(id).iter().filter_map(|&input| absent_value(graph, input));
         let hashes = absent.map(|value| xxh3_64(&postcard::to_stdvec(&value).expect("a value encodes")));
-        Operators::of(Self { graph: graph.clone(), id, wiring: wiring_hash(graph, id, hashes), stage: None })
+        let wiring = wiring_hash(graph, id, hashes);
+        Operators::of(Self { graph: graph.clone(), id, wiring, stage: None, is_first: false })
     }
 
     fn runner(&self) -> Runner {
@@ -56,14 +59,16 @@ impl Operator for PerKey {
 
     fn begin(&mut self, wave: KeyedWave) -> Reach {
         // Only its state tells whether a part was saved under another wiring.
-        let is_first = self.stage.is_none();
+        self.is_first = self.stage.is_none();
         let stage = self.stage.get_or_insert_with(|| Stage::new(wave, self.wiring));
-        if stage.begin(wave) || is_first { Reach::All } else { Reach::None }
+        if stage.begin(wave) || self.is_first { Reach::All } else { Reach::None }
     }
 
     fn run(&mut self, keys: &mut Keys, part: PartView, out: &mut Output) {
+        let is_outdated = self.is_first && self.is_outdated(keys);
         let (stage, time) = (self.stage.as_mut().expect("the wave has begun"), part.wave.facts.time());
-        let is_rewired = std::mem::replace(&mut keys.wiring, self.wiring) != self.wiring && !part.is_new;
+        let is_rewired =
+            (std::mem::replace(&mut keys.wiring, self.wiring) != self.wiring || is_outdated) && !part.is_new;
         if part.is_new {
             let (mut row, mut value) = (Row::default(), Value::Int(0));
             let wake_ms = stage.start(part, None, &mut row, &mut value);
@@ -85,6 +90,15 @@ impl Operator for PerKey {
             keys.blank.owe(&ran.passed, part.wave);
         }
         keys.first_wakes().for_each(|wake_ms| out.wake_at(wake_ms));
+    }
+
+    /// The blank runs only with all keys, so it tells whether one of them may have a state of earlier rules.
+    fn is_outdated(&self, keys: &Keys) -> bool {
+        let (rule_set, mut runner) = (self.graph.rule_set(), self.runner());
+        rule_set >= RuleSet::Six
+            && !self.graph.has_own_kind(self.id)
+            && runner.restore_unscoped(self.graph.setup(self.id), &keys.blank.row.state).is_ok()
+            && runner.has_earlier_rules(rule_set)
     }
 
     fn check(&self, keys: &Keys) -> Result<()> {

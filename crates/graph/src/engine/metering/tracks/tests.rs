@@ -34,6 +34,7 @@ fn source(merge: Merge, remember: u32) -> Sources {
             ahead_ms: 0,
             keeps_undated: true,
             mended_from_ms: None,
+            untraced_ms: 0,
             rule_set: crate::RuleSet::NEWEST,
         },
         true,

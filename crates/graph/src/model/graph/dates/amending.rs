@@ -1,6 +1,7 @@
 //! Carries a graph's annals over to the graph that an edit makes of it, and notes what the edit changes.
 
 mod mending;
+mod namesakes;
 mod relinking;
 
 use super::chronicle::{Amendment, Chronicle, PricePart, Reseating, Timeless, amended_params, with_prices};
@@ -35,6 +36,9 @@ struct Amending<'a> {
     /// The new ids of the old parts of prices that have no heir, and those of them whose definitions are yet to be carried.
     retired: BTreeMap<SignalId, SignalId>,
     uncarried: Vec<SignalId>,
+    /// Those of them that were formulas, and the signals so far whose definitions the edit sets. See [`namesakes`].
+    retired_formulas: BTreeSet<SignalId>,
+    redefined: BTreeSet<SignalId>,
     annals: Annals,
 }
 
@@ -52,6 +56,8 @@ impl Graph {
         amending.carry_inherited_prices();
         amending.note_successors();
         amending.note_unwired();
+        amending.carry_marks();
+        amending.annals.former_levels = self.former_levels_after(old, namesakes, |was| amending.heir(was));
         amending.annals.newly_watched = self.newly_watched_after(old, &amending.predecessors);
         for id in self.ids() {
             let naming = namings.get(&id).filter(|_| from_ms.is_some());
@@ -98,6 +104,8 @@ impl<'a> Amending<'a> {
             namesakes,
             retired: BTreeMap::new(),
             uncarried: Vec::new(),
+            retired_formulas: BTreeSet::new(),
+            redefined: BTreeSet::new(),
             annals,
         }
     }
@@ -115,6 +123,11 @@ impl<'a> Amending<'a> {
         let all = self.old.dates.annals.inherited_prices.iter().filter(|_| self.new.rule_set() >= RuleSet::Five);
         let carry = |&(reader, source): &(_, _)| self.heir(reader).zip(self.heir(source));
         self.annals.inherited_prices = all.filter_map(carry).collect();
+    }
+
+    fn carry_marks(&mut self) {
+        let marks = self.old.dates.annals.untraced.iter();
+        self.annals.untraced = marks.filter_map(|(&was, &until_ms)| Some((self.heir(was)?, until_ms))).collect();
     }
 
     fn note_successors(&mut self) {
@@ -207,6 +220,7 @@ impl<'a> Amending<'a> {
                 self.parts_without_state(replaced, if has_record { &PricePart::Opaque } else { &PricePart::Gone });
             (before.definition, amendment.definition) =
                 self.if_changed(then, Succession::always(self.new.present_part(id)));
+            self.note_redefined(id);
             before.errors = if has_record { self.old.dated().errors(replaced) } else { self.drop_facts(id, replaced) };
         }
         if !self.new.is_source(id) {
@@ -324,7 +338,7 @@ impl<'a> Amending<'a> {
         };
         let vouched =
             amended.map(|own| [own].into_iter().chain(amended.values()).find(is_known).unwrap_or(own).clone());
-        self.if_changed(before, vouched)
+        self.if_changed(before, self.renewed_prices(id, vouched))
     }
 
     fn redefine(&mut self, id: SignalId, was: SignalId, naming: &Naming) -> Pair<PricePart> {
@@ -342,6 +356,10 @@ impl<'a> Amending<'a> {
             true => own.clone(),
             false => self.merged(id, [own, then, &now], naming).unwrap_or_else(|| now.clone()),
         });
+        let amended = self.renewed_parts(id, amended);
+        if !is_unchanged || amended != before {
+            self.note_redefined(id);
+        }
         self.if_changed(before, amended)
     }
 
@@ -371,9 +389,15 @@ impl<'a> Amending<'a> {
                     .collect()
             }
         };
-        let (kind, params) = (setup.kind.name.clone(), crate::model::graph::order::params_text(&params.into()));
+        self.defined(id, own_hash, &crate::model::graph::order::params_text(&params.into()), inputs)
+    }
+
+    /// An earlier definition of the reactor's present kind, unless that takes no such params and inputs.
+    fn defined(&self, id: SignalId, own_hash: u32, params: &str, inputs: Vec<SignalId>) -> Option<PricePart> {
+        let setup = self.new.setup(id);
+        let kind = setup.kind.name.clone();
         // It may have been of another type then. Floats can stand for ints, but not the other way round.
-        let variants = [own_hash, setup.kind_hash].into_iter().filter_map(|it| self.new.reopen(&kind, it, &params));
+        let variants = [own_hash, setup.kind_hash].into_iter().filter_map(|it| self.new.reopen(&kind, it, params));
         let setup = variants.max_by_key(|it| it.kind.output == f64::TYPE)?;
         setup.recipe.check(inputs.len()).ok()?;
         drop(setup.kind.ports_for(inputs.len()).ok()?);
@@ -407,6 +431,8 @@ impl<'a> Amending<'a> {
             *self.retired.entry(was).or_insert_with(|| {
                 self.annals.retired.push(if was == UNKNOWN { "" } else { self.old.part_name(was) }.to_owned());
                 self.uncarried.push(was);
+                let was_a_formula = was != UNKNOWN && namesakes::is_formula(self.old.dated().parts(was).latest());
+                self.retired_formulas.extend(was_a_formula.then_some(next));
                 next
             })
         })

@@ -8,6 +8,7 @@ mod bearers;
 pub(crate) mod chronicle;
 mod divided;
 mod forebears;
+mod former_levels;
 mod forms;
 mod levels;
 pub(crate) mod moves;
@@ -18,6 +19,7 @@ mod set_back;
 mod shown;
 pub(crate) mod starts;
 pub(crate) mod steps;
+mod untraced;
 mod unwired;
 mod watches;
 mod whole_periods;
@@ -25,9 +27,11 @@ mod wires;
 
 pub(super) use amending::Namings;
 pub(super) use bearers::Handovers;
+pub(super) use former_levels::FormerLevels;
 pub use forms::{Errors, PriceForm, Spell, Term};
 pub use needs::Kept;
 pub use shown::EditDate;
+pub(super) use untraced::Marks;
 pub(crate) use unwired::{Lapse, Unwired};
 pub use wires::Wire;
 
@@ -114,6 +118,11 @@ pub(crate) struct Annals {
     /// See [`watches`].
     #[serde(skip)]
     pub(super) newly_watched: BTreeSet<SignalId>,
+    /// These two are new in version 6.
+    #[serde(skip)]
+    pub(super) untraced: Marks,
+    #[serde(skip)]
+    pub(super) former_levels: FormerLevels,
 }
 
 /// What led to a graph.
@@ -240,6 +249,8 @@ impl Annals {
         }) && (graph.len()..graph.len() + self.retired.len()).all(is_defined)
             && self.lost.iter().chain(self.left_tracks.iter().map(|(id, _)| id)).all(exists)
             && self.unwired.keys().chain(&self.newly_watched).all(|id| exists(id) && !graph.is_source(*id))
+            && self.untraced.keys().all(exists)
+            && self.former_levels.iter().all(|(id, levels)| exists(id) && levels.iter().all(|it| it.fits(graph)))
             && self.inherited_prices.iter().all(|(reader, source)| is_edge(source, reader) && graph.is_source(*source))
     }
 }
@@ -305,7 +316,8 @@ impl Graph {
 
     /// Without any, nothing of its wiring depends on the [settlement](Self::settle).
     pub(crate) fn has_dates(&self, reactor: SignalId) -> bool {
-        self.dates.annals.chronicles.contains_key(&reactor) || self.dates.annals.amendments.contains_key(&reactor)
+        let Annals { chronicles, amendments, former_levels, .. } = &*self.dates.annals;
+        chronicles.contains_key(&reactor) || amendments.contains_key(&reactor) || former_levels.contains_key(&reactor)
     }
 
     /// Whether any signal, as a part of a price, has had another definition.

@@ -337,6 +337,7 @@ impl Graph {
     fn maybe_unused(&self, old: &Graph) -> BTreeSet<SignalId> {
         let mut signals = BTreeSet::from_iter(self.unsummed_dividers(old).map(|(_, was)| was));
         signals.extend(self.dropped_inputs().chain(self.starved_readers(old)).map(|(_, was)| was));
+        signals.extend(self.ended_levels());
         for amendment in self.dates.annals.amendments.values() {
             signals.extend(amendment.added_prices.values().filter_map(|timeless| timeless.condition()));
             signals.extend(amendment.seats.iter().filter_map(|reseating| reseating.timeless.condition()));

@@ -40,9 +40,9 @@ impl Graph {
         Self { dates: Dates::new(annals.into(), self.settlement().cloned()), ..self }
     }
 
-    fn last_replaced_ms(&self, id: SignalId) -> Option<u64> {
+    pub(super) fn last_replaced_ms(&self, id: SignalId) -> Option<u64> {
         let was_another = |part: &PricePart| match part {
-            PricePart::Reactor { kind_hash, .. } => *kind_hash != self.setup(id).kind_hash,
+            PricePart::Reactor { kind_hash, .. } => self.is_source(id) || *kind_hash != self.setup(id).kind_hash,
             part => *part == PricePart::Gone,
         };
         let parts = self.dated().parts(id);

@@ -17,6 +17,7 @@ const RULES: Rules = Rules {
     ahead_ms: 0,
     keeps_undated: false,
     mended_from_ms: None,
+    untraced_ms: 0,
     rule_set: crate::RuleSet::NEWEST,
 };
 const PLAIN: Sender = file(0);

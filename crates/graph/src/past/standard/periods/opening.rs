@@ -94,6 +94,7 @@ impl<N: Number> Opening<N> {
             self.keep_surplus(&facts.misplaced(), whole_from(pieces, self.first_ms)..unproven_ms, periods, calendar)?;
         } else if let Some(from_ms) = graph.mends_from_ms().filter(|_| facts.is_edit_wave()) {
             let told_ms = graph.described_from_ms(facts.reactor()).unwrap_or(from_ms.max(unproven_ms));
+            let told_ms = told_ms.max(graph.untraced_before_ms(facts.reactor()));
             self.learn(pieces, self.first_ms.max(told_ms), 0, periods, calendar)?;
             dropped.extend(self.balances.extract_if(.., |_, it| it.start_ms >= from_ms).map(|(_, balance)| balance));
         }

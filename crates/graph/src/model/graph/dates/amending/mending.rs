@@ -37,7 +37,7 @@ impl Graph {
     }
 
     /// Whether the latest edit tells which inputs a sum or a period had at such a time.
-    pub(super) fn describes_the_past(&self) -> bool {
+    pub(in crate::model::graph::dates) fn describes_the_past(&self) -> bool {
         let is_early = self.edited_from_ms().is_some_and(|from_ms| Some(from_ms) < self.untraced_meters_ms());
         let rewires = || self.dates.annals.amendments.iter().any(|(&id, it)| self.is_description(id, it));
         is_early && self.rule_set() >= RuleSet::Five && rewires()

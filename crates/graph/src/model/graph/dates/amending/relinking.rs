@@ -45,6 +45,6 @@ impl Graph {
             return self;
         }
         let (dates, lineage) = (Dates::new(annals.into(), self.settlement().cloned()), self.lineage);
-        Self { dates, ..self }.with_lineage(lineage)
+        Self { dates, ..self }.with_lineage(lineage).marking_the_untraced(RuleSet::Four)
     }
 }
