@@ -1,5 +1,5 @@
-"""A corrected price holds for its time. 0.3.0 gives a bill another price, and 0.4.0 makes an unrelated edit.
-After `upgrade finish`, the bill must follow a correction of its former price. --control leaves that edit out.
+"""0.3.0 gives a bill another price, and 0.4.0 makes an unrelated edit.
+A correction of the bill's former price must not miss it silently: it is set aside. --control leaves 0.4.0's edit out.
 """
 
 from lib import *
@@ -27,7 +27,7 @@ def test(program: str, control: bool) -> str | None:
     upgrade(cluster, program)
     finish(cluster)
     cluster.write("w", 4, {"source": "spot", "value": 3, "at_ms": at_ms})
-    return differences({"bill": 730}, corrected=cluster.read("bill"))
+    return differences({"bill": 720, "listed": [3]}, corrected=cluster.read("bill") | {"listed": set_aside(cluster)})
 
 
 main(test)

@@ -1,5 +1,5 @@
-"""0.3.0, then 0.4.0, then this release. No meter was removed and all readings are kept, but a late price makes the bill unknown.
-The bill reads an `energy`, or with --sum a `sum` of registers. --control leaves out 0.3.0's edit, which adds an unrelated reactor.
+"""0.3.0, then 0.4.0, then this release. A late price for the time before 0.3.0's edit must not make the bill unknown: it is set aside.
+The bill reads an `energy`, or with --sum a `sum` of registers. --control leaves out that edit, and the price counts.
 """
 
 # Also: --sum
@@ -33,8 +33,8 @@ def test(program: str, control: bool) -> tuple[bool, object, object]:
     finish(cluster)
     before = cluster.read()["bill"]
     cluster.write("w", 4, at("spot", 3, 5))
-    got = cluster.read()["bill"]
-    return got != before + 120 * 3, before + 120 * 3, got
+    got, expected = (cluster.read()["bill"], set_aside(cluster)), (before + 120 * 3, []) if control else (before, [5])
+    return got != expected, expected, got
 
 
 judged(test)

@@ -1,5 +1,5 @@
-"""0.3.0 booked an `energy`'s amount at its earlier sample. If it has made any edit, the mending edit now says `in force` and
-leaves those days as they were. --control leaves out 0.3.0's edit, which only adds an unrelated reactor.
+"""0.3.0 booked an `energy`'s amount at its earlier sample. If it has made any edit, a mending edit must not say `in force` and
+leave those days as they were. It is refused, and a new `close` has them right. --control leaves out 0.3.0's edit, and mends.
 """
 
 from lib import *
@@ -21,8 +21,8 @@ def test(program: str, control: bool) -> tuple[bool, object, object]:
         edit(cluster, reactor("other", "max", ["kw"]))
     upgrade(cluster, program)
     finish(cluster)
-    print(cluster.command("edit", "--from", str(START)))
-    _, answer = cluster.ask("GET", f"/v1/series?signal=daily&from_ms={START}&to_ms={START + 2 * DAY}")
+    signal = mended(cluster, GRAPH["reactors"][-1], START, is_refused=not control)
+    _, answer = cluster.ask("GET", f"/v1/series?signal={signal}&from_ms={START}&to_ms={START + 2 * DAY}")
     got = [row["amount"] for row in answer["rows"]]
     return got != [120, 120], [120, 120], got
 

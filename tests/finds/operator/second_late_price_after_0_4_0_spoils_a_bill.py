@@ -1,5 +1,5 @@
-"""0.3.0, then 0.4.0, then this release, with a plain bill of a register. Nothing was removed or forgotten. The first late price
-counts, and the second makes the bill unknown. --control leaves out 0.3.0's edit, which adds an unrelated reactor.
+"""0.3.0, then 0.4.0, then this release, with a plain bill of a register. No late price for the time before 0.3.0's edit
+may make the bill unknown: both are set aside. --control leaves out that edit, and they count.
 """
 
 from lib import *
@@ -26,8 +26,8 @@ def test(program: str, control: bool) -> tuple[bool, object, object]:
     cluster.write("w", 4, at("spot", 10, 4))
     before = cluster.read()["bill"]
     cluster.write("w", 5, at("spot", 3, 5))
-    got = cluster.read()["bill"]
-    return got != before + 70 * 3, before + 70 * 3, got
+    got, expected = (cluster.read()["bill"], set_aside(cluster)), (before + 70 * 3, []) if control else (before, [4, 5])
+    return got != expected, expected, got
 
 
 judged(test)

@@ -101,6 +101,7 @@ impl<T: Data> Reactor for Count<T> {
         let updates = inputs.pieces().iter().filter(|piece| !piece.is_rest);
         let more = updates.map(|piece| if piece.is_taken_back { -1 } else { 1 }).sum();
         self.count = self.count.saturating_add(inputs.tallied().count).saturating_add_signed(more);
+        inputs.check_own_past()?;
         i64::try_from(self.count).map_err(|_| Error::overflow())
     }
 

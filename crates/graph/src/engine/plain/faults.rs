@@ -9,7 +9,7 @@
 use super::circuit::{Circuit, Owned};
 use super::facts::{Facts, SignalFacts};
 use crate::types::failure::WITHOUT_DATES;
-use crate::{Error, Feed, Graph, RuleSet, SignalId, Sort, Value};
+use crate::{Error, Feed, Graph, RuleSet, SignalId, Sort, Value, WaveTime};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::cell::LazyCell;
@@ -21,6 +21,9 @@ use std::sync::Arc;
 const OWN_PRICE: &str = "its price, which reads a running total of its own meters";
 const SPOILED_PERIOD: &str = "the period has no right amount, since readings of its time came through a level, without dates; \
                               to get it, add the reactor anew under another name, dated back";
+
+const TAKEN_SUMS: &str = "unknown, while it has amounts that 0.4.0 gave it by quarter hour; \
+                          if those never leave it, add it anew under another name";
 
 /// How a reactor is moved in a wave.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -96,6 +99,21 @@ impl Faults {
     pub fn review(&mut self, graph: &Graph, id: SignalId) {
         self.levels.retain(|name| graph.rule_set() >= RuleSet::Five || reads_level(graph, id, name));
         self.prices_itself = self.prices_itself && graph.prices_own_meters(id);
+    }
+
+    /// For a reactor that [has taken sums](Graph::has_taken_sums). Tells whether it has yet to learn until when.
+    pub fn await_the_raise(&mut self) -> bool {
+        self.former.spoiled.get_or_insert(0..u64::MAX).end == u64::MAX
+    }
+
+    /// All times before its first run under the present rules are spoiled, and leave it like any others.
+    fn error_of_sums(&mut self, graph: &Graph, id: SignalId, time: WaveTime) -> Option<Error> {
+        let spoiled = self.former.spoiled.as_mut().filter(|_| graph.has_taken_sums(id))?;
+        spoiled.end = if spoiled.end == u64::MAX { time.time_ms.max(time.clock_ms()) } else { spoiled.end };
+        let params: serde_json::Value = serde_json::from_str(graph.params(id)).unwrap_or_default();
+        let kept_ms = params["ms"].as_u64().map(|ms| ms.saturating_add(params["step_ms"].as_u64().unwrap_or(0)));
+        let has_left = kept_ms.is_some_and(|ms| spoiled.end.saturating_add(ms) <= time.time_ms.min(time.clock_ms()));
+        (!has_left).then(|| Error::new(TAKEN_SUMS))
     }
 
     pub fn error(&self, graph: &Graph, id: SignalId) -> Option<Error> {
@@ -263,7 +281,7 @@ impl Circuit {
         let spoiled = hull(faults.former.spoiled.iter().chain(&late).cloned());
         let newly = spoiled.clone().filter(|_| spoiled != faults.former.spoiled);
         faults.former.spoiled = spoiled;
-        let error = faults.error(graph, id);
+        let error = faults.error_of_sums(graph, id, self.held.time).or_else(|| faults.error(graph, id));
         let has_fault = faults != Faults::default();
         if duties.has_fault || has_fault {
             self.held.facts.entry(slot).or_default().faults = faults;

@@ -127,13 +127,14 @@ impl Circuit {
             return Ok(value);
         }
         facts.iter_mut().for_each(|facts| facts.faults.review(&graph, id));
+        let awaits_the_raise = graph.has_taken_sums(id) && facts.get_or_insert_default().faults.await_the_raise();
         let has_fault = facts.as_ref().is_some_and(|facts| facts.faults != Default::default());
         let has_facts = self.start_facts(slot, facts, &value, outputs.last_change);
         let reactor = &mut self.reactors[place];
         reactor.runner.restore(graph.setup(id), own, &chunks)?;
         (reactor.outputs, reactor.duties.has_facts, reactor.duties.has_fault) = (outputs, has_facts, has_fault);
         self.wakes.extend(reactor.runner.wake_ms().map(|wake_ms| (wake_ms, place as u32)));
-        if reactor.runner.is_stale(&value) || reactor.runner.has_earlier_rules(graph.rule_set()) {
+        if reactor.runner.is_stale(&value) || reactor.runner.has_earlier_rules(graph.rule_set()) || awaits_the_raise {
             self.marked.insert(reactor.wake_edge);
         }
         Ok(value)

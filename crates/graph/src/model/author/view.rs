@@ -306,6 +306,13 @@ pub struct InputsView<'a, T, R = reads::All> {
 }
 
 impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
+    /// Fails if the reactor has no right value, whatever its inputs show.
+    #[inline]
+    pub(crate) fn check_own_past(&self) -> Result<()> {
+        let board = self.wires.board;
+        board.intake.fault.clone().filter(|_| board.rule_set >= crate::RuleSet::Six).map_or(Ok(()), Err)
+    }
+
     pub(crate) fn new(wires: Wires<'a>) -> Self {
         Self { wires, types: PhantomData }
     }

@@ -34,7 +34,8 @@ impl Graph {
     pub fn under(self, rule_set: RuleSet) -> Self {
         let (before, lineage) = (self.rule_set(), Lineage { rule_set, ..self.lineage });
         let leaves_four = before == RuleSet::Four && rule_set > RuleSet::Four;
-        if leaves_four { self.noting_replacements() } else { self }.with_lineage(lineage).marking_the_untraced(before)
+        let graph = if leaves_four && rule_set >= RuleSet::Six { self.marking_the_readers_of_sums() } else { self };
+        if leaves_four { graph.noting_replacements() } else { graph }.with_lineage(lineage).marking_the_untraced(before)
     }
 
     /// How many edits have led to it. Unlike its [digest](Self::digest), that never comes back when an edit is undone.

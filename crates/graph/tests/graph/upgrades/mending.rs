@@ -337,25 +337,32 @@ fn each_key_of_a_window_keeps_the_step_that_it_had_under_version_4() {
     assert!(shown == json!({"7": 1}), "the correction leaves with the reading: {shown}");
 }
 
-fn peak_of_a_division(readings_under_four: usize) -> Json {
+/// So many of a dial's four readings have come under version 4.
+fn readers_of_a_division(readings_under_four: usize) -> Rig {
     let mut signals = chain(&["register"], &["a"]);
     signals.push(reactor("half", "linear", &["register"], json!({"weights": [1], "divisor": 2})));
-    signals.push(reactor("peak", "peak", &["half"], json!({})));
+    signals.extend(["peak", "count"].map(|kind| reactor(kind, kind, &["half"], json!({}))));
+    signals.push(reactor("window", "window", &["half"], json!({"ms": 3 * HOUR})));
+    signals.push(reactor("undivided", "peak", &["register"], json!({})));
     let mut rig = under(RuleSet::Four, &signals);
     for (nth, (hours, dial)) in [(0, 100), (1, 102), (6, 174), (7, 176)].into_iter().enumerate() {
-        (nth == readings_under_four).then(|| finish(&mut rig));
+        (nth == readings_under_four).then(|| raise_to(&mut rig, if nth < 3 { RuleSet::Five } else { RuleSet::Six }));
         rig.reading("a", 0, dial, Some(NOW + hours * HOUR + 5)).wave(NOW + 8 * HOUR);
     }
-    rig.get("peak")
+    rig
 }
 
 #[test]
 fn a_peak_of_a_division_sees_whole_rises_once_the_upgrade_is_finished() {
-    assert_eq!([0, 2].map(peak_of_a_division), [36; 2]);
+    assert_eq!([0, 2].map(|readings| readers_of_a_division(readings).get("peak")), [36; 2]);
 }
 
 #[test]
-#[should_panic = "an open bug"]
-fn a_peak_of_a_division_sees_the_whole_rises_of_version_4() {
-    assert_eq!(peak_of_a_division(3), 36, "an open bug");
+fn a_peak_of_a_division_shows_no_part_of_a_rise_of_version_4() {
+    let mut rig = readers_of_a_division(3);
+    let is_unknown = |rig: &Rig, name| rig.error(name).contains("0.4.0 gave it by quarter hour");
+    assert!(["peak", "count", "window"].iter().all(|name| is_unknown(&rig, name)));
+    rig.reading("a", 0, 186, Some(NOW + 11 * HOUR)).wave(NOW + 11 * HOUR);
+    assert!(["peak", "count"].iter().all(|name| is_unknown(&rig, name)));
+    assert_eq!([rig.get("window"), rig.get("undivided")], [5, 72]);
 }

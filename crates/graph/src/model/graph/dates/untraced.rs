@@ -7,10 +7,12 @@
 use super::chronicle::PricePart;
 use super::needs::date;
 use super::{Annals, Dates, Era};
-use crate::{ChangePlan, Graph, GraphError, RuleSet, SignalId, Sort};
+use crate::{ChangePlan, Feed, Graph, GraphError, RuleSet, SignalId, Sort};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) type Marks = BTreeMap<SignalId, u64>;
+
+const UNTIL_THE_RAISE: u64 = u64::MAX;
 
 impl Graph {
     /// 0 for a signal whose past is whole.
@@ -24,8 +26,31 @@ impl Graph {
         if before >= RuleSet::Six || self.rule_set() < RuleSet::Six {
             return self;
         }
-        let mut untraced = self.dates.annals.untraced.clone();
         let marks = [self.of_removed_meters(), self.of_replaced_totals(before)].concat();
+        self.with_marks(marks)
+    }
+
+    /// For a graph that is about to leave version 4, whose plain divisions of ints gave their amounts by quarter hour.
+    /// A reader that takes each as an update is marked until the raise, whose time only its own state will tell.
+    pub(in crate::model::graph) fn marking_the_readers_of_sums(self) -> Self {
+        let mut summed = BTreeSet::new();
+        for id in self.reactors_of(Sort::Relaying).into_iter().filter(|&id| !self.has_parts(id)) {
+            let is_summed = (self.divides(id) && !self.is_priced(id)) || self.meters(id).any(|it| summed.contains(&it));
+            summed.extend(is_summed.then_some(id));
+        }
+        let takes_sums = |id| self.meters(id).any(|it| summed.contains(&it) && self.feed(id, it) == Feed::Amounts);
+        let readers = self.reactors_of(Sort::Counting).into_iter().filter(|&id| !self.has_parts(id) && takes_sums(id));
+        let marks = Vec::from_iter(readers.map(|id| (id, UNTIL_THE_RAISE)));
+        self.with_marks(marks)
+    }
+
+    /// Whether it is such a reader.
+    pub(crate) fn has_taken_sums(&self, id: SignalId) -> bool {
+        self.untraced_before_ms(id) == UNTIL_THE_RAISE
+    }
+
+    fn with_marks(self, marks: Vec<(SignalId, u64)>) -> Self {
+        let mut untraced = self.dates.annals.untraced.clone();
         for (id, until_ms) in marks {
             untraced.entry(id).and_modify(|marked_ms| *marked_ms = until_ms.max(*marked_ms)).or_insert(until_ms);
         }
