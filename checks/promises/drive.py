@@ -53,6 +53,7 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
         start("rust-spread", writers.with_rust, True),
         start("importer", imports.growing),
         start("exporter", imports.overlapping),
+        start("catcher-up", imports.catching_up),
         start("brief", ending.writer),
         *([start("padding", writers.to_padding)] if session.load.padding else []),
         start("rust-named", sinks.restarting, sinks.rust, Wish(("feeder/*/bill",), name="rust-named")),

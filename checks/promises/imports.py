@@ -1,4 +1,4 @@
-"""Imports that keep being killed: of a file that grows, and of exports that overlap."""
+"""Imports that keep being killed: of a file that grows, of exports that overlap, and of backlogs under an alarm."""
 
 import itertools
 import random
@@ -35,9 +35,9 @@ def growing(session: Session, name: str) -> None:
             return
 
 
-def _export(path: Path, readings: list[Reading]) -> Path:
+def _export(path: Path, readings: list[Reading], series: str = "dated") -> Path:
     rows = (
-        f"dated/meter,{key},{value},{(_FIRST_NOON + timedelta(hours=hour)).isoformat()}\n"
+        f"{series}/meter,{key},{value},{(_FIRST_NOON + timedelta(hours=hour)).isoformat()}\n"
         for hour, key, value in readings
     )
     path.write_text("source,key,value,time\n" + "".join(rows))
@@ -61,5 +61,20 @@ def overlapping(session: Session, name: str) -> None:
         _kill_and_finish(session, rng, path, *rng.choice([[], ["--play"]]))
         session.command("import", _export(session.folder / "copy.csv", rng.sample(readings, len(readings))))
         shared = new[-48:]
+        if session.stopping.wait(rng.uniform(1, 5)):
+            return
+
+
+def catching_up(session: Session, name: str) -> None:
+    """Each backlog has three days of one meter, in any order. Its newest reading counts first, and then the others
+    in order of time. So the source shows none of those."""
+    rng = session.rng(name)
+    for number in itertools.count():
+        backlog = [(hour, 1, rng.randrange(10**6)) for hour in range(72 * number, 72 * number + 72)]
+        readings = [(key, value) for _, key, value in backlog]
+        session.record.add("rows", series="alarmed", readings=readings[-1:])
+        session.record.add("rows", series="alarmed", readings=readings[:-1], are_late=True)
+        path = _export(session.folder / "backlog.csv", rng.sample(backlog, len(backlog)), "alarmed")
+        _kill_and_finish(session, rng, path)
         if session.stopping.wait(rng.uniform(1, 5)):
             return

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from .readings import PREFIX, Metering
-from .record import Dated, Json, Update
+from .record import Dated, Json, Late, Update
 
 
 @dataclass(frozen=True)
@@ -120,14 +120,17 @@ class Model:
         before = dict(self.values)
         altered = self._change_to(graph) if graph else set()
         news: defaultdict[str, Readings] = defaultdict(list)
+        newest: defaultdict[str, Readings] = defaultdict(list)
         for update in updates:
             if len(update) == 5:
                 self.metering.take(update, time_ms)
             else:
                 news[update[0]].append(update[1:])
+                if not isinstance(update, Late):
+                    newest[update[0]].append(update[1:])
         self.metering.expire()
         self.values |= self.metering.values(time_ms)
-        for name, readings in news.items():
+        for name, readings in newest.items():
             self.values[name] = self.sources[name].write(readings)
         for name, reactor in self.reactors.items():
             inputs = reactor.spec["inputs"]

@@ -6,7 +6,7 @@ import threading
 import time
 from collections import defaultdict
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 Json = dict[str, Any]
 Update = tuple[str, int, int]
@@ -15,6 +15,14 @@ Dated = tuple[str, int, int, int, int]
 """The same, with `at_ms` and a revision."""
 Record = defaultdict[str, list[Json]]
 """The events of each kind, oldest first."""
+
+
+class Late(NamedTuple):
+    """An update that is older than its source's newest. Readers get it, but the source's value stays."""
+
+    source: str
+    key: int
+    value: int
 
 
 class Recorder:

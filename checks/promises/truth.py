@@ -9,7 +9,7 @@ from itertools import accumulate
 
 from . import workload
 from .model import Failed, Model, Value
-from .record import Dated, Json, Record, Update
+from .record import Dated, Json, Late, Record, Update
 
 Values = dict[str, Value | None]
 
@@ -26,7 +26,12 @@ def values_of(frame: Json) -> Values:
 
 def imported_rows(record: Record, series: str) -> list[Update]:
     events = (event for event in record["rows"] if event["series"] == series)
-    return [(f"{series}/meter", key, value) for event in events for key, value in event["readings"]]
+    source = f"{series}/meter"
+    return [
+        Late(source, key, value) if event.get("are_late") else (source, key, value)
+        for event in events
+        for key, value in event["readings"]
+    ]
 
 
 @cache

@@ -10,8 +10,8 @@ METERS = [f"in/tx/{number}" for number in range(96)]
 FEEDERS = 12
 ON_THE_CLOCK = ("grid/window", "own/silent", "metered/window", "metered/peak", "metered/today")
 """These change without any update."""
-IMPORTED = ("file", "dated")
-"""Each has a source `NAME/meter` that only imports write, with `NAME/count` and `NAME/chain`."""
+IMPORTED = ("file", "dated", "alarmed")
+"""Each has a source `NAME/meter` that only imports write, with `NAME/count` and `NAME/chain`. An alarm reads the last."""
 PAD_GROUP = 10
 BOOK_SOURCES = [f"book/in/{number}" for number in range(4)]
 BOOKS = [f"book/out/{number}" for number in range(6)]
@@ -110,6 +110,7 @@ def graph(version: int) -> Json:
     for series in (*IMPORTED, "brief"):
         add(f"{series}/count", "count", [f"{series}/meter"])
         add(f"{series}/chain", "chain", [f"{series}/meter"])
+    add("alarmed/alarm", "threshold", ["alarmed/meter"], on_above=600_000, off_below=400_000)
     add("version", "linear", ["zero"], weights=[1], offset=version)
     for recent in range(max(0, version - 1), version + 1):
         add(f"extra/{recent}/total", "total", METERS[recent % 7 :: 7])

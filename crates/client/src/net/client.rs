@@ -82,8 +82,9 @@ impl Client {
 
     /// Looks up all sources that match, in the graph's order, and checks that they take `T`.
     pub async fn sources<T: Data>(&self, pattern: &str) -> Result<Vec<Source<T>>, Error> {
-        let resolve =
-            |mut stub: Stub| async move { stub.resolve(ResolveRequest { patterns: strings([pattern]) }).await };
+        let resolve = |mut stub: Stub| async move {
+            stub.resolve(ResolveRequest { patterns: strings([pattern]), with_survey: false }).await
+        };
         let found = self.cluster.call(resolve).await?;
         DIRECTORY.lock().add_signals(&found);
         let mut sources = found.signals.into_iter().filter(|signal| signal.is_source).peekable();

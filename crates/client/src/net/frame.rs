@@ -28,7 +28,7 @@ pub(super) struct Names {
 }
 
 impl Names {
-    pub fn new(Signals { graph, signals }: Signals) -> Arc<Self> {
+    pub fn new(Signals { graph, signals, .. }: Signals) -> Arc<Self> {
         Arc::new(Self { graph, signals, by_name: OnceLock::new() })
     }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 use tonic::{Response, Status};
 use wavefront_graph::{Merge, SetAside, SignalId};
-use wavefront_proto::{self as proto, ResolveRequest, WriteRequest};
+use wavefront_proto::{self as proto, ResolveRequest, Survey, WriteRequest};
 
 /// That of the day on which the clocks go back.
 const DAY_MS_MAX: u64 = 25 * 3_600_000;
@@ -59,7 +59,17 @@ impl Client {
     /// The signals that match, and the number by which [`Batch::of_updates`](super::Batch::of_updates) refers to
     /// their graph.
     pub async fn signals(&self, patterns: &[&str]) -> Result<(Vec<SignalInfo>, u64), Error> {
-        let request = || ResolveRequest { patterns: patterns.iter().map(ToString::to_string).collect() };
+        self.look_up(patterns, false).await.map(|(signals, graph, _)| (signals, graph))
+    }
+
+    /// The same for all signals, with what an import needs to know of their graph.
+    #[doc(hidden)]
+    pub async fn survey(&self) -> Result<(Vec<SignalInfo>, u64, Survey), Error> {
+        self.look_up(&["*"], true).await
+    }
+
+    async fn look_up(&self, patterns: &[&str], with_survey: bool) -> Result<(Vec<SignalInfo>, u64, Survey), Error> {
+        let request = || ResolveRequest { patterns: patterns.iter().map(ToString::to_string).collect(), with_survey };
         let found = self.cluster.call(|mut stub: Stub| async move { stub.resolve(request()).await }).await?;
         DIRECTORY.lock().add_signals(&found);
         let describe = |signal: proto::Signal| SignalInfo {
@@ -73,7 +83,7 @@ impl Client {
             per: Some(signal.per).filter(|per| !per.is_empty()),
             value_type: signal.r#type,
         };
-        Ok((found.signals.into_iter().map(describe).collect(), found.graph))
+        Ok((found.signals.into_iter().map(describe).collect(), found.graph, found.survey.unwrap_or_default()))
     }
 
     /// The readings that matching signals have set aside, by the signal's name, and the wave up to which that holds.

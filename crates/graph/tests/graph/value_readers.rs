@@ -41,3 +41,25 @@ fn a_users_reader_of_a_bill_does_not_slow_its_repricing() {
     });
     assert_eq!(alone, read);
 }
+
+#[test]
+fn a_source_is_under_an_alarm_if_its_value_reaches_one() {
+    let (limits, age) = (json!({"on_above": 2, "off_below": 1}), json!({"ms": 1000}));
+    for (kind, params, is_under) in [
+        ("sum", Json::Null, true),
+        ("linear", json!({"weights": [2]}), true),
+        ("total", Json::Null, false),
+        ("fresh_sum", age.clone(), false),
+        ("stale_count", age, false),
+    ] {
+        let signals = [
+            per("meter", source("p", "last")),
+            per("meter", source("q", "last")),
+            per("meter", reactor("own", kind, &["p"], params)),
+            reactor("load", "group_sum", &["own"], Json::Null),
+            reactor("other", "group_sum", &["q"], Json::Null),
+            reactor("alarm", "threshold", &["load"], limits.clone()),
+        ];
+        assert_eq!(graph(&Kinds::standard(), &signals).unwrap().sources_under_alarms(), [is_under, false], "{kind}");
+    }
+}

@@ -44,7 +44,17 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
             takes_estimates: graph.takes_estimates(id),
             merge: if graph.is_source(id) { proto::Merge::from(graph.merge(id)).into() } else { 0 },
         });
-        proto::Signals { graph: program.graph_id(), signals: signals.collect() }
+        proto::Signals { graph: program.graph_id(), signals: signals.collect(), survey: None }
+    })
+    .await
+}
+
+pub async fn survey(selection: &Selection) -> proto::Survey {
+    let Selection { program, signals, .. } = selection.clone();
+    aside_if(program.graph().len() > FEW_SIGNALS_MAX, move || {
+        let is_under_alarm = program.graph().sources_under_alarms();
+        let under_alarms = signals.iter().filter(|id| is_under_alarm.get(id.index()) == Some(&true));
+        proto::Survey { under_alarms: under_alarms.map(|id| id.0).collect(), edits: program.graph().edits() }
     })
     .await
 }

@@ -74,7 +74,10 @@ impl Wavefront for Service {
         let patterns = Patterns::new(request.patterns).map_err(status)?;
         self.handle.fresh_program().await.map_err(status)?;
         let selection = usable::select_usable(&self.handle, &caller, patterns).await?;
-        let signals = frames::describe(&selection).await;
+        let mut signals = frames::describe(&selection).await;
+        if request.with_survey {
+            signals.survey = Some(frames::survey(&selection).await);
+        }
         Ok(encoding::response(encoding::are_many(Some(&signals)), signals))
     }
 

@@ -37,7 +37,7 @@ pub fn run(Args { file, name, play, dry_run, target, options, answers }: Args) -
     let (content, is_being_written) =
         Content::open(&file).with_context(|| format!("cannot read {}", file.display()))?;
     target.with_client(async |client: Client| {
-        let (signals, graph) = client.signals(&["*"]).await?;
+        let (signals, graph, survey) = client.survey().await?;
         let stem = file.file_stem().unwrap_or_default().to_string_lossy();
         let (is_name_given, name) = (name.is_some(), name.as_deref().unwrap_or(&stem));
         let nothing = || format!("nothing of {} was imported", file.display());
@@ -63,7 +63,8 @@ pub fn run(Args { file, name, play, dry_run, target, options, answers }: Args) -
         if let Some(last_line) = last_line {
             last_line.note(&client).await?;
         }
-        let import = Import { client: &client, graph, sheet: &sheet, edition, name, is_name_given, answers, is_played: play };
+        let (client, survey) = (&client, &survey);
+        let import = Import { client, graph, survey, sheet: &sheet, edition, name, is_name_given, answers, is_played: play };
         let notify = |notice: &str| _ = writeln!(io::stderr(), "{}: {notice}", file.display());
         let template = "{wide_bar} {human_pos} of {human_len} rows, {eta} left";
         let sent = progress(all, template, |rows| format!("{rows} of {all} rows"))?;

@@ -159,6 +159,7 @@ impl<'a> Draft<'a> {
             first_meters: first_meters.latest_first(),
             shelf,
             signals,
+            sources: (0..).zip(&self.shapes).filter(|(_, it)| **it != Shapes::default()).map(|it| it.0).collect(),
             selection,
             left_out,
             was_read_otherwise: has_ranges,

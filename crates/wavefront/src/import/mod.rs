@@ -24,6 +24,7 @@ mod midnights;
 #[cfg(test)]
 mod misread_tests;
 mod nem12;
+mod newest;
 mod notes;
 mod numbers;
 mod options;

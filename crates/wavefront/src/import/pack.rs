@@ -1,14 +1,16 @@
-//! Packs the rows of one round into batches.
+//! Packs the rows of one stage into batches.
 
 use super::Sheet;
 use super::agenda::{Agenda, Sent};
 use super::entry::Entry;
+use super::newest::Newest;
 use super::progress::{Extent, Round};
 use super::record::Hull;
-use super::row::Standing;
+use super::row::{Row, Standing};
 use super::sheet::{Groups, standing};
 use anyhow::Result;
 use wavefront_client::Joiner;
+use wavefront_proto::BATCH_UPDATES_MAX;
 
 /// Of sources without `per`, unless they are of one time that is played.
 pub const BATCH_ROWS_MAX: u64 = 8192;
@@ -34,14 +36,32 @@ pub struct Load {
     plain_groups: u64,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stage {
+    /// Those of all rounds, in as few batches as can be. Their rounds then count them, but leave them out.
+    Newest,
+    Round(Round),
+}
+
 #[derive(Clone, Copy)]
 pub struct Packing<'a> {
     pub sheet: &'a Sheet<'a>,
     pub agenda: &'a Agenda,
-    pub round: Round,
+    pub stage: Stage,
+    pub newest: &'a Newest,
     pub earlier: &'a [Sent],
     pub is_played: bool,
     pub groups_max: u64,
+}
+
+impl Packing<'_> {
+    #[inline]
+    fn takes(&self, row: &Row) -> bool {
+        match self.stage {
+            Stage::Newest => self.newest.has(row) && self.agenda.round(row).is_some(),
+            Stage::Round(round) => self.agenda.round(row) == Some(round),
+        }
+    }
 }
 
 pub struct Packer<'a> {
@@ -60,9 +80,9 @@ impl<'a> Packer<'a> {
 
     /// It lets the batch before it travel meanwhile.
     pub async fn next(&mut self) -> Result<Option<Load>> {
-        let (Packing { agenda, round, .. }, mut load, mut first_ms) = (self.packing, Load::default(), None);
+        let (packing, mut load, mut first_ms) = (self.packing, Load::default(), None);
         while let Some(group) = self.groups.last() {
-            let mut rows = group.iter().filter(|row| agenda.round(row) == Some(round)).peekable();
+            let mut rows = group.iter().filter(|row| packing.takes(row)).peekable();
             if let Some(row) = rows.peek() {
                 if self.is_full(&load, *first_ms.get_or_insert(row.time_ms), row.time_ms) {
                     break;
@@ -82,26 +102,32 @@ impl<'a> Packer<'a> {
     }
 
     fn is_full(&self, load: &Load, first_ms: u64, next_ms: u64) -> bool {
+        let Packing { stage, is_played, groups_max, .. } = self.packing;
+        if stage == Stage::Newest {
+            return load.groups >= groups_max || load.updates.update_count() >= BATCH_UPDATES_MAX;
+        }
         let is_large = load.plain_groups >= BATCH_ROWS_MAX
             || load.groups >= KEYED_ROWS_MAX
             || load.updates.update_count() >= KEYED_UPDATES_MAX;
-        let Packing { is_played, groups_max, .. } = self.packing;
         load.groups >= groups_max || if is_played { next_ms != first_ms || first_ms == 0 && is_large } else { is_large }
     }
 
     #[inline]
     fn add_group(&mut self, load: &mut Load) -> Result<()> {
-        let Self { packing: Packing { sheet, agenda, round, earlier, .. }, groups } = self;
+        let Self { packing: Packing { sheet, agenda, stage, newest, earlier, .. }, groups } = self;
         let group = groups.last().expect("it has a row of the round");
         let row = standing(group);
         (load.groups, load.through) = (load.groups + 1, groups.count);
         load.plain_groups += u64::from(!row.has(Entry::KEYED));
-        if agenda.due(group) != Some(*round) {
+        if agenda.due(group).is_none_or(|round| ![Stage::Newest, Stage::Round(round)].contains(stage)) {
             return Ok(());
         }
         load.due += 1;
         load.fresh += u64::from(!earlier.iter().any(|sent| sent.has(group, groups.count)));
         load.times.add(row.at_ms());
+        if *stage != Stage::Newest && newest.has(row) {
+            return Ok(());
+        }
         match row.has(Entry::IN_SERIES) {
             true => load.updates.push(sheet.sent_update(row)?),
             false => load.updates.push_single(sheet.sent_update(row)?),

@@ -187,7 +187,7 @@ impl<'a> Planner<'a> {
 mod tests {
     use super::*;
     use crate::import::notes::{decode, encode};
-    use crate::import::pack::{Packer, Packing};
+    use crate::import::pack::{Packer, Packing, Stage};
     use crate::import::progress::Round;
     use crate::import::record::Records;
     use crate::import::sheet::standing;
@@ -206,7 +206,9 @@ mod tests {
         for round in [Round::Begun, Round::Gained] {
             let groups_max @ 1.. = (rows - sent.len()) as u64 else { break };
             record.aim_at(agenda.after(round));
-            let mut packer = Packer::new(Packing { sheet, agenda, round, earlier: &[], is_played, groups_max }, 0)?;
+            let (stage, newest) = (Stage::Round(round), &Default::default());
+            let mut packer =
+                Packer::new(Packing { sheet, agenda, stage, newest, earlier: &[], is_played, groups_max }, 0)?;
             let mut groups = sheet.groups()?;
             while let Some(load) = packer.next().now_or_never().unwrap()? {
                 record.advance(load.rows);

@@ -10,8 +10,9 @@ use super::edits::{Edition, check_rereading, note_edition};
 use super::entry::RowKind;
 use super::gaps::withdraw_the_rest;
 use super::likeness::{Likeness, leave_marks};
+use super::newest::Newest;
 use super::notes::Notes;
-use super::pack::{Load, Packer, Packing};
+use super::pack::{Load, Packer, Packing, Stage};
 use super::past;
 use super::plan::Planner;
 use super::progress::{Progress, Round};
@@ -22,6 +23,7 @@ use super::trial::try_events;
 use anyhow::{Result, anyhow, bail};
 use wavefront_client::{Batch, Client, Error};
 use wavefront_graph::{OnConflict, Sender};
+use wavefront_proto::Survey;
 
 /// The flags that settle whether rows are repeats.
 #[derive(Clone, Copy, Default, clap::Args)]
@@ -42,6 +44,7 @@ pub struct Answers {
 pub struct Import<'a> {
     pub client: &'a Client,
     pub graph: u64,
+    pub survey: &'a Survey,
     pub sheet: &'a Sheet<'a>,
     pub edition: Edition,
     /// Runs with the same name continue one another.
@@ -171,11 +174,12 @@ impl Pass<'_> {
         agenda.record = self.record.clone();
         self.due_count = agenda.due_count(sheet)?;
 
-        self.send(Round::Owed).await?;
+        let newest = &self.send_newest().await?;
+        self.send(Stage::Round(Round::Owed), newest).await?;
         self.record.owed = Owed::default();
         for round in [Round::Begun, Round::Gained] {
             self.record.aim_at(self.sent.agenda.after(round));
-            self.send(round).await?;
+            self.send(Stage::Round(round), newest).await?;
         }
 
         let mut findings = Findings::default();
@@ -213,18 +217,31 @@ impl Pass<'_> {
         note_edition(self.import, &mut self.notes, &mut self.record).await
     }
 
-    async fn send(&mut self, round: Round) -> Result<()> {
+    async fn send_newest(&mut self) -> Result<Newest> {
+        let Import { sheet, survey, is_played, .. } = *self.import;
+        let is_under_alarm = sheet.sources.iter().any(|source| survey.under_alarms.binary_search(source).is_ok());
+        if is_played || !is_under_alarm || !sheet.has(RowKind::Reading) || self.due_count == 0 {
+            return Ok(Newest::default());
+        }
+        let now_ms = self.notes.save(&self.record, Batch::new()).await?.ok_or(Overtaken)?.time_ms;
+        self.saved = Some(self.record.clone());
+        let newest = Newest::of(sheet, &survey.under_alarms, now_ms)?;
+        self.send(Stage::Newest, &newest).await?;
+        Ok(newest)
+    }
+
+    async fn send(&mut self, stage: Stage, newest: &Newest) -> Result<()> {
         let Import { sheet, is_played, .. } = *self.import;
         let (agenda, earlier) = (&self.sent.agenda.clone(), &self.tally.passes.clone());
-        if !agenda.may_have_rows(round) {
+        if matches!(stage, Stage::Round(round) if !agenda.may_have_rows(round)) {
             return Ok(());
         }
-        let packing = Packing { sheet, agenda, round, earlier, is_played, groups_max: u64::MAX };
+        let packing = Packing { sheet, agenda, stage, newest, earlier, is_played, groups_max: u64::MAX };
         let (mut packer, mut saved_through) = (Packer::new(packing, 0)?, 0);
         let mut next = packer.next().await?;
         while let Some(load @ Load { groups, through, lines, .. }) = next {
             (self.progress)(sheet.update_count() - self.due_count);
-            let (saved, following) = tokio::join!(biased; self.save(round, load), packer.next());
+            let (saved, following) = tokio::join!(biased; self.save(stage, load), packer.next());
             let Err(error) = saved else {
                 (next, saved_through) = (following?, through);
                 continue;
@@ -252,22 +269,26 @@ impl Pass<'_> {
     }
 
     /// Saves one batch, together with the record that has it.
-    async fn save(&mut self, round: Round, load: Load) -> Result<()> {
+    async fn save(&mut self, stage: Stage, load: Load) -> Result<()> {
         let mut record = self.record.clone();
-        if round != Round::Owed {
+        if matches!(stage, Stage::Round(Round::Begun | Round::Gained)) {
             record.advance(load.rows);
         }
         let times = load.times.with(record.unchecked.map(|it| it.times).unwrap_or_default());
         record.unchecked = (!times.is_empty()).then_some(Unchecked { after_wave: self.before.wave, times });
         if load.due > 0 {
+            let has_updates = load.updates.update_count() > 0;
             let batch = Batch::of_updates(self.import.graph, load.updates.finish()).with_sender(self.sender());
             let batch = batch.relying_on(|source| Some(signal(self.import.sheet.signals, source)));
             let receipt = self.notes.save(&record, batch).await?.ok_or(Overtaken)?;
-            (self.saved, self.tally.wave) = (Some(record.clone()), Some(receipt.wave));
-            self.tally.rows += load.fresh;
-            self.due_count -= load.due;
-            self.sent.through = Some((round, load.through));
+            self.saved = Some(record.clone());
+            self.tally.wave = has_updates.then_some(receipt.wave).or(self.tally.wave);
             self.waves.push(receipt.wave);
+            if let Stage::Round(round) = stage {
+                self.tally.rows += load.fresh;
+                self.due_count -= load.due;
+                self.sent.through = Some((round, load.through));
+            }
         }
         self.record = record;
         Ok(())

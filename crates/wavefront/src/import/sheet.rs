@@ -20,6 +20,8 @@ pub struct Sheet<'a> {
     pub(super) shelf: Shelf,
     /// Rising.
     pub(super) signals: &'a [SignalInfo],
+    /// Those that it has rows for, rising.
+    pub(super) sources: Vec<u32>,
     pub(super) selection: Selection,
     /// Releases up to 0.4.0 may have given its rows other times or revisions.
     pub(super) was_read_otherwise: bool,

@@ -139,7 +139,11 @@ fn a_malformed_batch_is_refused_alone() {
     run(async {
         let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{}", cluster.nodes()[0].http)).unwrap();
         let mut stub = WavefrontClient::new(endpoint.connect_lazy());
-        let found = stub.resolve(proto::ResolveRequest { patterns: vec!["in/a".into()] }).await.unwrap().into_inner();
+        let found = stub
+            .resolve(proto::ResolveRequest { patterns: vec!["in/a".into()], with_survey: false })
+            .await
+            .unwrap()
+            .into_inner();
         let (graph, sources) = (found.graph, vec![found.signals[0].number]);
         let good = proto::Updates { graph, sources, ints: vec![3], ..Default::default() };
         let cases = [

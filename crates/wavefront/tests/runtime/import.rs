@@ -1080,3 +1080,44 @@ fn rows_that_were_set_aside_are_not_forgotten_when_they_leave_the_list() {
     assert_eq!(site.cluster.node(0).try_write(1, ahead.collect()).0, 200);
     site.shell.fails("import a.csv", "line 2: further ahead");
 }
+
+/// Half of the meters go from 0 to 1,000 while the others go from 1,000 to 0, so the load never changes.
+#[test]
+fn an_alarm_sees_only_the_load_before_a_backlog_and_that_after_it() {
+    let limits = json!({"on_above": 250_000, "off_below": 240_000});
+    let site = Site::of(
+        json!({"keys": {"meter": {"expected": 400, "retain_days": 40}},
+            "sources": [{"name": "p", "per": "meter", "ahead_ms": 86_400_000}, {"name": "q", "merge": "sum_by_key"}],
+            "reactors": [
+                {"name": "p/load", "kind": "group_sum", "inputs": ["p"]},
+                {"name": "p/count", "kind": "count", "per": "meter", "inputs": ["p"]},
+                {"name": "p/counted", "kind": "group_sum", "inputs": ["p/count"]},
+                {"name": "p/alarm", "kind": "threshold", "inputs": ["p/load"], "params": limits},
+                {"name": "q/load", "kind": "sum", "inputs": ["q"]},
+                {"name": "q/counted", "kind": "count", "inputs": ["q"]},
+                {"name": "q/alarm", "kind": "threshold", "inputs": ["q/load"], "params": limits}]}),
+        1,
+        &[],
+    );
+    let start_s = jiff::Timestamp::now().as_second() - 700 * 900;
+    for (source, last) in [("p", 690), ("q", 90)] {
+        let row = |step: i64, key: u64, value: &str| format!("{source},{key},{},{value}\n", start_s + step * 900);
+        let power = |step, key| row(step, key, if (key < 200) == (step > last / 2) { "1000" } else { "0" });
+        let rows = |step| (0..400).map(move |key| power(step, key));
+        let import = |name: &str, rows: String| {
+            site.save(name, format!("source,key,time,value\n{rows}")).ok(&format!("import {name} --withdraw-gaps"))
+        };
+        let read = |flags: String| {
+            serde_json::from_str::<Value>(&site.shell.ok(&format!("read {source}/load --json {flags}"))).unwrap()
+        };
+        import("before.csv", rows(0).collect());
+        let first = read(String::new())["wave"].as_u64().unwrap();
+        // Neither a withdrawal nor a reading that is not due yet is what its meter shows.
+        let others = (0..200).map(|key| row(last + 1, key, "") + &row(710, key, "7").repeat((source == "p").into()));
+        import("backlog.csv", (1..=last).flat_map(rows).chain(others).collect());
+        for wave in first..=read(String::new())["wave"].as_u64().unwrap() {
+            assert_eq!(read(format!("--wave {wave}"))["values"][format!("{source}/load")], 200_000, "wave {wave}");
+        }
+        assert_eq!(site.values()[format!("{source}/counted")], 400 * (last + 1));
+    }
+}

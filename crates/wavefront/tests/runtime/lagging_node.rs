@@ -20,7 +20,7 @@ fn resolve(http: &str, count: usize) {
     run(async {
         let mut node = WavefrontClient::new(Endpoint::new(format!("http://{http}")).unwrap().connect_lazy());
         loop {
-            match node.resolve(ResolveRequest { patterns: vec!["in/*".into()] }).await {
+            match node.resolve(ResolveRequest { patterns: vec!["in/*".into()], with_survey: false }).await {
                 Ok(found) => return assert!(found.get_ref().signals.len() >= count),
                 Err(status) => assert_eq!(status.metadata().get(ERROR_KEY).unwrap(), "UNAVAILABLE"),
             }

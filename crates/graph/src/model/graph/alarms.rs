@@ -1,7 +1,7 @@
-//! Refuses an alarm that takes the lack of a reading for a reading of 0.
+//! What alarms rest on. One that takes the lack of a reading for a reading of 0 is refused.
 
 use crate::model::author::ports::Port;
-use crate::{ChangePlan, Graph, GraphError, SignalId, SignalState, Value};
+use crate::{ChangePlan, Data, Graph, GraphError, SignalId, SignalState, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 const REMEDY: &str = "give it an `initial`, or `\"starts_empty\": true` so that the alarm waits for a reading";
@@ -23,6 +23,24 @@ type Kept<'a> = &'a dyn Fn(SignalId, &[Value]) -> Option<Value>;
 pub(super) fn check(graph: &Graph, unset: &[SignalId]) -> Result<(), GraphError> {
     let (alarms, _) = resting_on(graph, unset, None);
     refuse(blamed(graph, alarms, unset, &|source| unwritten(graph, source), &|_, _| None))
+}
+
+impl Graph {
+    /// By source, whether its value reaches an alarm, which is any reactor of bools. Kinds such as `fresh_sum` and
+    /// `total` read a source's updates with their times, and not its value.
+    #[doc(hidden)]
+    pub fn sources_under_alarms(&self) -> Vec<bool> {
+        let mut reaches = vec![false; self.len()];
+        self.each_reactor_backwards(|id, setup, inputs| {
+            if reaches[id.index()] || setup.kind.output == bool::TYPE {
+                for (input, port) in inputs.iter().zip(setup.kind.ports_for(inputs.len()).into_iter().flatten()) {
+                    reaches[input.index()] |= port.reads_value || !self.is_source(*input);
+                }
+            }
+        });
+        reaches.truncate(self.source_count());
+        reaches
+    }
 }
 
 impl Doubted {
