@@ -63,8 +63,8 @@ pub fn run(Args { file, name, play, dry_run, target, options, answers }: Args) -
         if let Some(last_line) = last_line {
             last_line.note(&client).await?;
         }
-        let (client, survey) = (&client, &survey);
-        let import = Import { client, graph, survey, sheet: &sheet, edition, name, is_name_given, answers, is_played: play };
+        let (client, survey, zone) = (&client, &survey, options.time_zone.as_ref());
+        let import = Import { client, graph, survey, sheet: &sheet, zone, edition, name, is_name_given, answers, is_played: play };
         let notify = |notice: &str| _ = writeln!(io::stderr(), "{}: {notice}", file.display());
         let template = "{wide_bar} {human_pos} of {human_len} rows, {eta} left";
         let sent = progress(all, template, |rows| format!("{rows} of {all} rows"))?;

@@ -75,6 +75,7 @@ fn a_unit_within_a_name_is_not_overlooked() {
         let (file, flags) = (format!("source,{name}\nlive,2"), format!("--column {name}=value"));
         is_refused(&file, &format!("{flags} --unit Wh"), "may be in kWh");
         means(&file, &format!("{flags} --unit kWh"), &["live 0 2"]);
+        means(&file, &format!("{flags} --unit Wh --file-unit kWh"), &["live 0 2000"]);
     }
 }
 

@@ -4,7 +4,9 @@ use super::Options;
 use super::doubts::Doubts;
 use super::entry::{Entry, Place, RowKind, Shelf};
 use super::gaps::Gap;
+use super::lengths::{self, Length, Paces, Unstarted};
 use super::meters::Meter;
+use super::misread::Misreading;
 use super::problems::Problems;
 use super::sheet::{LeftOut, Selection, Sheet, signal};
 use super::sift::sift;
@@ -35,14 +37,16 @@ pub struct Draft<'a> {
     pub unwanted: u64,
     /// How many rows were taken for titles.
     pub titles: u64,
-    /// Some time has a dash that begins its end, and no offset.
-    pub has_ranges: bool,
+    pub misreading: Option<Misreading>,
     pub ignored_meters: BTreeSet<String>,
     pub coarse_gaps: Vec<Gap>,
     is_played: bool,
     place: Place,
     /// By source.
     shapes: Vec<Shapes>,
+    /// By source, the place of its unit among those of `--unit`.
+    quantities: Vec<Option<usize>>,
+    paces: Option<Paces>,
     first_meters: FirstMeters,
     shelf: Shelf,
     doubts: Doubts,
@@ -53,6 +57,8 @@ pub struct Draft<'a> {
 pub struct Settled<'a> {
     options: &'a Options,
     entries: Sorter<Entry>,
+    /// With `--interval-end auto`, dated rows wait here for the end of the file.
+    unstarted: Option<Sorter<Unstarted>>,
     gaps: u64,
     /// They are told only if each row can be read by itself.
     pub problems: Problems,
@@ -66,13 +72,17 @@ const NO_REVISION: usize = 4;
 
 impl<'a> Draft<'a> {
     pub fn new(options: &'a Options, is_played: bool) -> Self {
-        let settled = Settled { options, entries: Sorter::default(), gaps: 0, problems: Problems::default() };
+        let unstarted = matches!(options.interval_end, Some(Length::Auto)).then(Sorter::default);
+        let settled =
+            Settled { options, entries: Sorter::default(), unstarted, gaps: 0, problems: Problems::default() };
         let (problems, ignored_meters, place, shapes, first_meters, shelf, doubts) = Default::default();
         Self {
             problems,
             unwanted: 0,
             titles: 0,
-            has_ranges: false,
+            misreading: None,
+            quantities: Vec::new(),
+            paces: Paces::new(options.interval_end),
             coarse_gaps: Vec::new(),
             ignored_meters,
             is_played,
@@ -125,10 +135,29 @@ impl<'a> Draft<'a> {
             self.place.undated_before += u64::from(kind == RowKind::Undated);
             self.first_meters.note(&entry);
         }
+        if let Some((paces, stamp)) = self.paces.as_mut().zip(stamp) {
+            paces.follow(meter.number, stamp.earlier, line);
+        }
         match stamp {
             Some(stamp) => self.doubts.push(meter.number, entry, stamp, &mut self.settled),
             None => self.settled.push(entry, false),
         }
+        Ok(())
+    }
+
+    /// Refuses a second quantity for a source, whose readers would add up both.
+    #[inline]
+    pub fn note_quantity(&mut self, source: &SignalInfo, quantity: usize) -> Result<()> {
+        self.quantities.resize(self.quantities.len().max(source.id.index() + 1), None);
+        let (first, units) = (*self.quantities[source.id.index()].get_or_insert(quantity), &self.settled.options.unit);
+        ensure!(
+            first == quantity,
+            "{:?} would get both {} and {}, and a source takes one quantity: \
+             part the meters with --map METER=SOURCE, choose some with --only, or split the file",
+            source.name,
+            units[first],
+            units[quantity]
+        );
         Ok(())
     }
 
@@ -145,9 +174,11 @@ impl<'a> Draft<'a> {
     pub fn finish<'s>(mut self, signals: &'s [SignalInfo]) -> Result<Sheet<'s>> {
         self.problems.check()?;
         self.refuse_blanks(signals);
-        let Self { unwanted, titles, has_ranges, ignored_meters, first_meters, shelf, doubts, mut settled, .. } = self;
+        self.paces.iter().for_each(|paces| paces.check(&mut self.settled.problems));
+        let Self { unwanted, titles, misreading, ignored_meters, first_meters, shelf, doubts, mut settled, .. } = self;
         doubts.settle(&mut settled)?;
-        let Settled { options, entries, gaps, mut problems } = settled;
+        settled.start_intervals()?;
+        let Settled { options, entries, gaps, mut problems, .. } = settled;
         let (rows, summary) = sift(entries.finish()?, signals, &mut problems)?;
         problems.check()?;
         ensure!(self.place.rows_before > 0 || unwanted == 0, "--only matches no meter of the file");
@@ -162,7 +193,7 @@ impl<'a> Draft<'a> {
             sources: (0..).zip(&self.shapes).filter(|(_, it)| **it != Shapes::default()).map(|it| it.0).collect(),
             selection,
             left_out,
-            was_read_otherwise: has_ranges,
+            misreading,
             coarse_gaps: self.coarse_gaps,
         })
     }
@@ -210,8 +241,22 @@ impl Settled<'_> {
         }
     }
 
+    fn start_intervals(&mut self) -> Result<()> {
+        lengths::start(self.unstarted.take().unwrap_or_default(), |Unstarted { entry, has_clear_time }, start| {
+            let end_ms = if self.options.no_spans { 0 } else { entry.time_ms };
+            match start {
+                Ok(time_ms) => self.push(Entry { time_ms, end_ms, ..entry }, has_clear_time[0]),
+                Err(_) if !entry.has_value() => self.push(entry, false),
+                Err(problem) => self.problems.add(entry.line, problem),
+            }
+        })
+    }
+
     #[inline]
     pub fn push(&mut self, mut entry: Entry, has_clear_time: bool) {
+        if let Some(unstarted) = self.unstarted.as_mut().filter(|_| entry.kind != RowKind::Undated) {
+            return unstarted.push(Unstarted { entry, has_clear_time: [has_clear_time; 8] });
+        }
         if !entry.has_value() {
             if has_clear_time && self.withdraws_gaps(entry.kind) {
                 entry.quality = Quality::Withdrawn;

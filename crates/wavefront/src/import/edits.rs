@@ -2,11 +2,11 @@
 //! So its record owes the readings that the edit may have changed. They are sent again, and the sources judge them.
 
 use super::entry::RowKind;
-use super::marks::{hash, is_left, leave, shared, wide_hash, writer_of};
+use super::marks::{wide_hash, writer_of};
 use super::notes::{Notes, amend};
 use super::record::{Record, Records};
-use super::{Content, Import};
-use anyhow::{Result, ensure};
+use super::{Content, Import, misread};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
@@ -16,7 +16,7 @@ const WRITERS_OF_A_PATH_MAX: usize = 64;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Edition {
     path: u64,
-    content: u64,
+    pub(super) content: u64,
 }
 
 impl Edition {
@@ -26,35 +26,6 @@ impl Edition {
     }
 }
 
-/// For a file whose rows fit none of the `records`. Refuses it if an earlier release may have made other readings of it.
-pub async fn check_rereading(import: &Import<'_>, records: &[Record], selection: u64) -> Result<()> {
-    let Import { client, sheet, name, edition, answers, .. } = *import;
-    let mut earlier = records.iter().filter(|it| it.selection == selection && it.rows(RowKind::Reading) > 0).peekable();
-    if !sheet.was_read_otherwise || answers.all_new || answers.imported_through.is_some() || earlier.peek().is_none() {
-        return Ok(());
-    }
-    let mut is_read_anew = false;
-    for mark in read_anew(import) {
-        is_read_anew |= is_left(client, &mark).await?;
-    }
-    ensure!(
-        earlier.all(|it| it.edition.content != edition.content) && is_read_anew,
-        "its rows may have given other readings when {name:?} was imported by an earlier release or with other flags, \
-         so nothing was imported now.\n\
-         If it has none of that file's rows, add --imported-through 0 this once.\n\
-         To import it anew, give it another --name. First withdraw the readings that had other times, or both count.\n\
-         With --created it outranks its corrections, so import those again too, with later times."
-    );
-    Ok(())
-}
-
-/// The marks of an import that has taken such a file since 0.4.0. Like its records, they go by its first meters.
-fn read_anew(Import { sheet, name, .. }: &Import<'_>) -> Vec<String> {
-    let name = hash(&name.to_lowercase());
-    let mark = |&(source, key)| shared(&format!("read-anew-{name}-{key}"), sheet.name(source));
-    sheet.first_meters.iter().map(mark).collect()
-}
-
 /// Comes before any row is saved.
 pub async fn note_edition(import: &Import<'_>, notes: &mut Notes<'_>, own: &mut Record) -> Result<()> {
     let Import { client, sheet, name, edition, .. } = *import;
@@ -62,11 +33,7 @@ pub async fn note_edition(import: &Import<'_>, notes: &mut Notes<'_>, own: &mut 
     if times.is_empty() {
         return Ok(());
     }
-    if sheet.was_read_otherwise {
-        for mark in read_anew(import) {
-            leave(client, &mark).await?;
-        }
-    }
+    misread::note_rereading(import).await?;
     if own.was_replaced && own.edition == edition {
         own.owed.times = own.owed.times.with(times);
     }

@@ -1,8 +1,9 @@
 //! Finds the header row, and with it the separator and what each column holds.
 
 use super::input::{Head, Row, SEPARATORS, TITLE_ROWS_MAX};
+use super::lengths::Length;
 use super::options::{Options, matching};
-use super::{excerpt, simplified, times, titles, units};
+use super::{clocks, excerpt, simplified, titles, units};
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use std::cmp::Reverse;
@@ -10,6 +11,7 @@ use std::collections::HashSet;
 
 /// How pandas and Dask begin the name of a column that has none, such as that of the rows' numbers.
 const NO_NAMES: [&str; 3] = ["__index_level_", "Unnamed: ", "__null_dask_index__"];
+const CLOCK_ROLES: [Role; 4] = [Role::AtMs, Role::Time, Role::Hour, Role::End];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, clap::ValueEnum)]
 #[value(rename_all = "snake_case")]
@@ -65,9 +67,7 @@ impl Column {
     }
 
     fn named(name: &str, row: &Row, options: &Options) -> Self {
-        let is_like = |told: &str| !simplified(name).is_empty() && simplified(told) == simplified(name);
-        // "A-" does not mean "A+" as well.
-        let is_meant = |told: &String| told == name || is_like(told) && row.cells().all(|it| it != told);
+        let is_meant = |told: &String| is_meant(told, name, row);
         if options.ignore.iter().any(is_meant) {
             Self::Ignored
         } else if let Some((_, role)) = options.column.iter().find(|(told, _)| is_meant(told)) {
@@ -83,6 +83,12 @@ impl Column {
             Role::named(name).or_else(value).map_or(Self::Other, Self::Of)
         }
     }
+}
+
+/// Whether a flag means the column with this name. "A-" does not mean "A+" as well.
+pub fn is_meant(told: &str, name: &str, header: &Row) -> bool {
+    let is_like = || !simplified(name).is_empty() && simplified(told) == simplified(name);
+    told == name || is_like() && header.cells().all(|it| it != told)
 }
 
 /// A column with a reading in each row.
@@ -114,7 +120,7 @@ impl Header {
     pub fn find(heads: &[Head], options: &Options) -> Result<Self> {
         let candidates = heads.iter().flat_map(|Head { separator, rows, .. }| {
             let pair = |(place, row): (usize, &Row)| (Self::new(*separator, row.clone(), options), rows.get(place + 1));
-            rows.iter().enumerate().take(TITLE_ROWS_MAX).map(pair)
+            rows.iter().enumerate().take(TITLE_ROWS_MAX).filter(|(_, row)| !options.is_title(row.line)).map(pair)
         });
         // A title may hold a word like "date" too. Among equals the first is taken, so that in files that were joined
         // a later header with other columns is refused, and does not turn the rows above it into titles.
@@ -152,15 +158,18 @@ impl Header {
         let place = |&role| columns.iter().position(|&column| column == Column::Of(role));
         let places: Vec<_> = Role::value_variants().iter().map(place).collect();
         let has = |role: Role| places[role as usize].is_some();
-        let is_clock = |name: &str| name.contains(':') && name.starts_with(|c: char| c.is_ascii_digit());
-        let is_by_clock = has(Role::Date) && row.cells().any(is_clock);
+        let others = row.cells().zip(&columns).filter(|(_, column)| has(Role::Date) && **column == Column::Other);
+        let has_clock = CLOCK_ROLES.into_iter().any(has);
+        let length_ms = options.interval_end.and_then(Length::ms).filter(|_| !has_clock);
+        let of_others = clocks::of_columns(&Vec::from_iter(others.map(|(name, _)| name)), length_ms);
+        let (is_by_clock, mut of_others) = (of_others.iter().any(Option::is_some), of_others.into_iter());
+        let known_units = options.file_unit.as_ref().map_or(&options.unit[..], std::slice::from_ref);
         let (mut readings, mut unread, mut clocks) = (Vec::new(), Vec::new(), HashSet::new());
         for (place, (name, column)) in row.cells().zip(&columns).enumerate() {
+            let clock = if *column == Column::Other { of_others.next().flatten() } else { None };
             let (meter, clock) = match column {
                 Column::Of(Role::Value) => (None, None),
-                Column::Other if !has(Role::Value) && is_by_clock && is_clock(name) => {
-                    (None, Some(times::clock(name).into()))
-                }
+                Column::Other if !has(Role::Value) && clock.is_some() => (None, clock),
                 Column::Other if !has(Role::Value) && !is_by_clock && !has(Role::Source) => (Some(name.into()), None),
                 Column::Other | Column::Unnamed => {
                     unread.push(place);
@@ -175,7 +184,7 @@ impl Header {
                 clock,
                 has_clock_again,
                 unit: units::split(name).1.map(String::from),
-                doubted_unit: units::doubted(name, *column == Column::Other, &options.unit).map(String::from),
+                doubted_unit: units::doubted(name, *column == Column::Other, known_units).map(String::from),
             });
         }
         Self { separator, row, readings, columns, places, unread }
@@ -231,6 +240,17 @@ impl Header {
         self.row.cells().zip(&self.columns).filter(is_meter).map(|(name, _)| simplified(name))
     }
 
+    /// The places of the columns that tell the times.
+    pub fn times(&self) -> impl Iterator<Item = usize> {
+        (0..self.columns.len()).filter(|&place| self.columns[place].is_time())
+    }
+
+    /// Whether the meters' columns could as well be the intervals of this row's day.
+    pub fn may_have_intervals(&self, row: &Row) -> bool {
+        let is_day = |place| row.cell(place).split_once(':').is_none_or(|(start, _)| start.ends_with("00"));
+        self.times().all(is_day) && clocks::may_be_intervals(self.readings.iter().filter_map(|it| it.meter.as_deref()))
+    }
+
     pub fn is_dated(&self) -> bool {
         self.columns.iter().any(|column| column.is_time())
     }
@@ -260,7 +280,7 @@ impl Header {
 
     /// The column that has the time, or the time of day if another has the date.
     pub fn clock(&self) -> Option<Role> {
-        [Role::AtMs, Role::Time, Role::Hour, Role::End].into_iter().find(|&role| self.has(role))
+        CLOCK_ROLES.into_iter().find(|&role| self.has(role))
     }
 
     /// Refuses a row of which something that matters may be left out.

@@ -37,6 +37,8 @@ pub struct Meters<'a> {
     labels: String,
     /// The first meter that has key 0 only for want of another, with its source.
     without_key: Option<(String, &'a str)>,
+    /// Whether `--map` and `--key` have matched a meter.
+    have_matched: [bool; 2],
     /// The last that was found, with its name and its key's cell.
     last: (Option<Meter<'a>>, String, String),
 }
@@ -63,6 +65,7 @@ impl<'a> Meters<'a> {
             count: 0,
             labels,
             without_key: None,
+            have_matched: [false; 2],
             last,
         }
     }
@@ -116,6 +119,8 @@ impl<'a> Meters<'a> {
         let is_named = !is_digits && is_key_name(key_cell) || was_named && !key_cell.is_empty();
         let label = if key_cell.is_empty() { name } else { key_cell };
         let told_key = matching(&self.options.key, label);
+        let [is_mapped, is_keyed] = self.have_matched;
+        self.have_matched = [is_mapped || matching(&self.options.map, name).is_some(), is_keyed || told_key.is_some()];
         let key = match told_key {
             Some(&key) => Some(key),
             None if key_cell.is_empty() && self.shares_source(name) => self.hashed(name, numbers)?,
@@ -190,6 +195,17 @@ impl<'a> Meters<'a> {
              Otherwise give it another number, or add --hash-keys.",
             excerpt(name)
         )
+    }
+
+    /// One of a flag's patterns must match, unless other flags have left meters out. Not each, since not every export has every meter.
+    pub fn check_flags(&self) -> Result<()> {
+        let Options { map, key, only, ignore, .. } = self.options;
+        let has_all = self.count > 0 && only.is_empty() && (ignore.is_empty() || !self.are_columns);
+        let flags = [("--map", map.len()), ("--key", key.len())].into_iter().zip(self.have_matched);
+        for ((flag, count), has_matched) in flags.filter(|_| has_all) {
+            ensure!(count == 0 || has_matched, "{flag} has no effect, since it matches no meter of the file");
+        }
+        Ok(())
     }
 
     /// A source that holds one value is this meter's own, if a flag pairs just these two. Events replace nothing.

@@ -118,11 +118,23 @@ fn a_table_of_one_undated_row_is_no_title() {
     is_refused(dated, "", "line 2 seems to have readings");
 }
 
-/// An open bug. It is spelled just as a title that tells the period and its sum.
 #[test]
-#[should_panic]
 fn a_table_of_one_row_without_a_source_is_no_title() {
-    is_refused("Von;Bis;Wert\n07.01.2027;08.01.2027;5\nvalue\n1\n", "--source live", "line 2 seems to have readings");
+    for (first, second) in [
+        ("Von;Bis;Wert\n07.01.2027;08.01.2027;5", "value\n1"),
+        ("Zähler;Von;Bis;Wert;Einheit\nA17;07.01.2027;08.01.2027;5;Wh", "time,value\n1799190000,1"),
+        ("Zähler;Wert\nA17;5", "value\n1"),
+    ] {
+        let file = format!("{first}\n{second}");
+        is_refused(&file, "--source live", "line 2 seems to have readings");
+        assert_eq!(
+            understood(&file, "--source live --titles 2").unwrap(),
+            understood(second, "--source live").unwrap()
+        );
+    }
+    let titles =
+        "Name,Ann\nAccount,1234\nPRM;Type;Debut;Fin;Grandeur;Unite;Pas\n1;Courbe;01/01/2027;31/01/2027;Energie;W;30";
+    means(&format!("{titles}\ntime,value\n1799190000,1"), "--source live", &["live 0 1 2027-01-05 23:00"]);
 }
 
 #[test]

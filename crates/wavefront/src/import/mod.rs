@@ -8,19 +8,25 @@ mod agenda;
 #[cfg(test)]
 mod ambiguity_tests;
 mod aside;
+mod clocks;
 mod dashes;
 mod doubts;
 mod draft;
 mod edits;
 mod entry;
+#[cfg(test)]
+mod flag_tests;
 mod folds;
 mod gaps;
 mod header;
+mod idle;
 mod input;
+mod lengths;
 mod likeness;
 mod marks;
 mod meters;
 mod midnights;
+mod misread;
 #[cfg(test)]
 mod misread_tests;
 mod nem12;
@@ -59,6 +65,8 @@ pub use sheet::Sheet;
 pub use unfinished::LastLine;
 
 use anyhow::{Result, anyhow};
+use input::Int96;
+use misread::Misreading;
 use wavefront_client::SignalInfo;
 
 const EXCERPT_CHARS_MAX: usize = 60;
@@ -82,12 +90,19 @@ impl<'a, 's: 'a> Reader<'a, 's> {
             Some(separator) => nem12::read(&mut self, &heads, separator)?,
             None => table::read(&mut self, &heads)?,
         };
-        let has_keys = meters.check_keys();
+        let has_keys = meters.check_keys().and_then(|()| meters.check_flags());
         drop(meters);
         let mut sheet = draft.finish(self.signals)?;
-        sheet.was_read_otherwise |=
-            self.options.created.is_some() || self.options.time_zone.is_some() && self.input.has_local_int96();
+        sheet.misreading = sheet.misreading.or(self.misreading());
         has_keys.map(|()| sheet)
+    }
+
+    fn misreading(&self) -> Option<Misreading> {
+        match self.input.int96() {
+            Some(Int96::OfPandas) => Some(Misreading::UtcAsLocal),
+            Some(Int96::Local) if self.options.time_zone.is_some() => Some(Misreading::LocalAsUtc),
+            _ => self.options.created.map(|_| Misreading::NoRevision),
+        }
     }
 
     fn begin(&self) -> (meters::Meters<'a>, draft::Draft<'a>) {

@@ -13,7 +13,7 @@ use super::sort::Sorter;
 use super::spans::End;
 use super::times::{Stamp, reading_ms};
 use super::values::{self, Quality};
-use super::{Options, Reader, excerpt, parsed, titles, units};
+use super::{Options, Reader, excerpt, idle, parsed, titles, units};
 use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::DateTime;
 use jiff::tz::{self, Offset};
@@ -41,7 +41,7 @@ pub fn separator(heads: &[Head]) -> Option<u8> {
 
 pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head], separator: u8) -> Result<(Meters<'a>, Draft<'a>)> {
     let (input, options, (mut meters, mut draft)) = (reader.input, reader.options, reader.begin());
-    ensure!(options.interval_end.is_none(), "NEM12 gives its own intervals: leave out --interval-end");
+    idle::check_nem12(options)?;
     // The format has points. Only a spreadsheet brings in commas.
     let has_comma = |row: Row| row.cells().any(|cell| cell.contains(','));
     let decimal = match options.decimal {
@@ -65,7 +65,7 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head], separator: 
         part: 0,
     };
     let first_line = input.read(separator, reader.progress, |rows| file.read_records(rows, &mut draft))??;
-    titles::check(heads, reader.signals, |line| line < first_line)?;
+    titles::check(heads, reader.signals, true, |line| line < first_line && !options.is_title(line))?;
     file.stretches.withdraw_gaps(&mut draft)?;
     check_days(file.days, &mut draft.problems)?;
     Ok((meters, draft))
@@ -129,7 +129,8 @@ impl Nem12<'_, '_> {
         let mut stray_quote = None;
         let mut records =
             rows.inspect(|row| stray_quote = stray_quote.or(row.has_break().then_some(row.line))).peekable();
-        while records.next_if(|row| !matches!(row.cell(0), "100" | "200") && !titles::has_figures(row)).is_some() {
+        let is_no_record = |row: &Row| !matches!(row.cell(0), "100" | "200") && !titles::has_figures(row);
+        while records.next_if(|row| self.options.is_title(row.line) || is_no_record(row)).is_some() {
             draft.titles += 1;
         }
         let (first_line, mut is_ended) = (records.peek().map_or(0, |record| record.line), false);
@@ -137,7 +138,7 @@ impl Nem12<'_, '_> {
             is_ended = record.cell(0) == "900";
             let outcome = match record.cell(0) {
                 "100" => self.begin(&record),
-                "200" => self.begin_channel(&record),
+                "200" => self.begin_channel(&record, draft),
                 "300" => self.read_day(&record, &mut records, draft),
                 // Details of a visit to the meter.
                 "500" => Ok(()),
@@ -171,7 +172,7 @@ impl Nem12<'_, '_> {
         Ok(())
     }
 
-    fn begin_channel(&mut self, record: &Row) -> Result<()> {
+    fn begin_channel(&mut self, record: &Row, draft: &mut Draft) -> Result<()> {
         let name = format!("{}/{}", record.cell(1), record.cell(4));
         self.channel = Some(if self.options.wants(&name) { Channel::Refused } else { Channel::Unwanted });
         if self.options.wants(&name) {
@@ -181,7 +182,10 @@ impl Nem12<'_, '_> {
             // Letter case means nothing here, and M is always mega.
             let unit = Some(record.cell(7)).filter(|unit| !unit.starts_with('m')).map(String::from);
             let unit = unit.unwrap_or_else(|| record.cell(7).to_uppercase());
-            let (shift, serial) = (units::shift(&unit, &self.options.unit)?, xxh3_64(record.cell(6).as_bytes()));
+            let unit = self.options.file_unit.as_ref().filter(|_| unit.is_empty()).unwrap_or(&unit);
+            let units::Conversion { quantity, shift } = units::conversion(unit, &self.options.unit)?;
+            draft.note_quantity(meter.source, quantity)?;
+            let serial = xxh3_64(record.cell(6).as_bytes());
             self.channel = Some(Channel::Read { meter, minutes, shift, serial });
         }
         Ok(())

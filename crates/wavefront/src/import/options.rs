@@ -1,12 +1,12 @@
 //! The flags that say what a file leaves in doubt.
 
 use super::header::Role;
+use super::lengths::Length;
 use super::numbers::Decimal;
 use super::times::DateOrder;
 use super::values::Quality;
 use clap::ValueEnum;
 use encoding_rs::Encoding;
-use jiff::Span;
 use jiff::tz::{TimeZone, TimeZoneDatabase};
 use wavefront_graph::pattern_matches;
 
@@ -38,6 +38,12 @@ pub struct Options {
     /// The unit that the sources take, such as kWh; needed if the file states its units
     #[arg(long)]
     pub(super) unit: Vec<String>,
+    /// The unit of the file's values, where neither their column's name nor a unit column has it
+    #[arg(long, value_name = "UNIT", requires = "unit")]
+    pub(super) file_unit: Option<String>,
+    /// So many lines at the top are titles, whatever they look like
+    #[arg(long, value_name = "LINES")]
+    pub(super) titles: Option<u64>,
     /// What a word in the quality column means, such as M=actual: actual, estimate, gap or withdrawn
     #[arg(long, value_name = "WORD=MEANING", value_parser = |text: &str| pair(text, |meaning| Quality::from_str(meaning, true)))]
     pub(super) quality: Vec<(String, Quality)>,
@@ -47,15 +53,15 @@ pub struct Options {
     /// Leave out the ends of intervals, so that each value holds from its start, as a price does
     #[arg(long)]
     pub(super) no_spans: bool,
-    /// The file's times are the ends of intervals of this length, such as 30m or 1d
+    /// The file's times are the ends of intervals of this length, such as 30m or 1d. With auto, each begins where the last ended
     #[arg(long, value_name = "LENGTH")]
-    pub(super) interval_end: Option<Span>,
+    pub(super) interval_end: Option<Length>,
     /// Times of day count the hours since midnight, up to 23 or 25 on a day on which the clocks change
     #[arg(long, requires = "time_zone")]
     pub(super) hours_from_midnight: bool,
     /// The zone of times that have no offset, such as Europe/Oslo or UTC
     #[arg(long, value_name = "ZONE", value_parser = |name: &str| TimeZoneDatabase::bundled().get(name))]
-    pub(super) time_zone: Option<TimeZone>,
+    pub time_zone: Option<TimeZone>,
     /// How to read 05/01/2027, if no other date of the file settles it
     #[arg(long, value_name = "ORDER")]
     pub(super) date_order: Option<DateOrder>,
@@ -79,6 +85,10 @@ pub enum Hashing {
 }
 
 impl Options {
+    pub(super) fn is_title(&self, line: u64) -> bool {
+        Some(line) <= self.titles
+    }
+
     #[inline]
     pub(super) fn wants(&self, meter: &str) -> bool {
         self.only.is_empty() || self.only.iter().any(|pattern| pattern_matches(pattern, meter))

@@ -6,10 +6,11 @@
 use super::Sheet;
 use super::agenda::{Agenda, Sent};
 use super::aside::{Findings, Listing};
-use super::edits::{Edition, check_rereading, note_edition};
+use super::edits::{Edition, note_edition};
 use super::entry::RowKind;
 use super::gaps::withdraw_the_rest;
 use super::likeness::{Likeness, leave_marks};
+use super::misread::check_rereading;
 use super::newest::Newest;
 use super::notes::Notes;
 use super::pack::{Load, Packer, Packing, Stage};
@@ -21,6 +22,7 @@ use super::row::Standing;
 use super::sheet::signal;
 use super::trial::try_events;
 use anyhow::{Result, anyhow, bail};
+use jiff::tz::TimeZone;
 use wavefront_client::{Batch, Client, Error};
 use wavefront_graph::{OnConflict, Sender};
 use wavefront_proto::Survey;
@@ -46,6 +48,7 @@ pub struct Import<'a> {
     pub graph: u64,
     pub survey: &'a Survey,
     pub sheet: &'a Sheet<'a>,
+    pub zone: Option<&'a TimeZone>,
     pub edition: Edition,
     /// Runs with the same name continue one another.
     pub name: &'a str,

@@ -2,6 +2,7 @@
 
 use super::entry::{Entry, RowKind, Shelf};
 use super::gaps::Gap;
+use super::misread::Misreading;
 use super::progress::Extent;
 use super::record::Hull;
 use super::row::{Row, Standing};
@@ -23,8 +24,7 @@ pub struct Sheet<'a> {
     /// Those that it has rows for, rising.
     pub(super) sources: Vec<u32>,
     pub(super) selection: Selection,
-    /// Releases up to 0.4.0 may have given its rows other times or revisions.
-    pub(super) was_read_otherwise: bool,
+    pub(super) misreading: Option<Misreading>,
     /// Those in which its rows do not withdraw every reading that could begin there.
     pub(super) coarse_gaps: Vec<Gap>,
     pub left_out: LeftOut,

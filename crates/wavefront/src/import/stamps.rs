@@ -1,8 +1,10 @@
 //! The times of a table's rows. Meters share their times, so each spelling is read once.
 
+use super::clocks::undecorated;
 use super::dashes::{Dash, Dashed};
 use super::header::{Header, Readings, Role};
 use super::input::Row;
+use super::lengths::Length;
 use super::numbers::Numbers;
 use super::spans::End;
 use super::times::{self, Clock, DateOrder, Stamp, Times};
@@ -181,7 +183,7 @@ impl<'a> Stamps<'a> {
         self.has_ranges |= !own_end.is_empty();
         let end = Some(end(header, row, column)).filter(|end| !end.is_empty()).unwrap_or(&own_end);
         ensure!(
-            end.is_empty() || self.options.interval_end.is_none_or(|length| length.is_zero()),
+            end.is_empty() || self.options.interval_end.is_none_or(Length::is_zero),
             "the row has the start of its interval beside the end: leave out --interval-end"
         );
         let zone = if time.trim().is_empty() || role == Some(Role::AtMs) { "" } else { header.cell(row, Role::Zone) };
@@ -221,7 +223,7 @@ fn time<'r>(header: &Header, row: &'r Row, column: &'r Readings) -> Result<Cow<'
 fn end<'r>(header: &'r Header, row: &'r Row, column: &Readings) -> &'r str {
     let time = match header.clock() {
         Some(role) if role != Role::End && header.has(Role::End) => return header.cell(row, Role::End),
-        _ if column.clock.is_some() => header.row.cell(column.place),
+        _ if column.clock.is_some() => undecorated(header.row.cell(column.place)),
         role => header.cell(row, role.unwrap_or(Role::Date)),
     };
     times::range_of_clocks(time).or_else(|| times::range_of_times(time)).map_or("", |(_, end)| end)

@@ -5,15 +5,20 @@ use super::header::{Header, Readings, Role};
 use super::input::{Head, Row, STRAY_QUOTE, Stored};
 use super::meters::Meters;
 use super::midnights::Days;
+use super::misread::Misreading;
 use super::numbers::{Decimal, Numbers};
 use super::options::matching;
 use super::stamps::{Shown, Stamps};
 use super::times::Stamp;
+use super::units::{self, Conversion};
 use super::values::{self, Quality};
-use super::{Options, Reader, excerpt, parsed, titles, units};
-use anyhow::{Result, bail, ensure};
+use super::{Options, Reader, excerpt, idle, parsed, titles};
+use anyhow::{Result, anyhow, bail, ensure};
+use wavefront_client::SignalInfo;
 
 const WORDS_KNOWN_MAX: usize = 32;
+const MAY_BE_INTERVALS: &str = "the columns may be the intervals of a day. If so, name them like 00:30, or number them \
+    from 1 and give their length, as in --interval-end 30m. The date then needs a column that is a `date`";
 
 /// What any row of a file may settle for all.
 type Spelling = (Option<Decimal>, Shown);
@@ -22,6 +27,7 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
     let (input, options) = (reader.input, reader.options);
     let (header, stored) = (&Header::find(heads, options)?, input.columns());
     check_types(header, stored, options)?;
+    idle::check_table(options, header, stored, heads)?;
     let mut spelling = (options.decimal, Shown { order: options.date_order, dash: None });
     // Most files settle their spelling in the first rows, or have none to settle. So they are read about once.
     loop {
@@ -30,7 +36,7 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
         let meter_place = header.place(Role::Key).or(header.place(Role::Source));
         meters.stored = *meter_place.and_then(|place| stored.get(place)).unwrap_or(&Stored::Text);
         meters.are_columns = header.readings[0].meter.is_some();
-        let (qualities, shifts, filled, titles, days) = Default::default();
+        let (qualities, conversions, filled, titles, days) = Default::default();
         let mut table = Table {
             header,
             stored,
@@ -40,18 +46,19 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
             stamps,
             days,
             qualities,
-            shifts,
+            conversions,
             filled,
             titles,
         };
         let shown = input.read(header.separator, reader.progress, |rows| table.read_rows(rows, &mut draft))?;
         if std::mem::replace(&mut spelling, shown) == shown {
-            titles::check(heads, reader.signals, |line| table.titles.iter().any(|title| title.line == line))?;
+            let is_guessed = |line| !options.is_title(line) && table.titles.iter().any(|title| title.line == line);
+            titles::check(heads, reader.signals, header.is_dated(), is_guessed)?;
             table.days.end_date(&mut draft.problems);
             table.stamps.check_hours()?;
             // A row's own problem has the better advice.
             table.stamps.check_offsets().or_else(|doubt| draft.problems.check().and(Err(doubt)))?;
-            draft.has_ranges = table.stamps.has_ranges;
+            draft.misreading = table.stamps.has_ranges.then_some(Misreading::RangeAsOffset);
             draft.ignored_meters = header.ignored_meters(options).collect();
             return Ok((meters, draft));
         }
@@ -88,7 +95,7 @@ fn check_types(header: &Header, stored: &[Stored], options: &Options) -> Result<
 
 /// Whether a column's numbers are spelled as the file's author chose.
 fn is_text(stored: &[Stored], place: usize) -> bool {
-    !matches!(stored.get(place), Some(Stored::Exact | Stored::Index | Stored::WideDecimal(_) | Stored::Float))
+    stored.get(place).is_none_or(|it| it.is_spelled())
 }
 
 /// How the numbers of a column are spelled, in a file whose text has these.
@@ -106,7 +113,7 @@ struct Table<'a, 'b> {
     stamps: Stamps<'a>,
     days: Days,
     qualities: Vec<(String, Quality)>,
-    shifts: Vec<(String, i32)>,
+    conversions: Vec<(String, Conversion)>,
     /// The times of day for which this row has a value.
     filled: Vec<&'a str>,
     titles: Vec<Row>,
@@ -152,7 +159,7 @@ impl Table<'_, '_> {
 
     fn is_title(&mut self, row: &Row) -> bool {
         // Sorting a sheet can move readings above its header.
-        if row.line < self.header.row.line && !self.looks_like_readings(row) {
+        if self.options.is_title(row.line) || row.line < self.header.row.line && !self.looks_like_readings(row) {
             self.titles.push(row.clone());
         }
         self.titles.iter().any(|title| row.cells().eq(title.cells()))
@@ -232,7 +239,10 @@ impl Table<'_, '_> {
                 continue;
             }
             self.check_named(name)?;
-            let meter = self.meters.find(name, key, keys)?;
+            let meter = self.meters.find(name, key, keys).map_err(|problem| match header.may_have_intervals(row) {
+                true => anyhow!("{MAY_BE_INTERVALS}. Only if they are meters: {problem}"),
+                false => problem,
+            })?;
             let stamp = self.stamps.of(row, reading)?;
             if let Some(stamp) = stamp.filter(|_| header.has(Role::Date) && !column.has_clock_again) {
                 self.days.follow(
@@ -256,7 +266,7 @@ impl Table<'_, '_> {
                 true => None,
                 false => {
                     let numbers = Numbers {
-                        shift: self.shift(row, column, value_type)?,
+                        shift: self.shift(row, column, meter.source, draft)?,
                         ..spelled(self.numbers, self.stored, Some(column.place))
                     };
                     parsed(cell, "value", |text| values::value(text, value_type, numbers))?
@@ -317,24 +327,25 @@ impl Table<'_, '_> {
         }
     }
 
-    fn shift(&mut self, row: &Row, column: &Readings, value_type: &str) -> Result<i32> {
-        let wanted = &self.options.unit;
-        match Some(self.header.cell(row, Role::Unit)).filter(|unit| !unit.is_empty()).or(column.unit.as_deref()) {
+    fn shift(&mut self, row: &Row, column: &Readings, source: &SignalInfo, draft: &mut Draft) -> Result<i32> {
+        let (Options { unit: wanted, file_unit, .. }, has_units) = (self.options, self.header.has(Role::Unit));
+        let is_number = || values::is_number(&source.value_type);
+        let own = Some(self.header.cell(row, Role::Unit)).filter(|unit| !unit.is_empty()).or(column.unit.as_deref());
+        let stated = match (own, &column.doubted_unit, file_unit) {
             // A column that is named as its source is in that source's unit.
-            Some(_) if !self.header.has(Role::Unit) && self.is_named_as_source(column) => Ok(0),
-            Some(stated) => recalled(&mut self.shifts, stated, || units::shift(stated, wanted)),
-            None if self.header.has(Role::Unit) && values::is_number(value_type) && !wanted.is_empty() => {
-                bail!("the unit is empty: fill it in")
-            }
-            None => match column.doubted_unit.as_ref().filter(|_| !self.is_named_as_source(column)) {
-                Some(unit) => bail!(
-                    "the column {} may be in {unit}: end its name with the unit, as in \"value ({unit})\", \
-                     or add --unit {unit} to take its values as they are",
-                    excerpt(self.header.row.cell(column.place))
-                ),
-                None => Ok(0),
-            },
-        }
+            (Some(_), ..) | (_, Some(_), _) if !has_units && self.is_named_as_source(column) => return Ok(0),
+            (Some(stated), ..) => stated,
+            (None, None, Some(stated)) if is_number() => stated,
+            (None, ..) if has_units && is_number() && !wanted.is_empty() => bail!("the unit is empty: fill it in"),
+            (None, Some(unit), _) => bail!(
+                "the column {} may be in {unit}: if it is, add --file-unit {unit}, \
+                 and otherwise end its name with its unit, as in \"value (Wh)\"",
+                excerpt(self.header.row.cell(column.place))
+            ),
+            (None, None, _) => return Ok(0),
+        };
+        let conversion = recalled(&mut self.conversions, stated, || units::conversion(stated, wanted))?;
+        draft.note_quantity(source, conversion.quantity).map(|()| conversion.shift)
     }
 
     fn is_named_as_source(&self, column: &Readings) -> bool {

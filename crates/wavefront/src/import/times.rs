@@ -2,6 +2,7 @@
 
 use super::Options;
 use super::dashes::is_offset;
+use super::lengths::Length;
 use super::spans::End;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::civil::{DateTime, Time};
@@ -172,7 +173,7 @@ impl Times {
         }
         let with_clocks = dates.iter().flat_map(|date| CLOCKS.map(|clock| format!("{date}{clock}")));
         let formats = with_clocks.flat_map(|format| OFFSETS.map(|offset| format!("{format}{offset}"))).collect();
-        let (zone, interval) = (options.time_zone.clone(), options.interval_end);
+        let (zone, interval) = (options.time_zone.clone(), options.interval_end.map(Length::span));
         ensure!(!interval.is_some_and(|length| length.is_negative()), "--interval-end is a length, such as 30m");
         ensure!(
             zone.is_some() || interval.is_none_or(|interval| SignedDuration::try_from(interval).is_ok()),
@@ -282,7 +283,10 @@ impl Times {
             Some((place, fields.to_datetime().ok().filter(|it| is_sound(it) && !has_odd_offset)?, fields.offset()))
         };
         let Some((place, local, offset)) = self.formats.iter().enumerate().find_map(fit) else {
-            ensure!(time_of_day(&text).is_none_or(|(hours, _)| hours != 25), "is not a date: {COUNTED_HOURS}");
+            ensure!(
+                time_of_day(&text).is_none_or(|clock| !((24, 1)..(26, 0)).contains(&clock)),
+                "is not a date: {COUNTED_HOURS}"
+            );
             bail!("is not a date, or not in the order of the file's other dates: {FORM}");
         };
         self.formats[..=place].rotate_right(1);

@@ -45,14 +45,46 @@ pub fn split(name: &str) -> (&str, Option<&str>) {
 /// So may any word in brackets be, unless the column is a meter's.
 pub fn doubted<'a>(name: &'a str, is_meter: bool, wanted: &[String]) -> Option<&'a str> {
     let is_other = |word: &&str| scale(word).is_some() && wanted.iter().all(|it| scale(it) != scale(word));
-    let mut words = name.split(|c: char| !c.is_alphanumeric()).filter(|word| word.len() > 1 && !word.ends_with('3'));
+    let mut words = words(name).filter(|word| word.len() > 1 && !word.ends_with('3'));
     let bracketed = name.strip_suffix([')', ']']).and_then(|rest| Some(rest.rsplit_once(['(', '['])?.1.trim()));
     let is_unknown = |word: &&str| !is_meter && scale(word).is_none() && wanted.iter().all(|it| it != word);
     words.find(is_other).or(bracketed.filter(is_unknown)).filter(|_| !wanted.is_empty())
 }
 
-/// The power of ten that takes a number from the unit `stated` to the one among `wanted` that measures the same.
-pub fn shift(stated: &str, wanted: &[String]) -> Result<i32> {
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|c: char| !c.is_alphanumeric())
+}
+
+/// Whether a name or a title has one of these very units.
+pub fn mentions(text: &str, units: &[String]) -> bool {
+    units.iter().any(|unit| match scale(unit) {
+        None => text.contains(unit),
+        known => words(text).any(|word| scale(word) == known),
+    })
+}
+
+/// Of two units for one quantity, only the first would be used.
+pub fn check_distinct(wanted: &[String]) -> Result<()> {
+    for (place, unit) in wanted.iter().enumerate() {
+        let first = &wanted[conversion(unit, wanted)?.quantity];
+        ensure!(
+            first == &wanted[place],
+            "--unit {unit} has no effect, since all such values are converted to {first}: \
+             import the sources that take {unit} by themselves, with --only"
+        );
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy)]
+pub struct Conversion {
+    /// The place of the wanted unit that measures the same.
+    pub quantity: usize,
+    /// The power of ten that takes a number there.
+    pub shift: i32,
+}
+
+pub fn conversion(stated: &str, wanted: &[String]) -> Result<Conversion> {
     ensure!(
         !wanted.is_empty(),
         "the values are in {}: say which unit the sources take, such as --unit {stated}",
@@ -62,9 +94,10 @@ pub fn shift(stated: &str, wanted: &[String]) -> Result<i32> {
         (Some((base, from)), Some((same, to))) if base == same => Some(from - to),
         _ => (stated == wanted).then_some(0),
     };
-    wanted.iter().find_map(convert).with_context(|| {
+    let fitting = |(quantity, wanted)| Some(Conversion { quantity, shift: convert(wanted)? });
+    wanted.iter().enumerate().find_map(fitting).with_context(|| {
         format!(
-            "the unit {} cannot be converted to {}: if this meter's source takes it, add it as another --unit",
+            "the unit {} cannot be converted to {}: if it goes to a source of its own, add it as another --unit",
             excerpt(stated),
             wanted.join(" or ")
         )

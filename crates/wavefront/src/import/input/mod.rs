@@ -7,7 +7,7 @@ mod rows;
 mod tests;
 mod text;
 
-pub use parquet::text_of_bytes;
+pub use parquet::{Int96, text_of_bytes};
 pub use rows::{Row, Rows, trimmed};
 pub use text::Text;
 
@@ -138,6 +138,11 @@ pub enum Stored {
 }
 
 impl Stored {
+    /// Whether its numbers are spelled as the file's author chose.
+    pub fn is_spelled(self) -> bool {
+        !matches!(self, Self::Exact | Self::Index | Self::WideDecimal(_) | Self::Float)
+    }
+
     fn is_readable(self) -> bool {
         !matches!(self, Self::Unreadable(_))
     }
@@ -160,8 +165,8 @@ impl Input {
         if let Self::Parquet(table) = self { &table.columns } else { &[] }
     }
 
-    pub fn has_local_int96(&self) -> bool {
-        matches!(self, Self::Parquet(table) if table.has_local_int96())
+    pub fn int96(&self) -> Option<Int96> {
+        if let Self::Parquet(table) = self { table.int96() } else { None }
     }
 
     /// Those that may be the header, and one more. With the wrong separator they may end early.

@@ -64,7 +64,7 @@ fn a_parquet_column_of_any_type_means_what_its_text_would() {
         ([KEY, local, VALUE], "", "--time-zone"),
         ([("double meter", &["1", "2"]), TIME, VALUE], "", "round long keys"),
         ([KEY, TIME, ("double value", &["1", "1.234"])], "", "line 2: the value \"1.234\" is not a whole number"),
-        ([KEY, TIME, ("double value", &["1", "1.234"])], "--decimal comma", "\"1.234\" is not a whole number"),
+        ([KEY, TIME, ("double value", &["1", "1.234"])], "--decimal comma", "--decimal has no effect"),
         ([KEY, ("int64 remark", &["", "1"]), ("int32 value", &["1", "2"])], "", "--ignore 'remark'"),
     ] {
         let said = format!("{:#}", understood(&parquet(&columns), &format!("--source dial {flags}")).unwrap_err());

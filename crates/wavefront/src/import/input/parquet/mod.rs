@@ -3,8 +3,8 @@
 //! The names are line 0, and so a row's line is its number.
 
 mod cells;
-mod index;
 mod pages;
+mod pandas;
 #[cfg(test)]
 mod tests;
 
@@ -15,7 +15,7 @@ use super::{Content, JOINED, Stored};
 use anyhow::{Context, Result, ensure};
 use arrow_array::StructArray;
 use arrow_schema::{DataType, Field, Fields, TimeUnit};
-use index::RangeIndex;
+use pandas::{Pandas, RangeIndex};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::arrow::{
     ARROW_SCHEMA_META_KEY, FieldLevels, ProjectionMask, parquet_to_arrow_field_levels, parquet_to_arrow_schema,
@@ -28,17 +28,25 @@ use std::fs::File;
 
 pub const MAGIC: &[u8] = b"PAR1";
 const ROWS_AT_ONCE: usize = 1024;
-/// INT96 records no zone. Spark and Hive, which leave these keys, store UTC in it. Others store what the clock showed.
+/// INT96 records no zone. Spark and Hive, which leave these keys, store UTC in it. So do those that record a zone elsewhere.
 const KEYS_OF_UTC_WRITERS: [&str; 2] = ["org.apache.spark.sql.parquet.row.metadata", "writer.time.zone"];
 const DAMAGED: &str =
     "this Parquet file is cut off or damaged, or is compressed with none of snappy, zstd, gzip and lz4";
+
+/// Times in INT96 that earlier releases read otherwise.
+pub enum Int96 {
+    /// They may be what a clock showed.
+    Local,
+    /// They are UTC, which only the metadata of pandas tells.
+    OfPandas,
+}
 
 pub struct Table {
     file: SerializedFileReader<File>,
     /// Of the columns that can be read.
     levels: FieldLevels,
-    /// Its column comes last.
-    index: Option<RangeIndex>,
+    /// Their columns come last.
+    index: Vec<RangeIndex>,
     pub columns: Vec<Stored>,
 }
 
@@ -62,14 +70,19 @@ impl Table {
         let readable = (0..columns.len()).filter(|&place| columns[place].is_readable());
         let schema = &SchemaDescriptor::new(with_text_as_bytes(&schema.root_schema_ptr()).context(DAMAGED)?);
         let levels = parquet_to_arrow_field_levels(schema, ProjectionMask::leaves(schema, readable), Some(&hints));
-        let index = RangeIndex::of(about);
-        columns.extend(index.as_ref().map(|index| index.stored(about.num_rows())));
+        let index = Pandas::of(about).ranges(about);
+        columns.extend(index.iter().map(|index| index.stored(about.num_rows())));
         Ok(Self { levels: levels.context(DAMAGED)?, file, index, columns })
     }
 
-    pub fn has_local_int96(&self) -> bool {
+    pub fn int96(&self) -> Option<Int96> {
         let about = self.file.metadata().file_metadata();
-        !stores_utc(about) && about.schema_descr().columns().iter().any(|column| column.physical_type() == Type::INT96)
+        let mut columns =
+            about.schema_descr().columns().iter().filter(|it| it.physical_type() == Type::INT96).peekable();
+        columns.peek().filter(|_| !stores_utc(about))?;
+        let is_of_pandas =
+            !has_key(about, ARROW_SCHEMA_META_KEY) && columns.any(|it| Pandas::of(about).has_zone(it.name()));
+        Some(if is_of_pandas { Int96::OfPandas } else { Int96::Local })
     }
 
     pub fn print(&self, out: &mut RowWriter) -> Result<()> {
@@ -83,7 +96,7 @@ impl Table {
 
     fn print_rows(&self, out: &mut RowWriter) -> Result<()> {
         let (all, mut line, mut cell) = (self.file.metadata().file_metadata().num_rows(), 0, String::new());
-        let stored = &self.columns[..self.columns.len() - usize::from(self.index.is_some())];
+        let stored = &self.columns[..self.columns.len() - self.index.len()];
         for (place, about) in self.file.metadata().row_groups().iter().enumerate() {
             let (group, lines_before) = (pages::Group::open(&self.file, place)?, line);
             for batch in ParquetRecordBatchReader::try_new_with_row_groups(&self.levels, &group, ROWS_AT_ONCE, None)? {
@@ -139,7 +152,7 @@ fn hints(fields: &Fields, stored: &[TypePtr], about: &FileMetaData, types: &mut 
             DataType::Struct(fields) => DataType::Struct(hints(fields, stored.get_fields(), about, types)),
             // Nanoseconds would wrap around after 2262.
             DataType::Timestamp(_, zone) if stored.get_physical_type() == Type::INT96 => {
-                let is_utc = zone.is_some() || stores_utc(about);
+                let is_utc = zone.is_some() || stores_utc(about) || Pandas::of(about).has_zone(field.name());
                 DataType::Timestamp(TimeUnit::Millisecond, is_utc.then(|| "UTC".into()))
             }
             _ if data_type.is_temporal() || data_type.is_nested() => data_type.clone(),

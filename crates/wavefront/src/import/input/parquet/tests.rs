@@ -92,7 +92,8 @@ fn a_table_gives_what_its_csv_twin_gives() {
             "--ignore l.list.item --ignore p.a --column p.value=key",
         ),
     ] {
-        let (file, flags) = (of_arrow(&[columns, vec![value.clone()]].concat()), format!("{FLAGS} {flags}"));
+        let own = if twin.contains(":00+") || twin.starts_with("key") { "--source live" } else { FLAGS };
+        let (file, flags) = (of_arrow(&[columns, vec![value.clone()]].concat()), format!("{own} {flags}"));
         let expected = understood(twin, &flags.replace("p.value", "key")).unwrap();
         assert_eq!(understood(&file, &flags).unwrap(), expected, "{twin}");
     }
@@ -198,12 +199,14 @@ fn int96_is_utc_only_if_its_writer_is_known_to_store_that() {
         let schema = Schema::new(vec![time, Field::new("value", DataType::Int32, false)]);
         file(ARROW_SCHEMA_META_KEY, encode_arrow_schema(&schema))
     };
-    for local in [of_arrow(None), file("other", "{}".into())] {
+    let of_pandas = |about| file("pandas", format!(r#"{{"columns": [{{"name": "time", "metadata": {about}}}]}}"#));
+    for local in [of_arrow(None), of_pandas("null"), file("other", "{}".into())] {
         is_refused(&local, "--source live", "--time-zone");
         assert_eq!(understood(&local, FLAGS).unwrap(), ["live 0 5 2027-01-04 23:00"]);
     }
-    for utc in [of_arrow(Some("Asia/Tokyo")), file("org.apache.spark.sql.parquet.row.metadata", "{}".into())] {
-        assert_eq!(understood(&utc, FLAGS).unwrap(), ["live 0 5 2027-01-05 00:00"]);
+    let of_spark = file("org.apache.spark.sql.parquet.row.metadata", "{}".into());
+    for utc in [of_arrow(Some("Asia/Tokyo")), of_spark, of_pandas(r#"{"timezone": "Europe/Oslo"}"#)] {
+        assert_eq!(understood(&utc, "--source live").unwrap(), ["live 0 5 2027-01-05 00:00"]);
     }
 }
 
@@ -211,10 +214,10 @@ fn int96_is_utc_only_if_its_writer_is_known_to_store_that() {
 #[test]
 fn a_page_is_held_to_its_checksum_and_may_be_empty() {
     let mut checked = hex::decode(CHECKED).unwrap();
-    assert_eq!(understood(&checked, FLAGS).unwrap(), ["live 0 112"]);
+    assert_eq!(understood(&checked, "--source live").unwrap(), ["live 0 112"]);
     *checked.iter_mut().find(|byte| **byte == 112).unwrap() ^= 1;
-    is_refused(&checked, FLAGS, "checksum");
-    assert_eq!(understood(&hex::decode(WITH_EMPTY_PAGES).unwrap(), FLAGS).unwrap(), ["live 0 1", "live 0 2"]);
+    is_refused(&checked, "--source live", "checksum");
+    assert_eq!(understood(&hex::decode(WITH_EMPTY_PAGES).unwrap(), "--source live").unwrap(), ["live 0 1", "live 0 2"]);
 }
 
 const CHECKED: &str = "\
@@ -268,6 +271,24 @@ fn an_index_that_pandas_keeps_in_its_metadata_is_a_column() {
         assert_eq!(understood(&file(name, 3), flags).unwrap().len(), 2);
     }
     is_refused(&file("\"row\"", 5), "--source dial --hash-keys --ignore value", "is no meter");
+}
+
+#[test]
+fn every_level_of_an_index_is_read() {
+    let file = |name: &str| {
+        let range = |name, start| format!(r#"{{"name": {name}, "start": {start}, "stop": {}, "step": 1}}"#, start + 2);
+        let index = format!(r#"{{"index_columns": ["value", {}, {}]}}"#, range(name, 7), range("\"at\"", MIDNIGHT_S));
+        let properties =
+            WriterProperties::builder().set_key_value_metadata(Some(vec![KeyValue::new("pandas".into(), index)]));
+        let columns = [column("value", Int8Array::from(vec![3, 4]))];
+        written(&columns, ArrowWriterOptions::new().with_properties(properties.build()))
+    };
+    let read = ["tx 7 3 2027-01-05 00:00", "tx 8 4 2027-01-05 00:00"];
+    assert_eq!(understood(&file("\"meter\""), "--source tx").unwrap(), read);
+    for (name, column) in [("null", "__index_level_1__"), ("5", "5")] {
+        is_refused(&file(name), "--source tx", &format!("--ignore '{column}'"));
+        assert_eq!(understood(&file(name), &format!("--source tx --column {column}=key")).unwrap(), read);
+    }
 }
 
 #[test]

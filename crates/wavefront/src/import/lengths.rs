@@ -1,0 +1,149 @@
+//! The lengths of intervals that a file stamps only with their ends.
+
+use super::entry::Entry;
+use super::problems::Problems;
+use super::sort::{Item, Sorter};
+use anyhow::Result;
+use jiff::{SignedDuration, Span};
+use std::str::FromStr;
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
+
+const MINUTE_MS: u64 = 60_000;
+/// Rows that are further apart may well be a selection, such as each day's peak.
+const STEP_MS_MAX: u64 = 60 * MINUTE_MS;
+/// So many equal steps are no accident of missing rows. Two will do if they are half of a meter's steps.
+const STEADY_STEPS: u32 = 8;
+const GAP_ROWS: &str = "give each missing interval a row without a value";
+
+#[derive(Clone, Copy)]
+pub enum Length {
+    Fixed(Span),
+    /// Each interval begins where its meter's last one ended.
+    Auto,
+}
+
+impl FromStr for Length {
+    type Err = jiff::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if text == "auto" { Ok(Self::Auto) } else { text.parse().map(Self::Fixed) }
+    }
+}
+
+impl Length {
+    /// What is taken off a time as it is read.
+    pub fn span(self) -> Span {
+        if let Self::Fixed(span) = self { span } else { Span::new() }
+    }
+
+    pub fn is_zero(self) -> bool {
+        matches!(self, Self::Fixed(span) if span.is_zero())
+    }
+
+    /// `None` unless it is fixed, above zero, and not in days or months.
+    pub fn ms(self) -> Option<u64> {
+        SignedDuration::try_from(self.span()).ok()?.as_millis().try_into().ok().filter(|&ms| ms > 0)
+    }
+}
+
+/// Notices rows that follow one another at another pace than the length that the user gave.
+pub struct Paces {
+    length_ms: u64,
+    by_meter: Vec<Pace>,
+}
+
+#[derive(Clone, Default)]
+struct Pace {
+    last_ms: u64,
+    steps: u32,
+    run: Run,
+    /// Of another step than the length.
+    longest: Run,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Run {
+    step_ms: u32,
+    steps: u32,
+    line: u64,
+}
+
+impl Paces {
+    pub fn new(length: Option<Length>) -> Option<Self> {
+        Some(Self { length_ms: length?.ms()?, by_meter: Vec::new() })
+    }
+
+    /// Takes the rows in the file's order.
+    pub fn follow(&mut self, meter: usize, at_ms: u64, line: u64) {
+        self.by_meter.resize(self.by_meter.len().max(meter + 1), Pace::default());
+        let pace = &mut self.by_meter[meter];
+        let last_ms = std::mem::replace(&mut pace.last_ms, at_ms);
+        let step_ms = at_ms.abs_diff(last_ms);
+        if last_ms == 0 || step_ms == 0 {
+            return;
+        }
+        let told_ms = step_ms.try_into().unwrap_or(u32::MAX);
+        pace.run = if pace.run.step_ms == told_ms { pace.run } else { Run { step_ms: told_ms, steps: 0, line } };
+        (pace.steps, pace.run.steps) = (pace.steps.saturating_add(1), pace.run.steps.saturating_add(1));
+        if step_ms != self.length_ms && step_ms <= STEP_MS_MAX && pace.run.steps > pace.longest.steps {
+            pace.longest = pace.run;
+        }
+    }
+
+    pub fn check(&self, problems: &mut Problems) {
+        for &Pace { steps, longest, .. } in &self.by_meter {
+            if longest.steps >= steps.div_ceil(2).clamp(2, STEADY_STEPS) {
+                let step = SignedDuration::from_millis(longest.step_ms.into());
+                let advice = "if the lengths change, use --interval-end auto, and otherwise give the right one, or";
+                let problem = format!("the rows are {step:#} apart, which is not --interval-end: {advice} {GAP_ROWS}");
+                problems.add(longest.line, problem);
+            }
+        }
+    }
+}
+
+/// A row whose `time_ms` is still the end of its interval.
+#[derive(Clone, Copy, Immutable, IntoBytes, TryFromBytes)]
+#[repr(C)]
+pub struct Unstarted {
+    pub entry: Entry,
+    pub has_clear_time: [bool; 8],
+}
+
+impl Item for Unstarted {
+    type Key = (u32, u64, u64);
+
+    fn key(&self) -> Self::Key {
+        (self.entry.source, self.entry.key, self.entry.time_ms)
+    }
+}
+
+/// Gives `take` each row with its start, or with why it has none.
+pub fn start(rows: Sorter<Unstarted>, mut take: impl FnMut(Unstarted, Result<u64, String>)) -> Result<()> {
+    let rows = rows.finish()?;
+    let (mut ahead, mut ends, mut meter) = (rows.cursor()?, Vec::new(), None);
+    let mut next = ahead.next()?.map(|row| row.entry);
+    let mut behind = rows.cursor()?;
+    while let Some(&row) = behind.next()? {
+        if meter.replace(row.entry.meter()) != meter {
+            ends.clear();
+            while let Some(entry) = next.filter(|entry| Some(entry.meter()) == meter) {
+                ends.extend((ends.last() != Some(&entry.time_ms)).then_some(entry.time_ms));
+                next = ahead.next()?.map(|row| row.entry);
+            }
+        }
+        let length_ms = length_ms(&ends, ends.partition_point(|&end_ms| end_ms < row.entry.time_ms));
+        let problem = || format!("the rows around it do not tell how long its interval is: {GAP_ROWS}, or its start");
+        take(row, length_ms.map(|length_ms| row.entry.time_ms - length_ms).ok_or_else(problem));
+    }
+    Ok(())
+}
+
+/// The first interval is as long as the second. A step that is longer than one beside it, and equal to neither, hides missing rows.
+fn length_ms(ends: &[u64], place: usize) -> Option<u64> {
+    let step = |place: usize| Some(ends.get(place)? - ends[place.checked_sub(1)?]);
+    let place = place.max(1);
+    let (before, own, after) = (step(place - 1), step(place)?, step(place + 1));
+    let is_whole = [before, after].contains(&Some(own)) || [before, after].iter().flatten().all(|&it| it > own);
+    if is_whole { Some(own) } else { before.filter(|_| before == after) }
+}
