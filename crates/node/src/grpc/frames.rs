@@ -52,9 +52,12 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
 pub async fn survey(selection: &Selection) -> proto::Survey {
     let Selection { program, signals, .. } = selection.clone();
     aside_if(program.graph().len() > FEW_SIGNALS_MAX, move || {
-        let is_under_alarm = program.graph().sources_under_alarms();
-        let under_alarms = signals.iter().filter(|id| is_under_alarm.get(id.index()) == Some(&true));
-        proto::Survey { under_alarms: under_alarms.map(|id| id.0).collect(), edits: program.graph().edits() }
+        let graph = program.graph();
+        let chosen = |by_source: Vec<bool>| {
+            signals.iter().filter(|id| by_source.get(id.index()) == Some(&true)).map(|id| id.0).collect()
+        };
+        let (under_alarms, counted) = (chosen(graph.sources_under_alarms()), chosen(graph.counted_sources()));
+        proto::Survey { under_alarms, edits: graph.edits(), counted }
     })
     .await
 }

@@ -1,7 +1,7 @@
 //! What alarms rest on. One that takes the lack of a reading for a reading of 0 is refused.
 
 use crate::model::author::ports::Port;
-use crate::{ChangePlan, Data, Graph, GraphError, SignalId, SignalState, Value};
+use crate::{ChangePlan, Data, Graph, GraphError, Merge, SignalId, SignalState, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 const REMEDY: &str = "give it an `initial`, or `\"starts_empty\": true` so that the alarm waits for a reading";
@@ -40,6 +40,19 @@ impl Graph {
         });
         reaches.truncate(self.source_count());
         reaches
+    }
+
+    /// By source, whether it adds up its updates, or has a reader of more than its value.
+    #[doc(hidden)]
+    pub fn counted_sources(&self) -> Vec<bool> {
+        let mut counts = Vec::from_iter(self.ids().take(self.source_count()).map(|id| self.merge(id) == Merge::Sum));
+        self.each_reactor_backwards(|_, setup, inputs| {
+            let ported = inputs.iter().zip(setup.kind.ports_for(inputs.len()).into_iter().flatten());
+            for (input, port) in ported.filter(|(input, _)| self.is_source(**input)) {
+                counts[input.index()] |= port.reads_each_update || !port.reads_value;
+            }
+        });
+        counts
     }
 }
 
