@@ -3,7 +3,7 @@
 use super::Options;
 use super::doubts::Doubts;
 use super::entry::{Entry, Place, RowKind, Shelf};
-use super::gaps::Gap;
+use super::gaps::{FineMeters, Gap};
 use super::lengths::{self, Length, Paces, Unstarted};
 use super::meters::Meter;
 use super::misread::Misreading;
@@ -40,6 +40,7 @@ pub struct Draft<'a> {
     pub misreading: Option<Misreading>,
     pub ignored_meters: BTreeSet<String>,
     pub coarse_gaps: Vec<Gap>,
+    pub fine_meters: FineMeters,
     is_played: bool,
     place: Place,
     /// By source.
@@ -84,6 +85,7 @@ impl<'a> Draft<'a> {
             quantities: Vec::new(),
             paces: Paces::new(options.interval_end),
             coarse_gaps: Vec::new(),
+            fine_meters: FineMeters::default(),
             ignored_meters,
             is_played,
             place,
@@ -195,6 +197,7 @@ impl<'a> Draft<'a> {
             left_out,
             misreading,
             coarse_gaps: self.coarse_gaps,
+            fine_meters: self.fine_meters,
         })
     }
 

@@ -3,14 +3,17 @@
 
 use super::Import;
 use super::draft::{Draft, Said};
+use super::marks::shared;
 use super::meters::Meter;
+use super::notes::{amend, read};
 use super::pack::BATCH_ROWS_MAX;
+use super::sheet::signal;
 use super::sort::{Item, Sorter};
 use super::times::Stamp;
 use super::trial::WRITER_LIFETIME;
 use super::values::Quality;
 use anyhow::{Context, Result};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use wavefront_client::Batch;
 use wavefront_graph::{SignalId, Update};
@@ -21,6 +24,8 @@ const MINUTE_MS: u64 = 60_000;
 const STEP_MS: u64 = 5 * MINUTE_MS;
 /// Each withdrawal takes one of the places that a source without `per` remembers, and those are sized for quarter hours.
 const COARSE_STEP_MS: u64 = 15 * MINUTE_MS;
+/// Of one meter, the latest. Its source has forgotten the times of any others.
+const GAPS_NOTED_MAX: usize = 1000;
 
 /// Intervals in a row of one day's record, which are all gaps or all values.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, FromBytes, Immutable, IntoBytes)]
@@ -54,6 +59,21 @@ pub struct Gap {
     times_ms: Range<u64>,
     revision: u64,
 }
+
+/// The meters of sources without `per` whose readings may begin between the withdrawals of another file's gap.
+#[derive(Default)]
+pub struct FineMeters(BTreeMap<(SignalId, u64), Vec<(u64, u64)>>);
+
+impl FineMeters {
+    pub fn add_day(&mut self, meter: Meter, interval_ms: u64, midnight_ms: u64, revision: u64) {
+        if meter.source.per.is_none() && !interval_ms.is_multiple_of(COARSE_STEP_MS) {
+            self.0.entry((meter.source.id, meter.key.unwrap_or(0))).or_default().push((midnight_ms, revision));
+        }
+    }
+}
+
+/// The start, the end and the revision of each coarse gap that imports have withdrawn of one meter.
+type Noted = BTreeSet<(u64, u64, u64)>;
 
 #[derive(Default)]
 pub struct Stretches<'a> {
@@ -116,15 +136,40 @@ fn withdraw(meter: Meter, gap: &Stretch, day: &[Stretch], draft: &mut Draft) -> 
     Ok(())
 }
 
-/// Comes after the file's rows. Looks for the readings that begin between their withdrawals, and withdraws those too.
-pub async fn withdraw_the_rest(import: &Import<'_>) -> Result<()> {
-    let Import { client, sheet, graph, .. } = *import;
-    let mut writer = client.writer_for(WRITER_LIFETIME);
+fn writer_of_gaps(Import { sheet, .. }: &Import<'_>, (source, key): (SignalId, u64)) -> String {
+    shared(&format!("gaps-{key}-{}", signal(sheet.signals, source).born_in), sheet.name(source))
+}
+
+/// Notes the file's gaps for older files that come later, and gives those of newer files that came before it.
+async fn exchange_gaps(import: &Import<'_>) -> Result<Vec<Gap>> {
+    let (Import { client, sheet, .. }, mut found) = (*import, Vec::new());
     for gaps in sheet.coarse_gaps.chunk_by(|one, next| one.meter == next.meter) {
-        let ((source, key), mut sent) = (gaps[0].meter, BTreeSet::new());
-        let unknown = || {
-            format!("its rows are imported, but its gaps may have left shorter intervals in {:?}", sheet.name(source))
+        let note = |noted: &mut Noted| {
+            noted.extend(gaps.iter().map(|gap| (gap.times_ms.start, gap.times_ms.end, gap.revision)));
+            while noted.len() > GAPS_NOTED_MAX {
+                noted.pop_first();
+            }
         };
+        amend(client, &writer_of_gaps(import, gaps[0].meter), note).await?;
+    }
+    for (&meter, days) in &sheet.fine_meters.0 {
+        let noted = read::<Noted>(client, &writer_of_gaps(import, meter)).await?.1.unwrap_or_default();
+        let outranks = |&(from_ms, to_ms, revision): &(u64, u64, u64)| {
+            days.iter().any(|&(day_ms, own)| own < revision && day_ms < to_ms && from_ms < day_ms + 24 * 60 * MINUTE_MS)
+        };
+        found.extend(noted.into_iter().filter(outranks).map(|it| Gap { meter, times_ms: it.0..it.1, revision: it.2 }));
+    }
+    Ok(found)
+}
+
+/// Comes after the file's rows. Looks for the readings that begin between a gap's withdrawals, and withdraws those too.
+pub async fn withdraw_the_rest(import: &Import<'_>) -> Result<()> {
+    let (Import { client, sheet, graph, .. }, of_others) = (*import, exchange_gaps(import).await?);
+    let mut writer = client.writer_for(WRITER_LIFETIME);
+    for gaps in [&sheet.coarse_gaps, &of_others].into_iter().flat_map(|it| it.chunk_by(|a, b| a.meter == b.meter)) {
+        let ((source, key), mut sent) = (gaps[0].meter, BTreeSet::new());
+        let unknown =
+            || format!("its rows are imported, but gaps may have left shorter intervals in {:?}", sheet.name(source));
         let withdrawal =
             |&(at_ms, revision): &(u64, u64)| Update { at_ms: Some(at_ms), revision, ..Update::new(source, key, None) };
         // A withdrawal lets the readings count that had lost to its own.

@@ -26,25 +26,30 @@ fn likenesses<'a>(sheet: &Sheet<'a>) -> Result<[(u64, &'a str); 2]> {
     Ok([(hash, source), (sheet.content_hash(first)?, sheet.meter(first).0)])
 }
 
-/// Comes before any row is saved. Refuses the file if it has one of the `telling` likenesses to another.
-pub async fn leave_marks(import: &Import<'_>, origin: u64, telling: &[Likeness]) -> Result<()> {
-    let Import { client, sheet, .. } = *import;
-    let likenesses = likenesses(sheet)?;
-    let mark = |likeness: Likeness| {
-        let (hash, source) = likenesses[likeness as usize];
-        shared(&format!("like-{}-{hash:016x}", likeness as u8), source)
-    };
-    let marks = [Likeness::AllRows, Likeness::FirstRow].map(mark);
-    // A file that is refused should leave no mark, so all are looked at first.
+fn mark(likeness: Likeness, (hash, source): (u64, &str)) -> String {
+    shared(&format!("like-{}-{hash:016x}", likeness as u8), source)
+}
+
+/// Refuses the file if it has one of the `telling` likenesses to another. A file that is refused should leave no mark.
+pub async fn check_marks(import: &Import<'_>, origin: u64, telling: &[Likeness]) -> Result<()> {
+    let likenesses = likenesses(import.sheet)?;
     for &likeness in telling {
-        let is_alike = match read::<u64>(client, &marks[likeness as usize]).await? {
+        let own = likenesses[likeness as usize];
+        let is_alike = match read::<u64>(import.client, &mark(likeness, own)).await? {
             (_, Some(owner)) => owner != origin,
-            (_, None) => past::is_alike(import, likeness, likenesses[likeness as usize]).await?,
+            (_, None) => past::is_alike(import, likeness, own).await?,
         };
         refuse_if(is_alike, likeness)?;
     }
+    Ok(())
+}
+
+/// Comes before any row is saved. Refuses the file if another has left one of the `telling` marks meanwhile.
+pub async fn leave_marks(import: &Import<'_>, origin: u64, telling: &[Likeness]) -> Result<()> {
+    let likenesses = likenesses(import.sheet)?;
     for likeness in [Likeness::FirstRow, Likeness::AllRows] {
-        let is_taken = claim(client, &marks[likeness as usize], 1, noted(Batch::new(), &origin)).await?.is_none();
+        let mark = mark(likeness, likenesses[likeness as usize]);
+        let is_taken = claim(import.client, &mark, 1, noted(Batch::new(), &origin)).await?.is_none();
         refuse_if(is_taken && telling.contains(&likeness), likeness)?;
     }
     Ok(())

@@ -44,6 +44,7 @@ mod row;
 mod run;
 mod sheet;
 mod sift;
+mod sketch;
 mod sort;
 mod spans;
 mod stamps;

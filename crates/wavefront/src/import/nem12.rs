@@ -249,8 +249,9 @@ impl Nem12<'_, '_> {
             let [line, minutes, from, to] = [record.line, minutes as u64, from as u64, to as u64];
             self.days.push([source, key, midnight_ms, rank, line, minutes, revision, serial, values, from, to]);
         }
+        let interval_ms = minutes as u64 * 60_000;
+        draft.fine_meters.add_day(meter, interval_ms, midnight_ms, revision);
         if withdraws_gaps {
-            let interval_ms = minutes as u64 * 60_000;
             let (part, line) = (self.part, record.line);
             let day = Stretch { midnight_ms, part, line, interval_ms, revision, serial, ..Stretch::default() };
             self.stretches.add_day(meter, day, &qualities);

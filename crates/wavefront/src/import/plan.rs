@@ -14,6 +14,9 @@ use std::collections::hash_map::Entry;
 use wavefront_graph::SignalId;
 
 const FINAL_KINDS: [RowKind; 2] = [RowKind::Undated, RowKind::Event];
+pub const AFTER_REPLACEMENT: &str = "\
+    If its sources still have those rows, or need none, give the file's last old line as --imported-through LINE.\n\
+    If one has lost them, use another --name, with --only if other sources still have theirs.";
 
 pub struct Planner<'a> {
     sheet: &'a Sheet<'a>,
@@ -113,8 +116,7 @@ impl<'a> Planner<'a> {
             bail!(
                 "an edit has replaced the source {source:?} since rows were imported into it as {name:?}, \
                  unless the last run was of 0.4.0, which did not record that. So nothing was imported now.\n\
-                 If it still has those rows, or needs none, give the file's last old line as --imported-through LINE.\n\
-                 If it has lost them, use another --name, with --only if other sources still have theirs."
+                 {AFTER_REPLACEMENT}"
             );
         }
         record.born_by = record.born_by.max(newest);

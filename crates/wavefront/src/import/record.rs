@@ -32,30 +32,39 @@ pub struct Record {
     /// No source that it has written to was [born](wavefront_client::SignalInfo::born_in) in a later edit.
     #[serde(skip)]
     pub born_by: u64,
+    /// Its last run was of 0.4.0 or earlier, under which no source's birth was recorded.
+    #[serde(skip)]
+    pub is_untraced: bool,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
 pub struct Records(pub Vec<Record>);
 
-/// The notes of 0.4.0 end after the records.
+/// The notes of 0.4.0 end after the records, and those of 0.5.0 after `born_by`.
 #[derive(Serialize, Deserialize)]
 struct Stored {
     records: Vec<Record>,
     #[serde(deserialize_with = "wavefront_graph::take_if_any")]
     born_by: Vec<u64>,
+    #[serde(deserialize_with = "wavefront_graph::take_if_any")]
+    untraced: Vec<bool>,
 }
 
 impl From<Stored> for Records {
-    fn from(Stored { mut records, born_by }: Stored) -> Self {
-        records.iter_mut().zip(born_by).for_each(|(record, born_by)| record.born_by = born_by);
+    fn from(Stored { mut records, born_by, untraced }: Stored) -> Self {
+        for (place, record) in records.iter_mut().enumerate() {
+            record.born_by = born_by.get(place).copied().unwrap_or(0);
+            record.is_untraced = untraced.get(place).copied().unwrap_or(born_by.is_empty());
+        }
         Self(records)
     }
 }
 
 impl From<Records> for Stored {
     fn from(Records(records): Records) -> Self {
-        Self { born_by: records.iter().map(|record| record.born_by).collect(), records }
+        let (born_by, untraced) = records.iter().map(|record| (record.born_by, record.is_untraced)).unzip();
+        Self { records, born_by, untraced }
     }
 }
 

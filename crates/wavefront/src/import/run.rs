@@ -9,19 +9,20 @@ use super::aside::{Findings, Listing};
 use super::edits::{Edition, note_edition};
 use super::entry::RowKind;
 use super::gaps::withdraw_the_rest;
-use super::likeness::{Likeness, leave_marks};
+use super::likeness::{Likeness, check_marks, leave_marks};
 use super::misread::check_rereading;
 use super::newest::Newest;
 use super::notes::Notes;
 use super::pack::{Load, Packer, Packing, Stage};
 use super::past;
-use super::plan::Planner;
+use super::plan::{AFTER_REPLACEMENT, Planner};
 use super::progress::{Progress, Round};
 use super::record::{Owed, Record, Unchecked};
 use super::row::Standing;
 use super::sheet::signal;
+use super::sketch;
 use super::trial::try_events;
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use jiff::tz::TimeZone;
 use wavefront_client::{Batch, Client, Error};
 use wavefront_graph::{OnConflict, Sender};
@@ -105,6 +106,7 @@ impl Import<'_> {
             };
             // Intervals that overlap may have filled the lists, and are not listed again.
             if !findings.are_only_cut() || std::mem::replace(&mut has_looked_again, true) {
+                sketch::note(self).await?;
                 withdraw_the_rest(self).await?;
                 return findings.complaint(self.sheet).map_or(Ok(tally), |complaint| Err(anyhow!(complaint)));
             }
@@ -128,7 +130,15 @@ impl Import<'_> {
             check_rereading(self, records, planner.selection()).await?;
         }
         let mut record = inherited.or(place.map(|place| records[place].clone())).unwrap_or_default();
-        if answers.all_new && is_first {
+        let is_doubted = std::mem::take(&mut record.is_untraced) && self.survey.edits > 0;
+        let is_doubted = is_doubted && answers.imported_through.is_none();
+        ensure!(
+            !is_doubted || record.final_rows() == 0,
+            "the graph has been edited, and the release that last imported {name:?} did not record whether its sources \
+             were replaced since. So nothing was imported now.\n{AFTER_REPLACEMENT}"
+        );
+        // Sources tell the readings that they have from those that they have lost.
+        if answers.all_new && is_first || is_doubted {
             record.progress[RowKind::Reading as usize] = Progress::default();
         }
         Ok((place, planner.plan(record)?))
@@ -203,7 +213,7 @@ impl Pass<'_> {
     /// Refuses new rows that may be another file's, or else lets other files know of this one.
     async fn admit(&mut self) -> Result<()> {
         let (Import { sheet, answers, is_name_given, .. }, agenda) = (*self.import, &self.sent.agenda);
-        try_events(self.import, self.sender(), &agenda.unsent[RowKind::Event as usize]).await?;
+        try_events(self.import, self.sender(), agenda).await?;
         let has_new = RowKind::ALL.into_iter().any(|kind| agenda.has_new(kind));
         if sheet.has(RowKind::Undated) && (self.saved.is_none() || has_new) {
             let is_answered = answers.all_new || answers.imported_through.is_some();
@@ -215,6 +225,10 @@ impl Pass<'_> {
                 false if is_own => &[Likeness::AllRows],
                 false => &[Likeness::AllRows, Likeness::FirstRow],
             };
+            check_marks(self.import, self.record.origin, telling).await?;
+            if telling.contains(&Likeness::FirstRow) && !is_name_given {
+                sketch::check(self.import).await?;
+            }
             leave_marks(self.import, self.record.origin, telling).await?;
         }
         note_edition(self.import, &mut self.notes, &mut self.record).await

@@ -1,7 +1,7 @@
 //! A file's rows in the order of sending, and the updates that they stand for.
 
 use super::entry::{Entry, RowKind, Shelf};
-use super::gaps::Gap;
+use super::gaps::{FineMeters, Gap};
 use super::misread::Misreading;
 use super::progress::Extent;
 use super::record::Hull;
@@ -27,6 +27,7 @@ pub struct Sheet<'a> {
     pub(super) misreading: Option<Misreading>,
     /// Those in which its rows do not withdraw every reading that could begin there.
     pub(super) coarse_gaps: Vec<Gap>,
+    pub(super) fine_meters: FineMeters,
     pub left_out: LeftOut,
 }
 

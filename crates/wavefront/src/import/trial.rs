@@ -1,20 +1,20 @@
 //! Has the sources judge a file's new events before any counts. Nothing takes an event back, so a file that may overlap
 //! another is refused whole. Two that are tried at the same time both pass, and their shared events then conflict.
 
+use super::Import;
+use super::agenda::Agenda;
 use super::aside::{Listing, ROWS_SHOWN_MAX};
-use super::entry::RowKind;
+use super::entry::{Entry, Form, RowKind};
 use super::pack::BATCH_ROWS_MAX;
-use super::progress::Unsent;
 use super::row::{Row, Turn};
 use super::sort::{Item, Sorter};
-use super::{Import, past};
 use anyhow::{Result, bail};
 use futures_util::future::try_join_all;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use wavefront_client::Batch;
-use wavefront_graph::{Cause, OnConflict, Sender, Update};
+use wavefront_client::{Batch, Error};
+use wavefront_graph::{Cause, OnConflict, Sender, SignalId, Update, Value};
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 /// It goes by this machine's clock, which may be far from the cluster's.
@@ -39,7 +39,8 @@ impl Item for Backwards {
     }
 }
 
-pub async fn try_events(import: &Import<'_>, sender: Sender, unsent: &Unsent) -> Result<()> {
+pub async fn try_events(import: &Import<'_>, sender: Sender, agenda: &Agenda) -> Result<()> {
+    let unsent = &agenda.unsent[RowKind::Event as usize];
     if unsent.is_empty() || sender.on_conflict == OnConflict::AllNew {
         return Ok(());
     }
@@ -48,7 +49,12 @@ pub async fn try_events(import: &Import<'_>, sender: Sender, unsent: &Unsent) ->
     let is_found = |row: &Row| found.contains_key(&row.place.rows_before);
     let unknown = match sender.on_conflict {
         OnConflict::SameEvents => found.clone(),
-        OnConflict::Continues => past::events_of_others(import, &is_new).await?,
+        OnConflict::Continues if import.answers.imported_through.is_some() => Events::new(),
+        OnConflict::Continues => {
+            let own = sources_of_its_own(import, agenda).await?;
+            let is_doubted = |row: &Row| is_new(row) && !own.contains(&row.source);
+            conflicts(import, Sender { on_conflict: OnConflict::SameEvents, ..sender }, &is_doubted).await?
+        }
         _ if found.is_empty() => Events::new(),
         _ => conflicts(import, Sender { on_conflict: OnConflict::SameEvents, ..sender }, &is_found).await?,
     };
@@ -68,6 +74,23 @@ pub async fn try_events(import: &Import<'_>, sender: Sender, unsent: &Unsent) ->
             lines(&unknown, "is dated before it")
         ),
     }
+}
+
+/// Those that show just the sum of the rows that this import has sent, and so have had no other file's.
+async fn sources_of_its_own(&Import { client, sheet, .. }: &Import<'_>, agenda: &Agenda) -> Result<BTreeSet<u32>> {
+    let mut sums = BTreeMap::<u32, i64>::new();
+    sheet.rows.scan(|row| {
+        if row.kind != RowKind::Reading && row.form == Form::Int && !row.has(Entry::KEYED) {
+            let (sum, is_sent) = (sums.entry(row.source).or_default(), agenda.round(row).is_none());
+            *sum = sum.wrapping_add(if is_sent { row.bits as i64 } else { 0 });
+        }
+    })?;
+    let name = |source: u32| sheet.name(SignalId(source));
+    let shown = match client.read(sums.keys().map(|&source| name(source))).await {
+        Err(Error::Denied(_) | Error::Invalid(_)) => return Ok(BTreeSet::new()),
+        shown => shown?,
+    };
+    Ok(sums.into_iter().filter(|&(it, sum)| shown.value(name(it)) == Some(&Value::Int(sum))).map(|it| it.0).collect())
 }
 
 /// Those that the lists have room for.
@@ -91,6 +114,9 @@ async fn conflicts(import: &Import<'_>, sender: Sender, is_tried: &dyn Fn(&Row) 
             break;
         }
         pending.push(writer.send(Batch::of_updates(graph, updates.into_iter()).with_sender(sender)).await?);
+    }
+    if pending.is_empty() {
+        return Ok(Events::new());
     }
     let waves = Vec::from_iter(try_join_all(pending).await?.iter().map(|receipt| receipt.wave));
     let (listing, mut found) = (Listing::now(client, sheet).await?, Events::new());

@@ -13,6 +13,8 @@ use wavefront_client::{Client, Error};
 const WRITABLE: u32 = 0o200;
 /// A child that the writer is starting holds the file for a moment after the writer has closed it.
 const CLOSED_WITHIN: Duration = Duration::from_secs(2);
+/// A writer that opens the file for each piece, or is on another machine, shows only in that the file goes on changing.
+const QUIET_FOR: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// What earlier runs tell of a file's last line: a program that has always ended its lines will end this one too.
@@ -47,7 +49,7 @@ impl LastLine {
     }
 }
 
-/// Whether a process that this one can see has the file open for writing, or has written to it since `length` was read.
+/// Whether a process that this one can see has the file open for writing, or any writes to it after `length` was read.
 pub fn is_being_written(path: &Path, length: u64) -> bool {
     let Some(path) = path.canonicalize().ok().filter(|path| path.is_file()) else { return false };
     let listed = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
@@ -63,5 +65,12 @@ pub fn is_being_written(path: &Path, length: u64) -> bool {
         }
         std::thread::sleep(LOOK_EVERY);
     }
-    path.metadata().is_ok_and(|it| it.len() != length)
+    let has_changed = || path.metadata().is_ok_and(|it| it.len() != length);
+    // The file system's clock may be ahead.
+    let age = path.metadata().and_then(|it| it.modified()).map_or(QUIET_FOR, |at| at.elapsed().unwrap_or_default());
+    let quiet_at = Instant::now() + QUIET_FOR.saturating_sub(age);
+    while !has_changed() && Instant::now() < quiet_at {
+        std::thread::sleep(LOOK_EVERY);
+    }
+    has_changed()
 }

@@ -1121,3 +1121,44 @@ fn an_alarm_sees_only_the_load_before_a_backlog_and_that_after_it() {
         assert_eq!(site.values()[format!("{source}/counted")], 400 * (last + 1));
     }
 }
+
+#[test]
+fn a_row_without_a_time_that_another_file_has_needs_the_users_word() {
+    let site = Site::start(1);
+    site.save("a.csv", numbered(1..=3)).ok("import a.csv");
+    site.save("b.csv", numbered(2..=5)).fails("import b.csv", "line 2 has no time");
+    site.shell.ok("import b.csv --imported-through 3");
+    site.save("c.csv", numbered(6..=6)).ok("import c.csv");
+    site.assert_counted(6);
+    site.save("d.csv", numbered([7, 5].into_iter())).fails("import d.csv", "line 3 has no time");
+    site.shell.ok("import d.csv --name d");
+    assert_eq!(site.values()["readings"], 8);
+    // Nothing counts the updates of these.
+    site.save("e.csv", "source,value\nfrequency,50.0\nbreaker,on\n").ok("import e.csv");
+    site.save("f.csv", "source,value\nfrequency,49.9\nbreaker,on\n").ok("import f.csv");
+}
+
+#[test]
+fn a_last_line_without_a_line_break_waits_while_the_file_goes_on_changing() {
+    let (site, text) = (Site::start(1), numbered(1..=100));
+    let (shell, path) = (site.save("a.csv", text.trim_end()), site.shell.0.join("a.csv"));
+    std::thread::scope(|scope| {
+        let import = scope.spawn(|| shell.fails("import a.csv", "still writing"));
+        while !import.is_finished() {
+            std::fs::File::options().append(true).open(&path).unwrap().write_all(b" ").unwrap();
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    });
+    site.assert_counted(99);
+}
+
+#[test]
+fn a_gap_withdraws_the_short_intervals_of_an_older_file_that_comes_later() {
+    let site = Site::start(1);
+    for (made, count, quality, energy) in [(8, 48, "N", 0), (7, 288, "A", 0), (9, 288, "A", 288)] {
+        let (minutes, values) = (1440 / count, "1,".repeat(count));
+        let day = format!("200,N,E1,1,E1,N1,S1,Wh,{minutes},\n300,20210105,{values}{quality},,,2021010{made},\n900\n");
+        site.save("a.csv", day).ok("import a.csv --source tx/17 --key *=0 --unit Wh --withdraw-gaps");
+        assert_eq!(site.values()["energy"], energy);
+    }
+}

@@ -1,11 +1,8 @@
 //! Imports that 0.3.0 or an earlier release began. Those kept no note, but left receipts and marks, which are only read here.
 
-mod edges;
 mod order;
 mod receipts;
 mod table;
-
-pub use edges::events_of_others;
 
 use super::Import;
 use super::entry::RowKind;
@@ -57,7 +54,7 @@ pub async fn record(import: &Import<'_>) -> Result<Option<Record>> {
     rows[..saved].iter().for_each(|row| times.add(row.at_ms()));
     let after_wave = open_check(import, &format!("{part}checks")).await?;
     let unchecked = after_wave.map(|after_wave| Unchecked { after_wave, times });
-    Ok(Some(Record { progress, unknown_through_ms, unchecked, ..Record::default() }))
+    Ok(Some(Record { progress, unknown_through_ms, unchecked, is_untraced: true, ..Record::default() }))
 }
 
 /// Whether such a release has imported a file like this one, under another name or with another token.

@@ -94,7 +94,7 @@ fn a_table_gives_what_its_csv_twin_gives() {
     ] {
         let own = if twin.contains(":00+") || twin.starts_with("key") { "--source live" } else { FLAGS };
         let (file, flags) = (of_arrow(&[columns, vec![value.clone()]].concat()), format!("{own} {flags}"));
-        let expected = understood(twin, &flags.replace("p.value", "key")).unwrap();
+        let expected = understood(twin, flags.split("--ignore").next().unwrap()).unwrap();
         assert_eq!(understood(&file, &flags).unwrap(), expected, "{twin}");
     }
 }
