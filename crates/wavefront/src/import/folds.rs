@@ -26,15 +26,27 @@ pub fn settle(stamps: &mut [Stamp]) -> Vec<Range<usize>> {
     in_doubt
 }
 
-/// The clock must step back exactly once.
 fn settle_night(night: &mut [Stamp], is_newest_first: bool) -> bool {
+    let Some(are_later) = one_after_another(night, is_newest_first).or_else(|| in_pairs(night)) else { return false };
+    night.iter_mut().zip(are_later).for_each(|(stamp, is_later)| *stamp = stamp.settled(is_later));
+    true
+}
+
+/// Which are of the second hour, if the clock steps back exactly once.
+fn one_after_another(night: &[Stamp], is_newest_first: bool) -> Option<Vec<bool>> {
     let is_step_back = |&place: &usize| {
         let (one, next) = (night[place - 1].earlier, night[place].earlier);
         if is_newest_first { next >= one } else { next <= one }
     };
-    let [step] = (1..night.len()).filter(is_step_back).collect::<Vec<_>>()[..] else { return false };
-    for (place, stamp) in night.iter_mut().enumerate() {
-        *stamp = stamp.settled((place < step) == is_newest_first);
-    }
-    true
+    let [step] = (1..night.len()).filter(is_step_back).collect::<Vec<_>>()[..] else { return None };
+    Some((0..night.len()).map(|place| (place < step) == is_newest_first).collect())
+}
+
+/// The same for rows that are sorted by their clocks. The one that ends as the clocks go back shows the order of all pairs.
+fn in_pairs(night: &[Stamp]) -> Option<Vec<bool>> {
+    let is_paired = night.chunk_by(|one, next| one.earlier == next.earlier).all(|rows| rows.len() == 2);
+    let must_be_earlier = |it: &Stamp| it.end.is_some_and(|end| end.second().after(it.later).is_none());
+    let shown = Vec::from_iter((0..night.len()).filter(|&place| must_be_earlier(&night[place])));
+    let [first] = shown[..] else { return None };
+    is_paired.then(|| (0..night.len()).map(|place| place % 2 != first % 2).collect())
 }

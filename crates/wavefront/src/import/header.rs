@@ -66,6 +66,16 @@ impl Column {
         matches!(self, Self::Of(Role::Time | Role::Date | Role::Hour | Role::End | Role::AtMs))
     }
 
+    /// A flag with the column's place comes before one with its name.
+    fn at(place: usize, row: &Row, options: &Options) -> Self {
+        let is_meant = |told: &String| place_meant(told, row) == Some(place);
+        match options.column.iter().find(|(told, _)| is_meant(told)) {
+            _ if options.ignore.iter().any(is_meant) => Self::Ignored,
+            Some((_, role)) => Self::Of(*role),
+            None => Self::named(row.cell(place), row, options),
+        }
+    }
+
     fn named(name: &str, row: &Row, options: &Options) -> Self {
         let is_meant = |told: &String| is_meant(told, name, row);
         if options.ignore.iter().any(is_meant) {
@@ -85,10 +95,21 @@ impl Column {
     }
 }
 
+/// Whether a flag means any column of this header.
+pub fn means_any(told: &str, header: &Row) -> bool {
+    place_meant(told, header).is_some() || header.cells().any(|name| is_meant(told, name, header))
+}
+
+/// `#3` is the third column, unless one has that name.
+fn place_meant(told: &str, header: &Row) -> Option<usize> {
+    let place = told.strip_prefix('#')?.parse::<usize>().ok()?.checked_sub(1)?;
+    (place < header.cells().len() && header.cells().all(|name| name != told)).then_some(place)
+}
+
 /// Whether a flag means the column with this name. "A-" does not mean "A+" as well.
-pub fn is_meant(told: &str, name: &str, header: &Row) -> bool {
+fn is_meant(told: &str, name: &str, header: &Row) -> bool {
     let is_like = || !simplified(name).is_empty() && simplified(told) == simplified(name);
-    told == name || is_like() && header.cells().all(|it| it != told)
+    told == name || is_like() && place_meant(told, header).is_none() && header.cells().all(|it| it != told)
 }
 
 /// A column with a reading in each row.
@@ -130,7 +151,7 @@ impl Header {
             (is_certain, is_certain || is_above_time, Reverse(header.row.line), header.columns.len())
         };
         let is_header = |(header, _): &(Self, _)| {
-            let is_told = |(name, _): &(String, _)| header.row.cells().any(|cell| simplified(cell) == simplified(name));
+            let is_told = |(name, _): &(String, _)| means_any(name, &header.row);
             let names_meters = header.has(Role::Source) || header.has(Role::Key) || options.source.is_some();
             options.column.iter().all(is_told)
                 && (header.has(Role::Value) && names_meters || header.is_dated() && header.row.cells().count() > 1)
@@ -154,7 +175,7 @@ impl Header {
     }
 
     fn new(separator: u8, row: Row, options: &Options) -> Self {
-        let columns: Vec<_> = row.cells().map(|name| Column::named(name, &row, options)).collect();
+        let columns: Vec<_> = (0..row.cells().len()).map(|place| Column::at(place, &row, options)).collect();
         let place = |&role| columns.iter().position(|&column| column == Column::Of(role));
         let places: Vec<_> = Role::value_variants().iter().map(place).collect();
         let has = |role: Role| places[role as usize].is_some();
@@ -192,7 +213,7 @@ impl Header {
 
     fn check_columns(&self, options: &Options) -> Result<()> {
         let (mut seen, is_by_clock) = (HashSet::new(), self.readings.iter().any(|column| column.clock.is_some()));
-        for (name, column) in self.row.cells().zip(&self.columns) {
+        for ((name, column), number) in self.row.cells().zip(&self.columns).zip(1..) {
             let meaning = match column {
                 Column::Of(Role::Hour | Role::AtMs) => (Column::Of(Role::Time), ""),
                 Column::Of(_) => (*column, ""),
@@ -204,7 +225,8 @@ impl Header {
             let is_second_date = self.has(Role::AtMs) && *column == Column::Of(Role::Date);
             ensure!(
                 seen.insert(meaning) && !is_second_date,
-                "the column {} means the same as another: leave one out with --ignore, or say what it holds with --column",
+                "the column {} means the same as another: leave one out with --ignore, or say what it holds with --column. \
+                 For those flags, this one is also '#{number}'",
                 excerpt(name)
             );
         }

@@ -2,7 +2,7 @@
 //!
 //! It goes by the file's columns and not by its rows, so that a command which takes one export takes the next too.
 
-use super::header::{Header, Role, is_meant};
+use super::header::{Header, Role, means_any};
 use super::input::{Head, Stored};
 use super::{Options, excerpt, units};
 use anyhow::{Result, bail, ensure};
@@ -45,7 +45,7 @@ pub fn check_table(options: &Options, header: &Header, stored: &[Stored], heads:
     }
     // Cells behind the last column have no name either.
     for told in options.ignore.iter().filter(|told| !told.is_empty()) {
-        let is_idle = !header.row.cells().any(|name| is_meant(told, name, &header.row));
+        let is_idle = !means_any(told, &header.row);
         refuse(&[("--ignore", is_idle)], &format!("the header has no column {}", excerpt(told)))?;
     }
     check_times(options, header, stored)?;

@@ -113,12 +113,17 @@ impl<'a> Meters<'a> {
 
     fn find_in(&mut self, source: &'a SignalInfo, name: &str, key_cell: &str, numbers: Numbers) -> Result<Meter<'a>> {
         let name = name.trim();
+        let label = if key_cell.is_empty() { name } else { key_cell };
+        // An apostrophe keeps a spreadsheet from rounding the number behind it.
+        let key_cell = key_cell.strip_prefix('\'').filter(|rest| rest.parse::<u128>().is_ok()).unwrap_or(key_cell);
+        let of_number = || matching(&self.options.key, Some(key_cell).filter(|it| !it.is_empty())?);
+        let told_key = matching(&self.options.key, label).or_else(of_number);
         let is_digits = key_cell.bytes().all(|byte| byte.is_ascii_digit());
         let was_named = self.stored == Stored::Uuid
             || matches!(self.stored, Stored::WideDecimal(_)) && self.options.hash_keys.is_some();
-        let is_named = !is_digits && is_key_name(key_cell) || was_named && !key_cell.is_empty();
-        let label = if key_cell.is_empty() { name } else { key_cell };
-        let told_key = matching(&self.options.key, label);
+        let is_too_long = || key_cell.len() > u64::MAX.ilog10() as usize && key_cell.parse::<u64>().is_err();
+        let is_named =
+            if is_digits { is_too_long() } else { is_key_name(key_cell) } || was_named && !key_cell.is_empty();
         let [is_mapped, is_keyed] = self.have_matched;
         self.have_matched = [is_mapped || matching(&self.options.map, name).is_some(), is_keyed || told_key.is_some()];
         let key = match told_key {

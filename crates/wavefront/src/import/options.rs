@@ -29,7 +29,7 @@ pub struct Options {
     /// unit or quality
     #[arg(long, value_name = "COLUMN=ROLE", value_parser = |text: &str| pair(text, |role| Role::from_str(role, true)))]
     pub(super) column: Vec<(String, Role)>,
-    /// A column to leave out
+    /// A column to leave out. Here and in --column, #3 is the third
     #[arg(long, value_name = "COLUMN")]
     pub(super) ignore: Vec<String>,
     /// Import only the meters, meters' columns or NEM12 channels that match

@@ -106,6 +106,8 @@ fn a_time_is_read_in_each_of_its_spellings() {
         "06.01.2027 09:33 +01",
         "06.01.2027 08:33 - 06.01.2027 09:33",
         "6 Jan 2027 8:33 am",
+        "Jan  6 2027  8:33AM",
+        "2027-01-06 08:33 to 2027-01-06 09:33",
     ] {
         means(&format!("source,time,value\nlive,{time},500"), UTC, &["live 0 500 2027-01-06 08:33"]);
     }
@@ -554,4 +556,39 @@ fn a_row_without_a_source_says_what_it_lacks() {
     is_refused("time,value\n2027-01-05,5", UTC, "add --source NAME");
     is_refused("time,value\n2027-01-05,5", "--time-zone UTC --source {}", "no column names a meter");
     is_refused("source,time,value\n,UTC,[kWh]\nlive,2027-01-05,5", UTC, "line 2: this row has units");
+}
+
+#[test]
+fn the_hour_that_comes_twice_may_stand_in_pairs_if_an_end_shows_their_order() {
+    let flags = "--source live --time-zone Europe/Brussels";
+    let [summer, winter] = [["02:00,02:30,1", "02:30,02:00,2"], ["02:00,02:30,3", "02:30,03:00,4"]];
+    let file =
+        |rows: [&str; 4]| format!("date,from,to,value{}", rows.map(|row| format!("\n2026-10-25,{row}")).concat());
+    let expected = understood(&file([summer[0], summer[1], winter[0], winter[1]]), flags).unwrap();
+    for rows in [[summer[0], winter[0], summer[1], winter[1]], [winter[0], summer[0], winter[1], summer[1]]] {
+        assert_eq!(understood(&file(rows), flags).unwrap(), expected);
+        assert_eq!(lengths(&file(rows), flags), [30; 4]);
+        is_refused(&file(rows).replace("02:30,02:00", "02:30,03:00"), flags, "came twice");
+    }
+}
+
+#[test]
+fn a_meters_number_may_have_an_apostrophe_or_too_many_digits() {
+    means("meter,value\n'10443720000000001,5", "--source dial", &["dial 10443720000000001 5"]);
+    let long = "1008901000000000000001";
+    for cell in [long.to_owned(), format!("'{long}")] {
+        let file = format!("meter,value\n{cell},5");
+        is_refused(&file, "--source dial", &format!("--key '{long}=1', or --hash-keys"));
+        means(&file, &format!("--source dial --key {long}=1"), &["dial 1 5"]);
+        means(&file, "--source dial --hash-keys", &[&format!("dial {} 5", wavefront_client::key_of(long))]);
+    }
+}
+
+#[test]
+fn columns_that_share_a_name_are_told_apart_by_their_places() {
+    let file = "Export,of,four,columns\ntime,time,value,value\n1799190000,1799193600,1,2";
+    is_refused(file, "--source live", "'#2'");
+    means(file, "--source live --column #2=end --ignore #3", &["live 0 2 2027-01-05 23:00"]);
+    means(file, "--source live --ignore #1 --ignore value --column #3=value", &["live 0 1 2027-01-06 00:00"]);
+    means("time,#1,2\n1799190000,1,2", "--source live --ignore #1 --key *=0", &["live 0 2 2027-01-05 23:00"]);
 }

@@ -12,7 +12,7 @@ use jiff::{SignedDuration, Span, Timestamp};
 use std::borrow::Cow;
 use wavefront_graph::{check_at_ms, offsets_of};
 
-const DATES: [&str; 10] = [
+const DATES: [&str; 12] = [
     "%Y-%m-%d",
     "%Y/%m/%d",
     "%Y.%m.%d",
@@ -22,6 +22,8 @@ const DATES: [&str; 10] = [
     "%d-%b-%y",
     "%b %d, %Y",
     "%B %d, %Y",
+    "%b %d %Y",
+    "%B %d %Y",
     "%Y%m%d",
 ];
 const CLOCKS: [&str; 7] = ["T%H:%M:%S%.f", " %H:%M:%S%.f", "T%H:%M", " %H:%M", " %I:%M:%S%.f %p", " %I:%M %p", ""];
@@ -356,7 +358,10 @@ pub(super) fn range_of_clocks(cell: &str) -> Option<(&str, &str)> {
 pub(super) fn range_of_times(text: &str) -> Option<(&str, &str)> {
     let is_plain =
         |end: &str| end.contains(':') && end.bytes().all(|byte| byte.is_ascii_digit() || b" ./-:".contains(&byte));
-    text.split_once(" - ").filter(|(start, end)| start.contains(':') && is_plain(end))
+    [" - ", " – ", " to "]
+        .iter()
+        .find_map(|mark| text.split_once(mark))
+        .filter(|(start, end)| start.contains(':') && is_plain(end))
 }
 
 /// Parts a time from the letters at its end, such as Z, CET, (CET) or Europe/Oslo.

@@ -666,7 +666,9 @@ fn nem12_files_revise_each_other_in_either_order_and_may_be_zipped() {
         format!("100,NEM12,{updated},A,B\n200,N1,E1,1,E1,N1,S1,kWh,720,\n300,20210105,{values},,,{updated},\n900\n")
     };
     let mut zipped = zip::ZipWriter::new(std::io::Cursor::new(Vec::new()));
-    zipped.start_file("actual.csv", zip::write::SimpleFileOptions::default()).unwrap();
+    zipped.add_directory("export", zip::write::SimpleFileOptions::default()).unwrap();
+    zipped.start_file("__MACOSX/export/._actual.csv", zip::write::SimpleFileOptions::default()).unwrap();
+    zipped.start_file("export/actual.csv", zip::write::SimpleFileOptions::default()).unwrap();
     zipped.write_all(nem12("1.5,.42,A", "202101080900").as_bytes()).unwrap();
     let zipped = zipped.finish().unwrap().into_inner();
     for order in [["estimate", "actual.zip"], ["actual.zip", "estimate"]] {

@@ -49,8 +49,16 @@ impl Content {
         if start == b"PK\x03\x04" {
             let mut archive = ZipArchive::new(io::BufReader::new(content.file)).context(NOT_ONE_TABLE)?;
             ensure!(archive.offset() == 0, JOINED);
-            ensure!(archive.len() == 1, NOT_ONE_TABLE);
-            return Ok((Self::copy_of(archive.by_index(0)?)?, false));
+            // macOS adds files of its own.
+            let is_table = |name: &str| {
+                !name.ends_with(['/', '\\']) && !name.starts_with("__MACOSX/") && !name.ends_with(".DS_Store")
+            };
+            let tables = Vec::from_iter(
+                (0..archive.len())
+                    .filter(|&at| archive.name_for_index(at).is_some_and(|name| name.is_ok_and(|it| is_table(&it)))),
+            );
+            ensure!(tables.len() == 1, NOT_ONE_TABLE);
+            return Ok((Self::copy_of(archive.by_index(tables[0])?)?, false));
         }
         if start.starts_with(b"\x1f\x8b") {
             return Ok((Self::copy_of(MultiGzDecoder::new(content.file)).context("it cannot be unpacked")?, false));

@@ -59,10 +59,17 @@ impl Table {
         ensure!(!content.contains(starts.max().unwrap_or(0), &MAGIC.repeat(2))?, JOINED);
         let (about, mut types) = (file.metadata().file_metadata(), Vec::new());
         let schema = about.schema_descr();
-        let fields = parquet_to_arrow_schema(schema, about.key_value_metadata()).context(DAMAGED)?.fields;
+        // Polars names its ints of 128 bits in Arrow's schema, which has no such type.
+        let of_arrow = parquet_to_arrow_schema(schema, about.key_value_metadata());
+        let has_wide_ints = of_arrow.is_err() && schema.columns().iter().any(|column| may_be_wide_ints(column));
+        let fields =
+            if has_wide_ints { parquet_to_arrow_schema(schema, None) } else { of_arrow }.context(DAMAGED)?.fields;
         let hints = hints(&fields, schema.root_schema().get_fields(), about, &mut types);
         let mut types = types.iter();
         let columns = schema.columns().iter().map(|column| match column.max_rep_level() {
+            0 if has_wide_ints && may_be_wide_ints(column) => {
+                types.next().and(Some(Stored::Unreadable("ints of 128 bits")))
+            }
             0 => types.next().map(|field| stored(column, field, about)),
             _ => Some(Stored::Unreadable("lists")),
         });
@@ -181,6 +188,10 @@ fn stored(column: &ColumnDescriptor, field: &Field, about: &FileMetaData) -> Sto
         _ if data_type.is_numeric() => Stored::Exact,
         _ => Stored::Text,
     }
+}
+
+fn may_be_wide_ints(column: &ColumnDescriptor) -> bool {
+    column.type_length() == 16 && column.logical_type_ref().is_none()
 }
 
 fn stores_utc(about: &FileMetaData) -> bool {

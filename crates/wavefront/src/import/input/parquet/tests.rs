@@ -310,3 +310,14 @@ fn an_end_without_a_zone_takes_that_of_its_start() {
         }
     }
 }
+
+#[test]
+fn a_type_that_arrow_lacks_spoils_only_its_column() {
+    let wide = FixedSizeBinaryArray::try_from_iter([[0_u8; 16]].into_iter()).unwrap();
+    let unreadable = Some(vec![KeyValue::new(ARROW_SCHEMA_META_KEY.into(), "////".to_owned())]);
+    let properties = WriterProperties::builder().set_key_value_metadata(unreadable).build();
+    let options = ArrowWriterOptions::new().with_skip_arrow_metadata(true).with_properties(properties);
+    let file = written(&[column("id", wide), column("value", Int8Array::from(vec![5]))], options);
+    is_refused(&file, "--source live", "has ints of 128 bits");
+    assert_eq!(understood(&file, "--source live --ignore id").unwrap(), ["live 0 5"]);
+}
