@@ -31,19 +31,28 @@ def node(tmp_path: Path) -> Iterator[Node]:
         yield node
 
 
-def test_an_alarm_shows_soon_after_a_slow_answer(page: Page, node: Node) -> None:
-    page.clock.install()
+def test_no_alarm_waits_for_a_count_of_all_keys_and_a_brief_one_lingers(page: Page, node: Node) -> None:
+    page.route("**/v1/top?name=high&limit=1", lambda _: None)
     page.goto(node.url)
     expect(page.locator("#alarm-note")).to_contain_text("All clear")
-    held: list[Route] = []
-    page.route("**/v1/top?name=high&limit=1", lambda route: held.append(route), times=1)
-    while not held:
-        page.wait_for_timeout(50)
-    page.clock.fast_forward(60_000)
-    expect(page.locator("#alarm-note")).to_contain_text("more alarms may be active")
-    with page.expect_response("**/v1/top?name=high&limit=1"):
-        held[0].continue_()
     send(node, "raise", "load", {7: 1000})
+    expect(page.locator("#active")).to_have_text("1so far")
+    expect(page.locator("#alarm-note")).not_to_contain_text("All clear")
+    # No poll would see these two.
+    for writer, values in [("clear", {7: 1}), ("both", {7: 1000, 8: 1000}), ("neither", {7: 1, 8: 1})]:
+        send(node, writer, "load", values)
+    expect(page.locator(".alarm.keyed.over")).to_contain_text("2 keys cleared")
+
+
+def test_nothing_is_called_clear_while_the_keys_are_out_of_reach(page: Page, node: Node) -> None:
+    def refuse(route: Route) -> None:
+        route.fulfill(status=503, json={"error": "unavailable"})
+
+    page.route("**/v1/subscribe?*", refuse)
+    page.goto(node.url)
+    expect(page.locator("#alarm-note")).to_contain_text("more alarms may be active")
+    send(node, "raise", "load", {7: 1000})
+    page.unroute("**/v1/subscribe?*")
     expect(page.locator("#active")).to_have_text("1of 2")
 
 

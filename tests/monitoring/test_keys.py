@@ -83,7 +83,9 @@ def screenshot(page: Page, request: pytest.FixtureRequest) -> Iterator[None]:
 
 def test_it_ranks_the_keys_of_a_signal_without_fetching_them(page: Page, node: Node) -> None:
     sizes: list[int] = []
-    page.on("response", lambda it: sizes.append(int(it.headers["content-length"])) if "/v1/" in it.url else None)
+    # The one stream has no length, and brings only the keys that are in alarm.
+    is_sized = re.compile("/v1/(?!subscribe.*only=true)").search
+    page.on("response", lambda it: sizes.append(int(it.headers["content-length"])) if is_sized(it.url) else None)
     page.goto(f"{node.url}/#signal=bill")
     keys, values = page.locator("#ranking .row b"), page.locator("#ranking .value")
     expect(keys).to_have_text([str(key) for key in [LAST_KEY, *range(METERS - 1, METERS - 10, -1)]])

@@ -3,21 +3,22 @@
 import { LONG_TIMEOUT_MS, causeOf, get, getAnew, poll } from "./api.js";
 import { byId, count, h, linkTo, number, on, show, value } from "./dom.js";
 import { explain } from "./explain.js";
+import { areKeysLive, followKeys, keysOf } from "./keyed_alarms.js";
 
 /** A row outlasts its alarm by this long, since a finger or a pointer may be on its way there. */
 const LINGER_MS = 5000;
-/** A count of keys that was asked for longer ago tells nothing of the present. */
-const COUNT_LASTS_MS = 10_000;
+/** So that an alarm of a second is in some answer. */
+const EVERY_MS = 400;
 const ROWS_MAX = 600;
 
 /** By name, in the order in which they came, each with the last wave that showed it. */
 const rows = new Map();
 
-/** The names of the alarms with `per`, and the last counts of their keys. Those come less often. */
-let [keyed, keyedCount] = [[], 0];
-const counts = new Map();
-const isCounted = (name) => performance.now() - counts.get(name)?.askedMs < COUNT_LASTS_MS;
-const areAllCounted = () => keyed.length === keyedCount && keyed.every(isCounted);
+/** The last answer, unless it is out of date. */
+let latest = null;
+/** How many keys each alarm with `per` has. Those counts come less often. */
+const sizes = new Map();
+const areAllKnown = () => latest.keyed.length === latest.keyed_count && areKeysLive();
 
 /** No row moves while the pointer or the keyboard is in the list. */
 function update({ wave, graph, alarms }) {
@@ -33,14 +34,22 @@ function update({ wave, graph, alarms }) {
   }
 }
 
-function showAlarms(answer) {
-  [keyed, keyedCount] = [answer.keyed, answer.keyed_count];
-  const sum = (field) => keyed.reduce((all, name) => all + (counts.get(name)?.[field] ?? 0), 0);
-  const [total, active, failed] = [answer.total + sum("keys"), answer.active + sum("active"), answer.failed + sum("failed")];
-  const unknown = failed > 0 && h("small.warn", {}, `${number(failed)} failed`);
-  const whole = areAllCounted() ? `of ${number(total)}` : "so far";
-  show(byId("active"), h(active ? "span.bad" : "span", {}, number(active)), h("small", {}, whole), unknown);
+function onAnswer(answer) {
+  latest = answer;
+  followKeys(answer.keyed, showAlarms);
   update(answer);
+  showAlarms();
+}
+
+function showAlarms() {
+  const answer = latest;
+  if (!answer) return;
+  const sum = (of) => answer.keyed.reduce((all, name) => all + (of(name) ?? 0), 0);
+  const [active, failed] = ["active", "failed"].map((field) => answer[field] + sum((name) => keysOf(name)?.[field]));
+  const total = answer.keyed.every((name) => sizes.has(name)) ? answer.total + sum((name) => sizes.get(name)) : null;
+  const unknown = failed > 0 && h("small.warn", {}, `${number(failed)} failed`);
+  const whole = areAllKnown() && total !== null && total >= active ? `of ${number(total)}` : "so far";
+  show(byId("active"), h(active ? "span.bad" : "span", {}, number(active)), h("small", {}, whole), unknown);
   show(byId("alarm-list"), answer.keyed_matching.map(keyedRow), [...rows].map(([name, { json, absence }]) =>
     h(`a.alarm.${absence ? "over" : json === true ? "" : "failed"}`, { href: linkTo(name, null), "data-alarm": name, title: name },
       h("b", {}, name), json !== true && value(json), h("span.quiet", {}, absence ?? "why?"))));
@@ -48,26 +57,26 @@ function showAlarms(answer) {
 }
 
 function keyedRow(name) {
-  const { active, failed } = counts.get(name) ?? {};
-  const counted = active !== undefined && count(active, "key") + (failed ? `, ${number(failed)} failed` : "");
-  const text = !counted ? "not counted yet" : isCounted(name) ? counted : `${counted} at the last count`;
-  return h(`a.alarm.keyed.${active ? "" : failed ? "failed" : "over"}.${isCounted(name) ? "" : "stale"}`, { href: linkTo(name, null), title: name },
+  const { active, failed, most, endedMs } = keysOf(name) ?? {};
+  const hasCleared = active === 0 && performance.now() - endedMs < LINGER_MS;
+  const now = hasCleared ? `${count(most, "key")} cleared` : active !== undefined && count(active, "key");
+  const counted = now && now + (failed ? `, ${number(failed)} failed` : "");
+  const text = !counted ? "not counted yet" : areKeysLive() ? counted : `${counted} at the last count`;
+  return h(`a.alarm.keyed.${active ? "" : failed ? "failed" : "over"}.${areKeysLive() ? "" : "stale"}`, { href: linkTo(name, null), title: name },
     h("b", {}, name), h("span.quiet", {}, text));
 }
 
 async function countKeys() {
-  const countOne = async (name) => {
-    const askedMs = performance.now();
-    counts.set(name, { ...(await getAnew("top", { name, limit: 1 }, LONG_TIMEOUT_MS, "counts")), askedMs });
-  };
-  for (const name of keyed) await countOne(name);
+  for (const name of latest?.keyed ?? []) {
+    sizes.set(name, (await getAnew("top", { name, limit: 1 }, LONG_TIMEOUT_MS, "counts")).keys);
+  }
 }
 
 function note(total, raised, matching, listed) {
-  if (!areAllCounted()) return "Some keys are not counted up to now, so more alarms may be active.";
-  if (keyed.length > 0 && raised > 0 && matching === 0) return false;
-  if (total === 0 && keyed.length === 0) return "The graph has no alarms. Any reactor whose value is a bool counts as one.";
-  if (raised === 0) return `All clear: none of ${count(total, "alarm")} is active.`;
+  if (!areAllKnown()) return "Some keys are not counted up to now, so more alarms may be active.";
+  if (latest.keyed.length > 0 && raised > 0 && matching === 0) return false;
+  if (total === 0 && latest.keyed.length === 0) return "The graph has no alarms. Any reactor whose value is a bool counts as one.";
+  if (raised === 0) return total === null ? "All clear: no alarm is active." : `All clear: none of ${count(total, "alarm")} is active.`;
   if (matching === 0) return "No active alarm matches.";
   return listed < matching && `The first ${listed} of ${number(matching)}; filter for others.`;
 }
@@ -75,13 +84,17 @@ function note(total, raised, matching, listed) {
 export function watchAlarms() {
   const refresh = poll({
     panel: "#alarms, #active",
-    everyMs: 1000,
+    everyMs: EVERY_MS,
     // It asks after every row, so one that the answer lacks has cleared, however many are on.
     load: () => getAnew("alarms", { search: byId("sift").value, also: [...rows.values()].map(({ id }) => id) }),
-    show: showAlarms,
-    fail: (error) => show(byId("alarm-note"), `Out of date: ${causeOf(error)}`),
+    show: onAnswer,
+    fail(error) {
+      latest = null;
+      if (document.hidden) followKeys([]);
+      show(byId("alarm-note"), `Out of date: ${causeOf(error)}`);
+    },
   });
-  poll({ panel: ".keyed", everyMs: 1000, restRatio: 10, lateMs: LONG_TIMEOUT_MS, load: countKeys, show() {}, fail: () => counts.clear() });
+  poll({ panel: "#active small", everyMs: 1000, restRatio: 10, lateMs: LONG_TIMEOUT_MS, load: countKeys, show() {}, fail: () => sizes.clear() });
   byId("sift").addEventListener("input", () => {
     rows.clear();
     refresh();

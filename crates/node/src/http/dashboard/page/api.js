@@ -10,8 +10,11 @@ const LATE_MS = 2000;
 /** The longest pause between two rounds, however long the last one took. */
 const REST_MS_MAX = 5000;
 
-/** A browser has six connections to a node. One is kept for the status, which never waits for the cluster. */
-const WAITING_MAX = 5;
+/** A browser has six connections to a node. One is kept for the status, which never waits, and one for a stream. */
+const WAITING_MAX = 4;
+
+/** A quiet stream has a comment about once a second. */
+const SILENCE_MS_MAX = 2500;
 
 /** The node's messages tell a program what to do next, so only those about the operator's own input are passed on. */
 const REFUSALS = {
@@ -65,8 +68,7 @@ export async function get(route, query = {}, timeoutMs = TIMEOUT_MS, stops = [])
     const token = sessionStorage.getItem("token");
     const signal = AbortSignal.any([AbortSignal.timeout(timeoutMs), ...stops]);
     const request = async () => {
-      const headers = token ? { Authorization: `Bearer ${token}` } : {};
-      const response = await fetch(`v1/${route}?${new URLSearchParams(query)}`, { headers, cache: "no-store", signal });
+      const response = await open(route, query, token, signal);
       return [response, JSON.parse(await response.text(), keepLargeIntegers)];
     };
     const [response, body] = await (route === "status" ? request() : inTurn(request, signal));
@@ -75,6 +77,32 @@ export async function get(route, query = {}, timeoutMs = TIMEOUT_MS, stops = [])
     if (response.status !== 401 && response.status !== 403) throw new Refusal(cause);
     // Another request may have got a new token meanwhile.
     if (token === sessionStorage.getItem("token")) asking ??= askForToken(token ? cause : "");
+  }
+}
+
+function open(route, query, token, signal) {
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  return fetch(`v1/${route}?${new URLSearchParams(query)}`, { headers, cache: "no-store", signal });
+}
+
+/** Hands on each event until the stream ends, is refused or falls silent. An `EventSource` cannot send a token. */
+export async function stream(route, query, stop, onEvent) {
+  const silence = new AbortController();
+  let timer = setTimeout(() => silence.abort(), LONG_TIMEOUT_MS);
+  try {
+    const response = await open(route, query, sessionStorage.getItem("token"), AbortSignal.any([stop, silence.signal]));
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    let rest = "";
+    for (let part; !(part = await reader.read()).done; ) {
+      const lines = (rest + part.value).split("\n");
+      rest = lines.pop();
+      for (const line of lines) if (line.startsWith("data: ")) onEvent(JSON.parse(line.slice(6)));
+      clearTimeout(timer);
+      timer = setTimeout(() => silence.abort(), SILENCE_MS_MAX);
+    }
+  } finally {
+    clearTimeout(timer);
+    silence.abort();
   }
 }
 
