@@ -2,6 +2,9 @@
 //!
 //! A broker repeats messages in their order and only on a new connection, which begins with no meter known. So a repeat
 //! gets the answer of its first delivery, or none.
+//!
+//! Where only a meter's spacing speaks for a moment, that is a guess: it may have skipped or resent the hour. Its later
+//! times confirm the guess, and none is saved before they have.
 
 use crate::moment::Moment;
 use crate::recent::Recent;
@@ -15,7 +18,23 @@ const METERS_MAX: usize = 1 << 20;
 #[derive(Default)]
 pub struct Folds {
     paces: Recent<Pace, METERS_MAX>,
-    belied: HashMap<u64, RangeInclusive<u64>>,
+    /// By meter, the guessed times that await its next ones.
+    open: HashMap<u64, RangeInclusive<u64>>,
+    belied: Unconfirmed,
+}
+
+/// By meter, the times that were guessed and may not count.
+#[derive(Default)]
+pub struct Unconfirmed(HashMap<u64, Vec<RangeInclusive<u64>>>);
+
+impl Unconfirmed {
+    pub fn has(&self, meter: u64, at_ms: u64) -> bool {
+        self.0.get(&meter).is_some_and(|all| all.iter().any(|times| times.contains(&at_ms)))
+    }
+
+    fn add(&mut self, (meter, times): (u64, RangeInclusive<u64>)) {
+        self.0.entry(meter).or_default().push(times);
+    }
 }
 
 /// Of one meter's local times so far.
@@ -28,7 +47,8 @@ struct Pace {
     /// It sends its times before they come, as of prices. When it sends then tells nothing.
     is_ahead: bool,
     delays: Option<Delays>,
-    guess: Option<Guess>,
+    /// If the newest time is a guess: whether it was taken for the second hour.
+    guessed_second_hour: Option<bool>,
 }
 
 /// How long after their times a meter's readings have been sent.
@@ -40,13 +60,6 @@ struct Delays {
     last_sent_ms: u64,
 }
 
-/// The newest times of a meter, as far as only their spacing has settled them.
-#[derive(Clone, Copy)]
-struct Guess {
-    from_ms: u64,
-    is_second_hour: bool,
-}
-
 impl Folds {
     /// `sent_ms` is when the message was sent, at the latest. None if both moments are possible.
     pub fn settle(&mut self, meter: u64, moment: Moment, sent_ms: u64) -> Option<u64> {
@@ -54,17 +67,31 @@ impl Folds {
         // Only a time that has one meaning can show that the meter is ahead no more.
         pace.is_ahead &= moment.first_ms != moment.last_ms;
         pace.is_ahead |= sent_ms + SKEW_MS_MAX < moment.first_ms;
-        self.belied.extend(pace.take_belied(moment).map(|times| (meter, times)));
+        if pace.belies(moment) {
+            pace.guessed_second_hour = None;
+            self.open.remove_entry(&meter).into_iter().for_each(|guess| self.belied.add(guess));
+        }
         let (at_ms, is_guess) = pace.choose(moment, sent_ms)?;
-        let from_ms = pace.guess.map_or(at_ms, |guess| guess.from_ms);
-        pace.guess = is_guess.then_some(Guess { from_ms, is_second_hour: at_ms == moment.last_ms });
+        if is_guess {
+            self.open.entry(meter).and_modify(|times| *times = *times.start()..=at_ms).or_insert(at_ms..=at_ms);
+        } else if let Some(guess) = self.open.remove_entry(&meter)
+            && !pace.is_continued_by(moment, at_ms)
+        {
+            self.belied.add(guess);
+        }
+        pace.guessed_second_hour = is_guess.then_some(at_ms == moment.last_ms);
         pace.delays = Some(Delays::with(pace.delays, at_ms, sent_ms));
         pace.note(at_ms);
         Some(at_ms)
     }
 
-    /// By meter, the times that it has given and that later ones have put in doubt, since the last call.
-    pub fn take_belied(&mut self) -> HashMap<u64, RangeInclusive<u64>> {
+    pub fn awaits_later_times(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    /// Of the times that it has given since the last call.
+    pub fn take_unconfirmed(&mut self) -> Unconfirmed {
+        self.open.drain().for_each(|guess| self.belied.add(guess));
         std::mem::take(&mut self.belied)
     }
 }
@@ -98,14 +125,18 @@ impl Pace {
         (is_usual || !is_other_usual).then_some((at_ms, !is_live && is_usual == is_other_usual))
     }
 
-    /// The guessed times, if this one shows that the hour has come only once, or comes a third time.
-    fn take_belied(&mut self, Moment { first_ms, last_ms }: Moment) -> Option<RangeInclusive<u64>> {
-        let (newest_ms, step_ms) = self.newest_ms.zip(self.step_ms)?;
-        let is_belied = |guess: &mut Guess| match guess.is_second_hour {
+    /// Whether this time shows that the guessed hour has come only once, or comes a third time.
+    fn belies(&self, Moment { first_ms, last_ms }: Moment) -> bool {
+        let Some((newest_ms, step_ms)) = self.newest_ms.zip(self.step_ms) else { return false };
+        self.guessed_second_hour.is_some_and(|is_second_hour| match is_second_hour {
             false => first_ms == last_ms && first_ms > newest_ms,
             true => first_ms < last_ms && 2 * last_ms - first_ms == newest_ms + step_ms,
-        };
-        self.guess.take_if(is_belied).map(|guess| guess.from_ms..=newest_ms)
+        })
+    }
+
+    fn is_continued_by(&self, moment: Moment, at_ms: u64) -> bool {
+        let Some(newest_ms) = self.newest_ms.filter(|&newest_ms| newest_ms < at_ms) else { return false };
+        moment.first_ms == moment.last_ms || self.step_ms == Some(at_ms - newest_ms)
     }
 
     fn note(&mut self, at_ms: u64) {
@@ -139,7 +170,9 @@ mod tests {
 
     fn connection(times: &[u64], sent_ms: impl Fn(u64) -> u64) -> Vec<Option<u64>> {
         let mut folds = Folds::default();
-        times.iter().map(|&at_ms| folds.settle(0, shown(at_ms), sent_ms(at_ms))).collect()
+        let answers = Vec::from_iter(times.iter().map(|&at_ms| folds.settle(0, shown(at_ms), sent_ms(at_ms))));
+        let unconfirmed = folds.take_unconfirmed();
+        answers.into_iter().map(|answer| answer.filter(|&at_ms| !unconfirmed.has(0, at_ms))).collect()
     }
 
     #[test]
@@ -190,12 +223,13 @@ mod tests {
         assert_none_misdated(&[&all[..16], &all[12..]].concat(), hourly);
     }
 
-    /// An open bug. Until the hour after, its messages are those of a meter that skips nothing.
+    /// Until the hour after, its messages are those of a meter that skips nothing.
     #[test]
-    #[should_panic = "misdated"]
-    fn a_backlog_that_skips_the_first_hour_is_not_misdated() {
+    fn a_backlog_that_skips_or_resends_the_first_hour_is_not_misdated_wherever_it_ends() {
         let all = night(15 * MINUTE_MS);
-        assert_none_misdated(&[&all[..12], &all[16..]].concat(), |_| 2 * CHANGE_MS);
+        for times in [[&all[..12], &all[16..]].concat(), [&all[..16], &all[12..]].concat()] {
+            (0..=times.len()).for_each(|len| assert_none_misdated(&times[..len], |_| 2 * CHANGE_MS));
+        }
     }
 
     #[track_caller]

@@ -206,15 +206,14 @@ impl Route {
         let (key, has_two_keys) =
             self.key.as_ref().map_or(Ok((0, false)), |field| scope.parse(field, |json| self.key(json)))?;
         let revision = self.revision.as_ref().map_or(Ok(0), |field| scope.parse(field, natural))?;
+        let stream = self.time_zone.as_ref().map(|_| stream(scope.message, route, &source, key));
         let date = self.date(scope, |moment| {
-            if self.time_zone.is_none() {
-                return Some(moment.first_ms);
-            }
+            let Some(stream) = stream else { return Some(moment.first_ms) };
             let sent_ms =
                 scope.message.timestamp_ms.and_then(|ms| ms.try_into().ok()).filter(|&ms| check_at_ms(ms).is_ok());
-            folds.settle(stream(scope.message, route, &source, key), moment, sent_ms.unwrap_or_else(now_ms))
+            folds.settle(stream, moment, sent_ms.unwrap_or_else(now_ms))
         })?;
-        Ok(Row { route, number, source, key, has_two_keys, value, date, revision })
+        Ok(Row { route, number, source, key, has_two_keys, value, date, revision, stream })
     }
 
     fn date(&self, scope: &Scope, settle: impl FnOnce(Moment) -> Option<u64>) -> Result<Option<Date>> {

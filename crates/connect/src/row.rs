@@ -2,13 +2,12 @@
 
 use crate::body::{Payload, only_looks_whole, unquoted};
 use crate::catalog::Catalog;
-use crate::folds::Folds;
+use crate::folds::{Folds, Unconfirmed};
 use crate::message::Message;
 use crate::route::Route;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
-use std::collections::HashSet;
 use wavefront_graph::{Merge, Update, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -41,6 +40,8 @@ pub struct Row {
     pub value: Untyped,
     pub date: Option<Date>,
     pub revision: u64,
+    /// Its meter as [`Folds`] knows it, if it has a local time.
+    pub stream: Option<u64>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -77,31 +78,10 @@ impl Rows {
                 Err(cause) => read.causes.push(cause),
             });
         }
-        read.take_back_guesses(message, folds);
         if read.rows.iter().map(Row::bytes_without_end).sum::<usize>() > MESSAGE_BYTES_MAX {
             return refused(format!("its {} readings are too much for one batch: split it", read.rows.len()));
         }
         read
-    }
-
-    /// Leaves the times open that were guessed from a spacing which the message has then belied.
-    fn take_back_guesses(&mut self, message: &Message, folds: &mut Folds) {
-        let (belied, mut seen) = (folds.take_belied(), HashSet::new());
-        for row in self.rows.iter_mut().take_while(|_| !belied.is_empty()) {
-            let stream = stream(message, row.route, &row.source, row.key);
-            let Some((times, date)) = belied.get(&stream).zip(row.date.as_mut()) else { continue };
-            let is_first = seen.insert(stream);
-            if is_first && date.at_ms.is_none_or(|at_ms| at_ms > *times.start()) {
-                let cause = anyhow!(
-                    "its meter has skipped or resent the hour that the clocks showed twice, so its earlier readings \
-                     of that hour may be dated an hour off"
-                );
-                self.causes.push(numbered(row.number, cause));
-            }
-            if date.at_ms.is_some_and(|at_ms| times.contains(&at_ms)) {
-                (date.at_ms, date.until_ms) = (None, None);
-            }
-        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -110,6 +90,15 @@ impl Rows {
 }
 
 impl Row {
+    /// Leaves its time open if that was a guess which no later reading has confirmed.
+    pub fn take_back(&mut self, unconfirmed: &Unconfirmed) {
+        if let Some((stream, date)) = self.stream.zip(self.date.as_mut())
+            && date.at_ms.is_some_and(|at_ms| unconfirmed.has(stream, at_ms))
+        {
+            (date.at_ms, date.until_ms) = (None, None);
+        }
+    }
+
     /// The room that it takes in a batch.
     pub fn bytes(&self) -> usize {
         self.bytes_without_end() + self.date.and_then(|date| date.until_ms).map_or(0, |_| UNTIL_BYTES)

@@ -174,7 +174,7 @@ impl<'a> Input<'a> {
     }
 
     async fn save(&mut self, round: Round<'_>, ends: &Positions) -> Result<()> {
-        let mut sorted = round.sort()?;
+        let mut sorted = round.sort(&mut self.folds)?;
         loop {
             // A source that has gained a `per` or another merge would take a batch of the old graph without a word.
             self.ingest.follow_graph().await?;

@@ -24,11 +24,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::timeout_at;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Past this the socket is not read, which also holds back large messages, and those of QoS 0.
 const UNSAVED_BYTES_MAX: usize = 64 << 20;
 const SESSION_NEVER_EXPIRES: u32 = u32::MAX;
+/// How long a batch waits for the readings that would confirm a guessed local time.
+const GUESS_HOLD: Duration = Duration::from_secs(1);
 const FOLLOW_GRAPH_EVERY: Duration = Duration::from_secs(1);
 
 struct Delivery {
@@ -155,6 +158,7 @@ async fn save(
             followed_at = Some(Instant::now());
         }
         let (mut run, mut receipts, mut bytes) = (Run { routes, origin, messages: vec![] }, vec![], 0);
+        let held_until = (Instant::now() + GUESS_HOLD).into();
         while let Some(Delivery { message, receipt }) = next {
             if let Some(message) = message {
                 let rows = Rows::of(&message, routes, &mut folds);
@@ -162,8 +166,14 @@ async fn save(
                 run.messages.push((message, rows));
             }
             receipts.push(receipt);
-            next = if bytes < BATCH_BYTES { unsaved.try_recv().ok() } else { None };
+            next = match bytes < BATCH_BYTES {
+                true if folds.awaits_later_times() => timeout_at(held_until, unsaved.recv()).await.ok().flatten(),
+                true => unsaved.try_recv().ok(),
+                false => None,
+            };
         }
+        let unconfirmed = folds.take_unconfirmed();
+        run.messages.iter_mut().flat_map(|(_, read)| &mut read.rows).for_each(|row| row.take_back(&unconfirmed));
         while !run.messages.is_empty() && !save_run(&run, ingest, doubts).await? {}
         // On a broken connection this does nothing, and the messages come again.
         receipts.into_iter().filter_map(|receipt| receipt.ack).for_each(|ack| _ = client.try_manual_ack(ack));

@@ -3,6 +3,7 @@
 //! A broker may refuse one message and take the next. So a change is sent only once the broker has taken the one before
 //! it on its topic.
 
+mod hang_ups;
 mod restating;
 
 use super::retained::{list, signature};
@@ -15,6 +16,7 @@ use crate::retry::{Lost, reconnecting};
 use crate::template::Template;
 use anyhow::{Context, Result, bail};
 use futures_util::FutureExt;
+use hang_ups::HangUps;
 use restating::LastSent;
 use rumqttc::{
     AsyncClient, ConnectionError, DisconnectReasonCode, PubAckReason, PublishNotice, PublishNoticeError,
@@ -46,6 +48,7 @@ struct Publisher<'a> {
     taken_bytes: usize,
     /// A payload that is larger than all before goes alone, so that a refusal can only mean it.
     tried_bytes: Option<usize>,
+    hang_ups: &'a mut HangUps,
 }
 
 #[derive(Default)]
@@ -71,7 +74,7 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
         }
         open().await.inspect(|_| is_listing.set(false))
     };
-    let (mut refused_bytes, mut last_sent) = (None, LastSent::default());
+    let (mut refused_bytes, mut last_sent, mut hang_ups) = (None, LastSent::default(), HangUps::default());
     let list = async || {
         if let Some(topics) = early_list.take() {
             return topics;
@@ -101,6 +104,7 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
             refused_bytes: known,
             taken_bytes: 0,
             tried_bytes,
+            hang_ups: &mut hang_ups,
         };
         // Changes do not wait for the broker's list, but after a gap, where what is gone should go with the snapshot.
         let (found, is_asking) = (RefCell::new(None), retains_all && !is_after_gap);
@@ -155,6 +159,7 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
             }
         };
         refused_bytes = publisher.tried_bytes.filter(|_| error.downcast_ref().is_some_and(is_too_large));
+        hang_ups.on_end(error.downcast_ref())?;
         Err(error).context(Lost)
     })
     .await
@@ -201,18 +206,25 @@ impl Publisher<'_> {
                 change.set_aside(self.connector, &topic, format!("the broker refuses {refused} bytes as too large"))?;
                 continue;
             }
+            if self.hang_ups.is_refused(&topic) {
+                change.set_aside(self.connector, &topic, "the broker hangs up on its topic as invalid")?;
+                continue;
+            }
             let is_largest = bytes > self.taken_bytes;
-            let may_stay = if is_largest { 0 } else { in_flight.sent_since_forerunner(change) };
+            let goes_alone = is_largest || self.hang_ups.suspects(change.frame.wave);
+            let may_stay = if goes_alone { 0 } else { in_flight.sent_since_forerunner(change) };
             self.settle(&mut in_flight, may_stay.min(self.in_flight_max)).await?;
             self.tried_bytes = is_largest.then_some(bytes);
+            self.hang_ups.on_sent(change.frame.wave, &topic);
             let options = match self.retain {
                 true => PublishOptions::at_least_once().retained().properties(signature(&self.connector.config)),
                 false => PublishOptions::at_least_once(),
             };
             in_flight.add(change, self.client.publish_tracked(topic, payload, options).await?);
-            if is_largest {
+            if goes_alone {
                 self.settle(&mut in_flight, 0).await?;
-                (self.taken_bytes, self.tried_bytes) = (bytes, None);
+                self.hang_ups.on_answered();
+                (self.taken_bytes, self.tried_bytes) = (bytes.max(self.taken_bytes), None);
             }
         }
         self.settle(&mut in_flight, 0).await

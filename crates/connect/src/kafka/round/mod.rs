@@ -4,6 +4,7 @@
 //! read to its ends, sorted, and only then saved. A reading's [`Rank`] depends on nothing but the round's records and
 //! the `[[in]]` tables, so the last one that was saved tells a later process exactly what has counted.
 
+mod doubts;
 mod rivals;
 mod sorted;
 mod spill;
@@ -12,9 +13,11 @@ pub use sorted::SortedRound;
 
 use crate::folds::Folds;
 use crate::message::Message;
+use crate::moment::now_ms;
 use crate::route::Route;
 use crate::row::{Row, Rows, meter_hash};
 use anyhow::{Context, Result};
+use doubts::Doubts;
 use serde::{Deserialize, Serialize};
 use spill::{Shelf, Sorter};
 use std::collections::HashMap;
@@ -117,8 +120,9 @@ impl<'a> Round<'a> {
         time_ms
     }
 
-    pub fn sort(self) -> Result<SortedRound<'a>> {
-        Ok(SortedRound::new(self.routes, self.sorter.finish()?, self.shelf, self.records, self.saved_to))
+    pub fn sort(self, folds: &mut Folds) -> Result<SortedRound<'a>> {
+        let doubts = Doubts::new(folds.take_unconfirmed(), self.undated_ms.into_keys(), now_ms());
+        Ok(SortedRound::new(self.routes, self.sorter.finish()?, self.shelf, doubts, self.records, self.saved_to))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Cuts a sorted round into batches. A row is judged only here, so each is either counted or listed by the batch that
 //! passes it, however the graph changes meanwhile.
 
+use super::doubts::Doubts;
 use super::spill::{Merged, Shelf};
 use super::{Rank, Ranked, SavedTo, Shelved, rivals};
 use crate::aside::Entry;
@@ -36,6 +37,7 @@ pub struct SortedRound<'a> {
 struct List<'a> {
     routes: &'a [Route],
     shelf: Shelf,
+    doubts: Doubts,
     /// What earlier processes had saved.
     inherited_to: Option<Rank>,
     /// By their places on the shelf, the graphs by which saved batches have listed records, and the batch under way.
@@ -44,10 +46,17 @@ struct List<'a> {
 }
 
 impl<'a> SortedRound<'a> {
-    pub(super) fn new(routes: &'a [Route], rest: Merged, shelf: Shelf, read: u64, saved_to: Option<SavedTo>) -> Self {
+    pub(super) fn new(
+        routes: &'a [Route],
+        rest: Merged,
+        shelf: Shelf,
+        doubts: Doubts,
+        read: u64,
+        saved_to: Option<SavedTo>,
+    ) -> Self {
         let (inherited_to, records) = (saved_to.map(|it| it.rank), saved_to.map_or(read, |it| it.records));
         let skipped_to = inherited_to.filter(|_| read == records);
-        let list = List { routes, shelf, inherited_to, listed: HashMap::new(), listing: HashMap::new() };
+        let list = List { routes, shelf, doubts, inherited_to, listed: HashMap::new(), listing: HashMap::new() };
         Self { routes, rest, records, skipped_to, ahead: vec![], taken: vec![], list }
     }
 
@@ -74,8 +83,9 @@ impl<'a> SortedRound<'a> {
 
     fn has_more(&mut self) -> Result<bool> {
         while self.ahead.is_empty()
-            && let Some(item) = self.rest.next::<Ranked>()?
+            && let Some(mut item) = self.rest.next::<Ranked>()?
         {
+            item.row.iter_mut().for_each(|row| row.take_back(&self.list.doubts.unconfirmed));
             self.ahead.extend(Some(item).filter(|item| Some(item.rank) > self.skipped_to));
         }
         Ok(!self.ahead.is_empty())
@@ -104,9 +114,9 @@ impl<'a> SortedRound<'a> {
         let (group, mut readings, mut listed_bytes) = (&self.taken[start..], vec![], 0);
         let has_rivals = group.iter().any(|item| item.rank.partition != group[0].rank.partition);
         for item in group {
-            match item.row.as_ref().map(|row| (row, row.update(self.routes, catalog))) {
-                Some((row, Ok((update, _)))) if has_rivals => readings.push((item.rank, row, update)),
-                Some((_, Ok((update, _)))) => draft.updates.push(update),
+            match item.row.as_ref().map(|row| (row, self.list.doubts.update((item.rank, row), self.routes, catalog))) {
+                Some((row, Ok(update))) if has_rivals => readings.push((item.rank, row, update)),
+                Some((_, Ok(update))) => draft.updates.push(update),
                 _ => listed_bytes += self.list.add(item, catalog, draft)?,
             }
         }
@@ -143,11 +153,12 @@ impl List<'_> {
         if listed_by == Some(&catalog.graph) {
             return Ok(0);
         }
-        let Shelved { message, mut causes, rows } = self.shelf.get(item.shelved_at)?;
+        let Shelved { message, mut causes, mut rows } = self.shelf.get(item.shelved_at)?;
         // The readings that made no row come before all rows.
         let mut was_counted = listed_by.is_some() || !causes.is_empty() && item.row.is_some();
-        for (rank, row) in &rows {
-            if let Err(cause) = row.update(self.routes, catalog) {
+        for (rank, row) in &mut rows {
+            row.take_back(&self.doubts.unconfirmed);
+            if let Err(cause) = self.doubts.update((*rank, row), self.routes, catalog) {
                 was_counted |= Some(*rank) <= self.inherited_to;
                 causes.push(cause);
             }

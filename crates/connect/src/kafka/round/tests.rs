@@ -61,7 +61,7 @@ impl Topics {
                     None => _ = queues.swap_remove(at),
                 }
             }
-            let mut sorted = round.sort().unwrap();
+            let mut sorted = round.sort(&mut Folds::default()).unwrap();
             while draws.random_ratio(9, 10) {
                 let (draft, last) = sorted.draft(&catalog(draws), draws.random_range(1..500)).unwrap();
                 if draws.random_ratio(4, 5) {
@@ -266,6 +266,29 @@ fn a_disputed_reading_is_listed_with_the_command_that_settles_it() {
 }
 
 #[test]
+fn a_timestamp_in_the_future_orders_no_undated_value_against_another_partitions() {
+    let (routes, catalog) = (routes(), Catalog::with(&SOURCES, 0));
+    for (source, partitions, counted) in
+        [("level", [0, 1], &[2][..]), ("level", [0, 0], &[1, 2]), ("events", [0, 1], &[2, 1])]
+    {
+        let mut round = Round::new(&routes, None);
+        for ((offset, partition), ahead_ms) in (0..).zip(partitions).zip([3_600_000, 0]) {
+            let message = Message {
+                topic: routes[1].topic.clone(),
+                payload: json!({"s": source, "k": 0, "v": offset + 1}).to_string().into(),
+                place: Some(Place { partition, offset }),
+                timestamp_ms: Some(crate::moment::now_ms() as i64 + ahead_ms),
+                ..Message::default()
+            };
+            round.add(message, &mut Folds::default()).unwrap();
+        }
+        let (draft, _) = round.sort(&mut Folds::default()).unwrap().draft(&catalog, usize::MAX).unwrap();
+        assert_eq!(Vec::from_iter(draft.updates.iter().map(int)), counted);
+        assert_eq!(draft.aside.len(), 2 - counted.len());
+    }
+}
+
+#[test]
 fn a_round_that_spills_comes_back_sorted() {
     let (routes, catalog, count) = (routes(), Catalog::with(&SOURCES, 0), 500);
     let (mut topics, mut round) = (Topics::default(), Round::new(&routes, None));
@@ -274,7 +297,7 @@ fn a_round_that_spills_comes_back_sorted() {
     (0..count).map(|n| n * 7919 % count).for_each(|n| topics.produce(0, 0, reading("readings", 0, n, padded(n))));
     topics.produce(0, 0, json!("bad"));
     topics.0[0].drain(..).for_each(|record| round.add(record, &mut Folds::default()).unwrap());
-    let (draft, _) = round.sort().unwrap().draft(&catalog, usize::MAX).unwrap();
+    let (draft, _) = round.sort(&mut Folds::default()).unwrap().draft(&catalog, usize::MAX).unwrap();
     assert!(draft.updates.iter().map(int).eq(0..count as i64));
     assert_eq!(listed(&[draft])[0]["payload"], "\"bad\"");
 }
