@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_core::Apply;
 use wavefront_graph::{Edit, Graph, GraphSpec, Kept, Merge, ReactorSpec, SignalId, SourceSpec};
-use wavefront_workload::{Accounts, KeyedAccounts};
+use wavefront_workload::{Accounts, KeyedAccounts, billing};
 
 /// A source that drawn changes add and remove in turn. The last graph has it.
 const SPARE_NAME: &str = "sim/spare";
@@ -64,11 +64,7 @@ impl Editions {
                     let mut drawn = std::iter::repeat_with(|| draw(old, number, has_spare, editor, random));
                     let is_fair = |new: &Graph| {
                         let edited = old.edited_from(&old.edit_to(new), from_ms);
-                        // A new invoice needs a date of its own.
-                        let keeps_invoices =
-                            new.ids().all(|id| new.kind(id) != "invoice" || new.predecessor(id, old).is_some());
-                        keeps_invoices
-                            && !(has_dates && adds_a_forgetful_price(old, new))
+                        !(has_dates && adds_a_forgetful_price(old, new))
                             && edited.is_ok_and(|edited| !is_refused(old, &edited.graph, u64::MAX, true))
                     };
                     drawn.find(is_fair).expect("the draws never end")
@@ -127,6 +123,11 @@ impl Editions {
         [number % 3, 3 + number % 11, u64::MAX].into_iter().take(count).collect()
     }
 
+    pub fn adds_an_invoice(&self, edition: usize) -> bool {
+        let (old, new) = (&self.graphs[edition - 1].0, &self.graphs[edition].0);
+        new.ids().any(|id| new.kind(id) == "invoice" && new.predecessor(id, old).is_none())
+    }
+
     pub fn has_spare(&self, edition: usize) -> bool {
         self.graphs[edition].0.find(SPARE_NAME).is_some()
     }
@@ -168,6 +169,9 @@ fn draw(graph: &Graph, number: usize, has_spare: bool, editor: Editor, random: &
                 Editor::Keyed(accounts) => accounts.change(&mut spec, &format!("{number}/{step}"), random),
                 Editor::Any => mutate(graph, &mut spec, format!("sim/added/{number}/{step}"), random),
             }
+        }
+        if aside.iter().any(|it| it.kind == "invoice") && random.random() {
+            billing::add_invoice(&mut spec, &format!("sim/invoice/added/{number}"), random);
         }
         spec.reactors.extend(aside);
         spec.sources.retain(|source| source.name != SPARE_NAME);

@@ -168,7 +168,7 @@ fn explain(
             Some(account) if room == 0 => account.left_out += 1,
             Some(account) => {
                 let writer = String::from_utf8_lossy(writer).into();
-                account.updates.push(Written::under(graph.rule_set(), writer, seq, index, &update));
+                account.updates.push(Written::new(graph.rule_set(), writer, seq, index, &update));
                 room -= 1;
             }
             None => {}

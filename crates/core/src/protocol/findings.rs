@@ -225,12 +225,8 @@ pub struct Written {
 }
 
 impl Written {
-    pub fn new(writer: String, seq: u64, index: u32, update: &wavefront_graph::Update) -> Self {
-        Self::under(RuleSet::NEWEST, writer, seq, index, update)
-    }
-
     /// In a wave with these rules.
-    pub fn under(rule_set: RuleSet, writer: String, seq: u64, index: u32, update: &wavefront_graph::Update) -> Self {
+    pub fn new(rule_set: RuleSet, writer: String, seq: u64, index: u32, update: &wavefront_graph::Update) -> Self {
         let (&wavefront_graph::Update { key, at_ms, until_ms, .. }, value) = (update, update.written_value());
         let Revision { quality, number } = Revision::unpack(update.revision, rule_set);
         Self { writer, seq, index, key, value, at_ms, until_ms, revision: Some(number).filter(|&it| it > 0), quality }

@@ -246,7 +246,7 @@ impl Auditor<'_> {
         for place @ &Place { index, writer, seq, .. } in batches {
             for update in self.updates(place).into_iter().flatten().flat_map(Update::singles) {
                 let writer = format!("c{}", self.ledger.writers[writer].client);
-                written.push((update.source, Written::new(writer, seq as u64, index, &update)));
+                written.push((update.source, Written::new(self.graph.rule_set(), writer, seq as u64, index, &update)));
             }
         }
         written

@@ -140,6 +140,9 @@ impl Clients<'_> {
             (Step::Apply { may_drop: true }, &Reply::Applied(wave, _)) => {
                 operator.applied += 1;
                 env.stage.counters.add("change_applied");
+                if editions.adds_an_invoice(operator.applied) {
+                    env.stage.counters.add("invoice_added");
+                }
                 env.ledger.on_applied(wave, operator.applied);
             }
             (Step::Apply { may_drop: false }, Reply::Refused(Refusal::Invalid(cause))) if cause.contains("drop") => {
@@ -150,6 +153,16 @@ impl Clients<'_> {
             {
                 env.stage.counters.add("change_dated_as_advised");
                 env.ledger.advised_ms.extend(advised_ms(cause).map(|ms| (operator.applied + 1, ms)));
+            }
+            // A new invoice needs a date if only some of its totals have had updates.
+            (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause)))
+                if cause.contains("a period keeps its inputs")
+                    && editions.adds_an_invoice(operator.applied + 1)
+                    && editions.edits[operator.applied].1.is_none()
+                    && !env.ledger.advised_ms.contains_key(&(operator.applied + 1)) =>
+            {
+                env.stage.counters.add("new_invoice_dated");
+                env.ledger.advised_ms.insert(operator.applied + 1, crate::time::unix_ms(env.stage.now));
             }
             // It is tried again until the clocks have caught up.
             (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause))) if is_too_early(cause, self.scenario) => {

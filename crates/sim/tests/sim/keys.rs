@@ -85,6 +85,20 @@ fn sinks_resume_cell_by_cell_where_the_state_is_too_large_for_one_replay() {
 }
 
 #[test]
+fn invoices_that_edits_add_stay_right_among_estimates() {
+    for (shape, seeds) in [("keyed", 0..3), ("accounts", 3..6)] {
+        let scenario = format!(
+            r#"nodes = 3
+            seconds = 8
+            graph = {{ shape = "{shape}", reactors = 20, invoices = 1, changes = [{{ at = 2 }}, {{ at = 4 }}, {{ at = 6 }}] }}
+            traffic = {{ updates_per_s = 15, batch = 3, keys = 3, dated = 1, intervals = 0.7, estimates = 0.3 }}"#
+        );
+        let sweep = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(&scenario).unwrap()).check(seeds);
+        assert!(sweep.reached.contains_key("invoice_added"), "{shape}");
+    }
+}
+
+#[test]
 fn invoices_latches_exchanges_and_scans_stay_right_beside_a_key_that_hangs() {
     let scenario = r#"
         nodes = 3

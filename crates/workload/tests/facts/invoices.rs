@@ -3,13 +3,13 @@
 use crate::case::{Case, MINUTE_MS, Step};
 use crate::play::{Failure, Figures, play, require, require_no_fault, write};
 use crate::{setting, sweep};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use wavefront_graph::{Edit, Engine, Graph, GraphSpec, Kinds, SignalId, Update, Value, WaveTime};
+use wavefront_graph::{Edit, Engine, Graph, GraphSpec, Kinds, Quality, SignalId, Update, Value, WaveTime};
 use wavefront_workload::{Oracle, edited_engine, whole_engine};
 
 /// 00:00 UTC on Good Friday.
@@ -213,6 +213,11 @@ impl Drawer {
 
     /// Some readings in a row, or a correction of an `earlier` one.
     fn updates(&mut self, spec: &GraphSpec, clock_ms: u64, earlier: &[(String, Update)]) -> Vec<(String, Update)> {
+        if self.has("estimates") && self.one_in(5) {
+            let estimates = earlier.iter().filter(|it| !it.1.quality().is_actual());
+            let confirmed = estimates.choose(&mut self.random).cloned();
+            return Vec::from_iter(confirmed.map(|(source, update)| (source, update.with_quality(Quality::Actual))));
+        }
         let corrected = earlier.choose(&mut self.random).filter(|it| it.1.at_ms.is_some() && self.one_in(4));
         let drawn = if self.one_in(2) {
             ["dial", "interval"].choose(&mut self.random).unwrap()
@@ -256,10 +261,10 @@ impl Drawer {
             let has_span = source == "interval" && !(is_odd && self.one_in(3));
             let (until_ms, revision) = (has_span.then_some(at_ms + length_ms), self.random.random_range(0..4));
             let update = Update::new(SignalId(0), key, (!is_withdrawn).then_some(value));
-            (
-                source.to_owned(),
-                if is_undated { update } else { Update { at_ms: Some(at_ms), until_ms, revision, ..update } },
-            )
+            let is_estimate = is_meter && self.has("estimates") && self.one_in(3);
+            let reading = Update { at_ms: Some(at_ms), until_ms, revision, ..update.clone() };
+            let reading = if is_estimate { reading.with_quality(Quality::Estimated) } else { reading };
+            (source.to_owned(), if is_undated { update } else { reading })
         };
         times.filter(|&at_ms| at_ms <= clock_ms).map(update).collect()
     }
@@ -349,6 +354,11 @@ fn every_invoice_and_latch_is_what_its_facts_give() {
 #[test]
 fn so_is_every_invoice_of_odd_meters() {
     check_all(200, |seed| Drawer::new(seed).with("odd_meters"));
+}
+
+#[test]
+fn so_is_every_invoice_of_estimates() {
+    check_all(200, |seed| Drawer::new(seed).with("estimates").with(if seed % 2 == 0 { "odd_meters" } else { "edits" }));
 }
 
 #[test]
