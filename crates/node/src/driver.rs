@@ -9,6 +9,7 @@ use crate::pages::Pages;
 use crate::peers::{Identity, Peers};
 use crate::readers::Readers;
 use crate::requests::Requests;
+use crate::stalls::{Phase, Stalls};
 use crate::workers::{Turns, Workers, run_turns};
 use crate::{Error, Handle, LinkDelay, process};
 use mio::{Events, Poll, Token, Waker};
@@ -62,6 +63,7 @@ pub struct Driver {
     readers: Arc<Readers>,
     for_readers: Vec<ToHub>,
     tap: Tap,
+    stalls: Stalls,
     #[cfg(feature = "mimalloc")]
     hoard: crate::hoard::Hoard,
     halt: Option<Result<(), String>>,
@@ -108,6 +110,7 @@ impl Driver {
             readers,
             for_readers: vec![],
             tap: Tap::default(),
+            stalls: Stalls::default(),
             halt: None,
             is_stopping: false,
             poll,
@@ -135,7 +138,9 @@ impl Driver {
     fn take_turn(&mut self, Buffers { events, messages, inputs, outputs }: &mut Buffers) -> io::Result<()> {
         let watch_at = self.workers.deadline().min(self.background_workers.deadline());
         let is_sequel = !self.done.is_empty() || self.held_us.is_some();
-        self.wait(events, if is_sequel { 0 } else { watch_at.min(self.node_deadline).min(self.peers.deadline()) })?;
+        let deadline = if is_sequel { 0 } else { watch_at.min(self.node_deadline).min(self.peers.deadline()) };
+        self.wait(events, deadline)?;
+        self.stalls.begin(self.clock, deadline);
 
         inputs.append(&mut self.done);
         self.mailbox.take(messages);
@@ -156,11 +161,18 @@ impl Driver {
         if !inputs.is_empty() || self.node_deadline <= now.mono_us {
             // The process may have been stopped since. An input must not seem to have come before it did.
             let now = self.clock.now();
+            self.stalls.end(Phase::Reading, now.mono_us);
             inputs.iter().for_each(|input| self.tap.on_input(input, now.mono_us));
             inputs.drain(..).for_each(|input| self.node.handle(now, input));
-            self.node_deadline = self.node.flush(self.clock.now(), outputs);
+            let now = self.clock.now();
+            self.stalls.end(Phase::Handling, now.mono_us);
+            self.node_deadline = self.node.flush(now, outputs);
+            self.stalls.end(Phase::Flushing, self.clock.mono_us());
         }
         self.carry_out(outputs, is_sequel)?;
+        if let Some(stall) = self.stalls.finish(self.clock.mono_us()) {
+            tracing::info!(event = %"node_stalled", "{stall}");
+        }
         if self.is_stopping && self.node.term_led().is_none() {
             crate::stop::end();
         }

@@ -36,6 +36,7 @@ mod serving;
 mod shared_frame;
 mod shares;
 mod sieve;
+mod stalls;
 mod start;
 mod stop;
 mod subscription;

@@ -5,7 +5,6 @@ use super::bundle::{Bundle, Origin};
 use crate::net::{Duty, Groups, Packet, Relay, Transport};
 use crate::protocol::message::Message;
 use crate::types::roster::Roster;
-use crate::types::timeout::Slack;
 use crate::types::{Class, Config, Invariant, Micros, NodeId, Version, holds};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -71,7 +70,7 @@ impl MessageBus {
     }
 
     pub fn learn_roster(&mut self, roster: &Roster) {
-        self.net.slack = Slack::new(roster.members.len(), self.patient_from_nodes);
+        self.net.slack.resize(roster.members.len(), self.patient_from_nodes);
         (self.origin.cluster, self.origin.era) = (roster.cluster, roster.chain.era());
         self.net.members = roster.members.iter().map(|member| self.net.learn(&member.profile.address)).collect();
     }

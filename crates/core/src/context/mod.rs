@@ -7,6 +7,7 @@ pub mod bus;
 mod io;
 pub mod job;
 pub mod pages;
+mod repair;
 pub mod stripe_cache;
 
 pub use io::*;
@@ -26,6 +27,7 @@ use bus::{MessageBus, Route};
 use job::{Job, JobId, Task};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use repair::RepairBudget;
 use stripe_cache::StripeCache;
 use wavefront_graph::{Chunk, Kinds};
 
@@ -41,6 +43,7 @@ pub struct Context {
     pub rng: Xoshiro256PlusPlus,
     pub bus: MessageBus,
     pub packet_cost: PacketCost,
+    pub repair: RepairBudget,
     pub blob_cache: BlobCache,
     pub stripe_cache: StripeCache,
     pub blob_loads: BlobLoads,
@@ -75,6 +78,7 @@ impl Context {
             bus: MessageBus::new(config, release.oldest, rng.random()),
             release,
             packet_cost: PacketCost::default(),
+            repair: RepairBudget::default(),
             rng,
             blob_cache: BlobCache::default(),
             stripe_cache: StripeCache::default(),

@@ -321,6 +321,7 @@ impl Inlet {
         let mut is_starving = false;
         let has_spare = self.feeds.iter().any(|feed| feed.state == FeedState::Spare);
         let silence_us = if is_owed && has_spare { ANSWER.base_us } else { cx.allow(OVERDUE) };
+        let silence_us = silence_us + cx.bus.net.slack.load_us();
         for feed in &mut self.feeds {
             is_starving |= match feed.state {
                 FeedState::Flowing | FeedState::Gone if cx.since(feed.since_us) > silence_us => {

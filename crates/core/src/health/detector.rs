@@ -1,10 +1,14 @@
 //! The leader's failure detector for one node.
 
-use crate::types::timeout::{ANSWER, MEMORY_US, ROUND_TRIP_US_MAX, Slack, Timeout};
+use crate::types::timeout::{ANSWER, MEMORY_US, ROUND_TRIP_US_MAX, Slack, TICK_US, Timeout};
 use crate::types::{Invariant, Micros, holds};
 
 /// An idle cluster's heartbeat, an answer, and a second try on another path.
-const SILENCE: Timeout = Timeout::urgent(550_000);
+const SILENCE: Timeout = Timeout::urgent(550_000).plus_load();
+/// An answer may wait for a tick, and for others to ride with.
+pub const PROMPT_US: Micros = 2 * TICK_US;
+/// Queues grow from one answer to the next by no more than this factor. A longer wait was a stall, which is over.
+const GROWTH_MAX: Micros = 3;
 
 /// From the best to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +33,10 @@ pub struct Detector {
     pub alive_us: Micros,
     /// When a heartbeat was sent that it has yet to answer, and by when it should.
     owed: Option<(Micros, Micros)>,
+    /// How long its last answer took beyond its path, as far as queues can explain that.
+    wait_us: Micros,
+    /// When that answer came, and all the time that it took beyond its path.
+    pub last_answer: (Micros, Micros),
     /// Nothing has come from it since the last leader was lost.
     pub is_unheard: bool,
     slow_since_us: Option<Micros>,
@@ -81,14 +89,22 @@ impl Detector {
 
     pub fn on_promise(&mut self, now_us: Micros) {
         if !self.is_down && self.is_unheard {
-            self.on_answer(now_us);
+            self.on_answer(now_us, now_us);
         }
     }
 
+    /// How late its answers come. A node that is silent is not late: only an answer shows load.
+    pub fn lateness_us(&self) -> Micros {
+        self.wait_us.saturating_sub(PROMPT_US)
+    }
+
     /// It has answered the heartbeat that was sent then.
-    pub fn on_answer(&mut self, sent_us: Micros) {
+    pub fn on_answer(&mut self, now_us: Micros, sent_us: Micros) {
         (self.heard_us, self.alive_us) = (self.heard_us.max(sent_us), self.alive_us.max(sent_us));
-        if self.owed.take_if(|(owed_us, _)| *owed_us <= sent_us).is_some() {
+        if let Some((owed_us, _)) = self.owed.take_if(|(owed_us, _)| *owed_us <= sent_us) {
+            let wait_us = now_us.saturating_sub(owed_us + self.path_us());
+            self.last_answer = (now_us, wait_us);
+            self.wait_us = wait_us.min(GROWTH_MAX * self.wait_us.max(TICK_US));
             (self.is_late, self.is_unheard) = (false, false);
         }
     }
@@ -110,15 +126,15 @@ impl Detector {
     }
 
     /// Returns whether it has been silent for too long. `excused_us` is time that the leader itself has lost, and
-    /// `load_us` is allowed on top while most machines are busy.
-    pub fn tick(&mut self, now_us: Micros, excused_us: Micros, load_us: Micros, slack: Slack) -> bool {
+    /// `grace_us` is allowed on top.
+    pub fn tick(&mut self, now_us: Micros, excused_us: Micros, grace_us: Micros, slack: Slack) -> bool {
         self.heard_us = (self.heard_us + excused_us).min(now_us);
         self.slow_since_us.take_if(|since_us| now_us > *since_us + MEMORY_US);
         if let Some((_, due_us)) = self.owed.as_mut().filter(|_| !self.is_down && !self.is_late) {
             *due_us += excused_us;
             self.is_late = now_us > *due_us;
         }
-        let is_silent = !self.is_down && now_us > self.heard_us + slack.allow(SILENCE) + self.path_us() + load_us;
+        let is_silent = !self.is_down && now_us > self.heard_us + slack.allow(SILENCE) + self.path_us() + grace_us;
         self.has_fallen_silent |= is_silent;
         is_silent
     }
@@ -148,7 +164,7 @@ mod tests {
         let verdicts =
             [(1_100, 1_000), (1_250, 0), (1_600, 0)].map(|(ms, lost)| verdict_at_ms(&mut detector, ms, lost));
         assert_eq!(verdicts, [Verdict::Up, Verdict::Suspect, Verdict::Down]);
-        detector.on_answer(0);
+        detector.on_answer(1_600_000, 0);
         assert!(!detector.revive(1_600_000, Slack::default()) && detector.revive(1_000, Slack::default()));
         assert_eq!(detector.verdict(), Verdict::Up);
     }
@@ -158,7 +174,7 @@ mod tests {
         let mut detector = Detector::new(true, 0);
         detector.mark_slow(0);
         let verdicts = [4_900, 5_100].map(|ms| {
-            detector.on_answer(ms * 1000);
+            detector.on_answer(ms * 1000, ms * 1000);
             verdict_at_ms(&mut detector, ms, 0)
         });
         assert_eq!(verdicts, [Verdict::Slow, Verdict::Up]);

@@ -4,6 +4,6 @@ mod detector;
 mod memory_use;
 mod symptoms;
 
-pub use detector::{Detector, Verdict};
+pub use detector::{Detector, PROMPT_US, Verdict};
 pub use memory_use::MemoryUse;
 pub use symptoms::{CRAWLING_RATIO, Symptoms};

@@ -31,6 +31,21 @@ impl Symptoms {
         self.lateness_us = (3 * self.lateness_us + overslept_us.min(3 * SLUGGISH_US)) / 4;
     }
 
+    /// Of the timers and of the links, each by itself.
+    pub fn median(all: impl Iterator<Item = Self>) -> Self {
+        let (mut timers, mut links): (Vec<_>, Vec<_>) = all.map(|it| (it.lateness_us, it.poor_links_percent)).unzip();
+        timers.sort_unstable();
+        links.sort_unstable();
+        let middle = timers.len().saturating_sub(1) / 2;
+        let (lateness_us, poor_links_percent) =
+            timers.get(middle).copied().zip(links.get(middle).copied()).unwrap_or_default();
+        Self { lateness_us, poor_links_percent, ..Self::default() }
+    }
+
+    pub fn lateness_us(&self) -> Micros {
+        self.lateness_us
+    }
+
     pub fn is_sluggish(&self) -> bool {
         self.lateness_us > SLUGGISH_US
     }

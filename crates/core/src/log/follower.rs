@@ -85,7 +85,8 @@ impl Follower {
         self.echo.1 >= self.stale_until_us
     }
 
-    pub fn on_tick(&mut self, cx: &Context, overslept_us: Micros) {
+    pub fn on_tick(&mut self, cx: &mut Context, overslept_us: Micros) {
+        cx.repair.tick(overslept_us, cx.bus.net.slack.is_loaded());
         self.symptoms.on_tick(overslept_us);
         if overslept_us > cx.allow(PROMISE) {
             self.stale_until_us = cx.mono_us() + cx.allow(ANSWER);
@@ -99,6 +100,10 @@ impl Follower {
         }
         self.down_in = self.down_in.max(heartbeat.down_in.unwrap_or(0));
         (cx.tempo, cx.bus.wave_gap_us) = (heartbeat.tempo, heartbeat.tempo.gap_us.min(IDLE_WAVE_US));
+        // A leader that announces a longer pause than an idle wave's is allowing for load. Its own node knows better.
+        if self.leader.is_some_and(|(leader, _)| leader != cx.me) {
+            cx.bus.net.slack.bear(heartbeat.next_us.saturating_sub(IDLE_WAVE_US));
+        }
         self.are_cells_at_work = heartbeat.are_cells_at_work;
         self.are_twins_level = heartbeat.are_twins_level;
         if heartbeat.marks.saved > self.marks.saved {

@@ -11,7 +11,7 @@ use crate::types::{Micros, NodeId};
 pub type Via = Vec<NodeId>;
 
 /// On top of the round trip. An acknowledgement may wait for two ticks.
-pub const STALL: Timeout = Timeout::one_way(160_000);
+pub const STALL: Timeout = Timeout::one_way(160_000).plus_load();
 /// Until it is measured. It allows for the dial.
 const ROUND_TRIP_US: Micros = 150_000;
 /// The mean delay is of about this many round trips.

@@ -291,7 +291,7 @@ impl Node {
         for _ in 0..self.cx.bus.tick(self.cx.now.mono_us, overslept_us, &mut self.cx.rng) {
             self.cx.debug("detour", String::new());
         }
-        self.follower.on_tick(&self.cx, overslept_us);
+        self.follower.on_tick(&mut self.cx, overslept_us);
         self.follower.symptoms.poor_links_percent = self.cx.bus.net.poor_links_percent(self.cx.now.mono_us);
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.cx, overslept_us, self.follower.symptoms);

@@ -13,7 +13,7 @@ use crate::types::{Class, Micros, NodeId};
 use bytes::Bytes;
 use std::sync::Arc;
 
-const LIMPING: Timeout = Timeout::round_trip(800_000);
+const LIMPING: Timeout = Timeout::round_trip(800_000).plus_load();
 
 /// A fragment up to this size costs little more than its packet, so it travels with the waves, which relays gather.
 const SMALL_FRAGMENT_BYTES: usize = 2 << 10;

@@ -2,6 +2,9 @@
 //!
 //! In a large cluster everything queues for longer, and a false alarm sets all of its nodes to work. So a [`Timeout`]
 //! allows some multiple of a *slack*, which is 0 up to `patient_from_nodes`.
+//!
+//! While most nodes are late, the cause is *load*, and whatever is sent again or begun anew only adds to it. So each
+//! time-out that sets off such work also allows for the load. Those that refuse work, or keep a promise, do not.
 
 use super::Micros;
 
@@ -12,9 +15,9 @@ pub const ACK_DELAY_US: Micros = 40_000;
 /// How often time-outs are looked at, and a busy leader is heard. Only waves and elections need a finer clock.
 pub const TICK_US: Micros = 50_000;
 /// A node that is well has answered by then, besides its round trip. Whoever has a choice then asks another.
-pub const ANSWER: Timeout = Timeout::one_way(200_000);
+pub const ANSWER: Timeout = Timeout::one_way(200_000).plus_load();
 /// A request that has no answer is sent again.
-pub const RETRY: Timeout = Timeout::round_trip(250_000);
+pub const RETRY: Timeout = Timeout::round_trip(250_000).plus_load();
 /// Slowness matters once it puts a runner, or saving, this far behind.
 pub const LAG: Timeout = Timeout::one_way(300_000);
 /// A stream of waves or of syncs has stopped: even an idle cluster makes two waves in this time.
@@ -26,7 +29,7 @@ pub const REVIEW_US: Micros = 1_000_000;
 /// Outputs are promised within this time, so by then a failure has been dealt with.
 pub const PROMISE: Timeout = Timeout::round_trip(2_000_000);
 /// A node has missed a roster or a view if it answers what was sent this much later. Only relays let one pass the other.
-pub const OVERTAKING: Timeout = Timeout::round_trip(60_000);
+pub const OVERTAKING: Timeout = Timeout::round_trip(60_000).plus_load();
 /// A request fails, and what was kept for it is let go.
 pub const GIVE_UP_US: Micros = 3_000_000;
 /// How long a fault counts against a node or a path, and a measurement holds.
@@ -43,33 +46,65 @@ const SLACK_US_PER_NODE: Micros = 400;
 /// Anything longer is taken for a queue, and not for distance.
 pub const ROUND_TRIP_US_MAX: Micros = 400_000;
 
+/// The most that is allowed for load.
+const LOAD_US_MAX: Micros = PROMISE.base_us;
+/// The allowance halves in about two seconds, or the work that it has held back would bring the load back.
+const LOAD_EBB_PART: Micros = 64;
+
 #[derive(Clone, Copy, Default)]
-pub struct Slack(Micros);
+pub struct Slack {
+    size_us: Micros,
+    load_us: Micros,
+}
 
 #[derive(Clone, Copy)]
 pub struct Timeout {
     /// What it is in a small cluster.
     pub base_us: Micros,
     slack_percent: Micros,
+    allows_for_load: bool,
 }
 
 impl Slack {
-    pub fn new(nodes: usize, patient_from_nodes: usize) -> Self {
-        Self(nodes.saturating_sub(patient_from_nodes) as Micros * SLACK_US_PER_NODE)
+    pub fn resize(&mut self, nodes: usize, patient_from_nodes: usize) {
+        self.size_us = nodes.saturating_sub(patient_from_nodes) as Micros * SLACK_US_PER_NODE;
+    }
+
+    /// Allows at least this much for load.
+    pub fn bear(&mut self, load_us: Micros) {
+        self.load_us = self.load_us.max(load_us.min(LOAD_US_MAX));
+    }
+
+    pub fn tick(&mut self) {
+        self.load_us -= self.load_us.div_ceil(LOAD_EBB_PART);
+    }
+
+    pub fn load_us(self) -> Micros {
+        self.load_us
+    }
+
+    /// The part of that which no single stall can have left behind.
+    pub fn lasting_load_us(self) -> Micros {
+        self.load_us.saturating_sub(ANSWER.base_us)
+    }
+
+    pub fn is_loaded(self) -> bool {
+        self.lasting_load_us() > 0
     }
 
     pub fn is_large_cluster(self) -> bool {
-        self.0 > 0
+        self.size_us > 0
     }
 
     pub fn allow(self, timeout: Timeout) -> Micros {
-        timeout.base_us + self.0 * timeout.slack_percent / 100
+        let load_us = if timeout.allows_for_load { self.load_us } else { 0 };
+        timeout.base_us + self.size_us * timeout.slack_percent / 100 + load_us
     }
 }
 
 impl Timeout {
     pub const fn with_slack_percent(base_us: Micros, slack_percent: Micros) -> Self {
-        Self { base_us, slack_percent }
+        Self { base_us, slack_percent, allows_for_load: false }
     }
 
     /// For what must be noticed soon even in a large cluster.
@@ -87,6 +122,10 @@ impl Timeout {
 
     pub const fn plus(self, us: Micros) -> Self {
         Self { base_us: self.base_us + us, ..self }
+    }
+
+    pub const fn plus_load(self) -> Self {
+        Self { allows_for_load: true, ..self }
     }
 
     /// Backs off. The slack stays as it is.

@@ -217,6 +217,9 @@ pub struct Machines {
     /// The nodes' own threads all share this many cores.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub host_cores: Option<usize>,
+    /// Each machine stands still once in this many seconds, for a time from this range, as a virtual one does.
+    pub stall_every_s: f64,
+    pub stall_ms: [f64; 2],
     /// About what a reactor with `per` takes for each key that it changes.
     pub key_us: u32,
     /// Each disk operation takes a time from this range, and more for its size.
@@ -356,6 +359,8 @@ impl Default for Machines {
             byte_ns: 0,
             dial_us: 0,
             host_cores: None,
+            stall_every_s: 2.0,
+            stall_ms: [0.0, 0.0],
             key_us: 0,
             sync_ms: [0.4, 1.0],
             disk_mb_s: 500,

@@ -1,6 +1,23 @@
-//! The cores that all machines share, as virtual ones do. Then the work of some nodes delays all others.
+//! What virtual machines suffer from their hosts: cores that all share, so that the work of some nodes delays all others,
+//! and stalls.
 
-use crate::time::Micros;
+use crate::random::stream;
+use crate::scenario::Machines;
+use crate::time::{Micros, from_millis};
+use rand::Rng;
+
+/// When the stall ends that the machine is in, if it is in one. Each period has one, anywhere within it.
+pub(super) fn stall_end(machines: &Machines, seed: u64, node: usize, now: Micros) -> Option<Micros> {
+    let [least, most] = machines.stall_ms.map(from_millis);
+    if most == 0 {
+        return None;
+    }
+    let period = from_millis(machines.stall_every_s * 1e3);
+    let mut random = stream(seed, "stalls", (now / period) << 16 | node as u64);
+    let lasts = random.random_range(least..=most);
+    let start = now - now % period + random.random_range(0..=period.saturating_sub(lasts));
+    (start..start + lasts).contains(&now).then_some(start + lasts)
+}
 
 /// When each core is free. There are none where the machines share nothing.
 pub(super) struct Host(Vec<Micros>);
@@ -24,6 +41,15 @@ impl Host {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_machine_stalls_for_its_share_of_the_time_and_apart_from_the_others() {
+        let machines = Machines { stall_every_s: 1.0, stall_ms: [100.0, 100.0], ..Machines::default() };
+        let stalled =
+            |node| Vec::from_iter((0..10_000).filter(|ms| stall_end(&machines, 1, node, ms * 1000).is_some()));
+        assert_eq!(stalled(0).len(), 1_000);
+        assert_ne!(stalled(0), stalled(1));
+    }
 
     #[test]
     fn steps_wait_only_while_they_outnumber_the_cores() {

@@ -9,6 +9,7 @@ mod excuses;
 mod failover;
 mod juries;
 mod keys;
+mod lateness;
 mod meters;
 mod open;
 mod overload;

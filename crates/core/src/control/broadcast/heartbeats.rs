@@ -4,7 +4,6 @@ use crate::context::Context;
 use crate::control::Leader;
 use crate::control::overview::overview;
 use crate::control::sequencing::replicator::audience;
-use crate::net::LINKS_MAX;
 use crate::protocol::message::{Heartbeat, IDLE_WAVE_US, LeaderMessage, Message, Tempo};
 use crate::protocol::view::{DiskGrant, Marks};
 use crate::types::roster::bolder_k;
@@ -78,8 +77,8 @@ impl Heartbeats {
     fn gap_us(&self, cx: &Context, wave_gap_us: Option<Micros>) -> Micros {
         match wave_gap_us {
             _ if cx.since(self.written_us) >= OVERDUE.base_us => IDLE_WAVE_US,
-            // Under load a stopped leader is missed sooner.
-            None => TICK_US,
+            // While writes come, a stopped leader is missed sooner. But every node answers, which late nodes are spared.
+            None => cx.bus.net.slack.lasting_load_us().clamp(TICK_US, IDLE_WAVE_US),
             Some(gap_us) => (gap_us * 3 / 2).clamp(TICK_US, IDLE_WAVE_US),
         }
     }
@@ -166,9 +165,7 @@ impl Leader {
             state_bytes: self.credit.state_bytes,
             minutes_left: if self.credit.is_full { Some(0) } else { self.retention.minutes_left },
         };
-        // An election would only add to the load of a large cluster.
-        let grace_us =
-            self.start_up_us(cx) + if cx.bus.net.members.len() > LINKS_MAX { self.peers.stall_us / 2 } else { 0 };
+        let grace_us = self.start_up_us(cx) + self.peers.grace_us(cx);
         let (sent_us, next_us) = (cx.mono_us(), self.heartbeats.due_us.saturating_sub(cx.mono_us()) + grace_us);
         let (clock, round_trip_us) = (self.clock.read(cx), self.peers.round_trip_max_us());
         Heartbeat {

@@ -200,6 +200,7 @@ impl Leader {
         let mut leader = Self {
             term,
             sequencer: Sequencer::new(checkpoint, time.time_ms, lineage),
+            delays: Default::default(),
             questions: Default::default(),
             turns: Default::default(),
             fences: crate::control::sequencing::fences::Fences::new(last),

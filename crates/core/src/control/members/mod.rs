@@ -1,5 +1,6 @@
 //! Who belongs to the cluster, and how each member is doing.
 
+mod evidence;
 mod fitness;
 pub mod membership;
 pub mod peers;

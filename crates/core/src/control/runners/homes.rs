@@ -139,7 +139,7 @@ mod tests {
             for id in (0..5).map(NodeId).filter(|id| !silent.contains(id)) {
                 peers.insert(id, 1, true, cx.mono_us());
             }
-            peers.tick(cx, 0, 0, false);
+            peers.tick(cx, 0, (0, false), &BTreeSet::new());
             let is_replaying = |node, _| node > LOST && !are_replays_over;
             homes.review(cx, peers, (shapes, assignments), &mut BTreeSet::new(), is_replaying);
             let hosts = Vec::from_iter(peers.up().map(|(id, _)| Host { id, ..Host::default() }));

@@ -6,11 +6,12 @@
 
 use crate::context::Context;
 use crate::control::checkpoints::LOADED_BYTES_PER_US;
+use crate::net::LINKS_MAX;
 use crate::program::plan::{CellId, CellShape, Host};
 use crate::types::timeout::LASTING_US;
 use crate::types::{Micros, NodeId, Wave};
 
-/// A smaller cell moves for nothing.
+/// In a small cluster, a smaller cell moves for nothing.
 const LARGE_BYTES: u64 = 1 << 20;
 /// What the budget gains for each of so many nodes. Further ones add nothing, since any move may hold up every wave.
 const BYTES_PER_S: u64 = 128 << 10;
@@ -58,6 +59,11 @@ fn price(shape: &CellShape) -> u64 {
     if bytes >= LARGE_BYTES { bytes } else { 0 }
 }
 
+/// Among many nodes no move is free. It sends a view to all, and each neighbour of the cell starts a stream.
+fn fee(nodes: usize) -> u64 {
+    if nodes > LINKS_MAX { LARGE_BYTES } else { 0 }
+}
+
 /// What a new runner replays, as the bytes of state that would cost as much. Only the part counts that is older than a
 /// usual checkpoint, as where large states make those rare.
 pub fn weigh_replays(shapes: &mut [CellShape], span_us: Micros, (waves, log_bytes): (Wave, u64)) {
@@ -80,9 +86,12 @@ impl Moving {
         let earned = cx.since(self.reviewed_us) * BYTES_PER_S / 1_000_000 * nodes.min(EARNING_NODES_MAX) as u64;
         self.budget = self.budget.saturating_add(earned).min(shapes.iter().map(price).fold(BUDGET_BYTES, u64::max));
         (self.reviewed_us, self.turn) = (cx.mono_us(), (self.turn + 1) % shapes.len().max(1));
-        let mut left = self.budget;
+        let mut left = if cx.repair.is_open() && !cx.bus.net.slack.is_loaded() { self.budget } else { 0 };
         for cell in (self.turn..shapes.len()).chain(0..self.turn) {
-            let rest = left.checked_sub(price(&shapes[cell]));
+            let rest = left.checked_sub(price(&shapes[cell]).max(fee(nodes)));
+            if rest.is_some() && fee(nodes) > 0 {
+                self.turn = cell;
+            }
             shapes[cell].is_tied = match need(cell as CellId) {
                 Need::Pressing => false,
                 Need::Optional => rest.is_none(),
@@ -112,13 +121,14 @@ impl Moving {
         hosts: &[Host],
         (before, after): (&[Vec<NodeId>], &[Vec<NodeId>]),
     ) {
+        let fee = fee(hosts.len());
         self.absences.retain(|it| cx.since(it.since_us) < crate::context::pages::GRACE_US);
-        for (cell, shape) in shapes.iter_mut().enumerate().filter(|(_, shape)| price(shape) > 0) {
+        for (cell, shape) in shapes.iter_mut().enumerate().filter(|(_, shape)| price(shape).max(fee) > 0) {
             let (before, after) = (&before[cell], &after[cell]);
             shape.stand_ins.retain(|node| after.contains(node));
             let mut lost = before.iter().filter(|&&node| hosts.iter().all(|host| host.id != node));
             for &stand_in in after.iter().filter(|node| !before.contains(node)) {
-                self.budget = self.budget.saturating_sub(price(shape));
+                self.budget = self.budget.saturating_sub(price(shape).max(if before.is_empty() { 0 } else { fee }));
                 let Some(&home) = lost.next().filter(|_| is_large(shape)) else { continue };
                 match self.absences.iter_mut().find(|it| (it.cell, it.stand_in) == (cell, home)) {
                     Some(earlier) => earlier.stand_in = stand_in,

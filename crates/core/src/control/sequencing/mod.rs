@@ -4,6 +4,7 @@ pub mod assembly;
 pub mod backlogs;
 pub mod clock;
 mod commands;
+pub mod delays;
 pub mod fences;
 mod median;
 pub mod offers;

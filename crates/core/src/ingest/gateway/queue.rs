@@ -109,7 +109,7 @@ impl<T: Copy + PartialEq> Queue<T> {
     pub fn tick(&mut self, cx: &mut Context, next_hop: Option<NodeId>) -> Vec<Pending> {
         let is_light = self.sent.values().all(|pending| matches!(pending.asker, Asker::Watch(_)));
         // Sinks' questions cost little, and they have 2 s in all.
-        let patience = if is_light { OVERDUE } else { BEHIND };
+        let patience = if is_light { OVERDUE } else { BEHIND }.plus_load();
         // A copy would only queue behind the first, and fill the link further.
         let is_in_line = |it: &Pending| {
             cx.since(it.since_us) <= GIVE_UP_US && next_hop.is_some_and(|node| cx.bus.net.is_in_line(node, it.sent_us))
@@ -121,7 +121,8 @@ impl<T: Copy + PartialEq> Queue<T> {
         let now_us = cx.mono_us();
         let overdue = self.working.extract_if(.., |_, pending| pending.sent_us + BEHIND.base_us < now_us);
         self.unsent.extend(overdue.map(|(_, pending)| Pending { since_us: now_us, ..pending }));
-        let late = std::iter::from_fn(|| self.unsent.pop_front_if(|pending| pending.since_us + GIVE_UP_US < now_us));
+        let patience_us = GIVE_UP_US + cx.bus.net.slack.load_us();
+        let late = std::iter::from_fn(|| self.unsent.pop_front_if(|pending| pending.since_us + patience_us < now_us));
         late.inspect(|pending| self.bytes[pending.lane] -= pending.question.entries().len()).collect()
     }
 

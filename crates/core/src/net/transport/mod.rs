@@ -209,6 +209,7 @@ impl Transport {
     /// Sends the acknowledgements that nothing has taken along, and looks after the paths. Returns how many changed.
     /// Time in which this node did not run is not held against any.
     pub fn tick(&mut self, now_us: Micros, overslept_us: Micros, rng: &mut impl Rng) -> usize {
+        self.slack.tick();
         let is_in_use = |session: &Session| {
             session.oldest_us().is_some()
                 || now_us < session.queued_us.max(session.heard_us.unwrap_or(0)) + 2 * MEMORY_US
@@ -251,7 +252,10 @@ impl Transport {
             if !session.path.is_stalled() {
                 let probes = session.senders.iter_mut().filter_map(|sender| sender.tail_probe(now_us, patience_us));
                 packets.extend(probes.map(|probe| (peer, session.path.via.clone(), kind(None, Some(probe)))));
-            } else if session.oldest_us().is_some_and(|oldest_us| now_us > oldest_us + self.slack.allow(PROMISE)) {
+            } else if session
+                .oldest_us()
+                .is_some_and(|oldest_us| now_us > oldest_us + self.slack.allow(PROMISE.plus_load()))
+            {
                 session.reset();
             }
         }
@@ -362,7 +366,12 @@ impl Transport {
     }
 
     pub fn has_heard_since(&self, peer: NodeId, then_us: Micros) -> bool {
-        self.sessions.get(&peer).is_some_and(|session| session.heard_us > Some(then_us))
+        self.heard_us(peer) > Some(then_us)
+    }
+
+    /// When the last packet came from it, of any kind.
+    pub fn heard_us(&self, peer: NodeId) -> Option<Micros> {
+        self.sessions.get(&peer)?.heard_us
     }
 
     pub fn is_stalled(&self, peer: NodeId) -> bool {

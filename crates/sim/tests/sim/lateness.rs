@@ -1,0 +1,79 @@
+//! Lateness never causes work: neither load nor a stalling host brings verdicts, elections, moves or repeats.
+
+use wavefront_graph::Kinds;
+use wavefront_sim::{Report, Scenario, Simulation, Watch};
+
+const SMALL: &str = "nodes = 60
+    zones = 5
+    graph = { shape = 'mesh', reactors = 600 }
+    traffic = { updates_per_s = 400, batch = 2, writers = 4 }
+    clients = { sinks = 0, visits_per_s = 0.0, at_leader = 1.0 }";
+
+/// Runs a scenario that keeps all promises, and in which each of these events is logged at most so often.
+fn run(seed: u64, scenario: &str, most: &[(&str, u64)]) -> Report {
+    let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap());
+    let report = simulation.run(seed, Watch::default()).unwrap();
+    assert_eq!(report.violations, []);
+    assert!(report.values_checked > 0);
+    for &(event, most) in most {
+        assert!(report.counters.get(event) <= most, "{event}: {:?}", report.counters);
+    }
+    report
+}
+
+/// Nearly all work is the cost of each wave, and the cores have room for a few waves a second.
+fn shares_few_cores(cores: usize, shards: usize) {
+    let scenario = format!(
+        "nodes = 200
+        zones = 5
+        seconds = 12
+        graph = {{ shape = 'chain', reactors = 60 }}
+        traffic = {{ updates_per_s = 400, batch = 2, writers = 8 }}
+        clients = {{ sinks = 0, visits_per_s = 0.0, at_leader = 0.0, delay_ms = 0.5 }}
+        machines = {{ cores = 1, packet_us = 100, byte_ns = 20, dial_us = 150, host_cores = {cores} }}
+        links = {{ delay_ms = [0.5, 1.4], jitter_ms = 0.3 }}
+        settings = {{ ingest_shards = {shards}, relay_from_nodes = 64 }}"
+    );
+    let repeats = [("block_sent_again", 8), ("parcel_sent_again", 15), ("feed_probed", 200), ("runner_started", 60)];
+    run(1, &scenario, &[&[("node_down", 0), ("campaign", 0), ("elected", 0)][..], &repeats].concat());
+}
+
+#[test]
+fn waves_get_longer_until_a_host_keeps_up() {
+    shares_few_cores(1, 0);
+}
+
+#[test]
+fn so_they_do_with_shards() {
+    shares_few_cores(2, 8);
+}
+
+/// With this seed the leader's own host does not stall.
+#[test]
+fn hosts_that_stall_are_not_called_down_while_twins_carry_on() {
+    let machines = "machines = { cores = 1, stall_every_s = 40, stall_ms = [700, 1000] }";
+    let report = run(1, &format!("{SMALL}\nseconds = 7\n{machines}"), &[("node_down", 0), ("elected", 0)]);
+    assert!(report.counters.get("feed_probed") > 0, "no runner has stalled");
+}
+
+#[test]
+fn a_leader_stays_while_its_majority_is_merely_slow() {
+    let followers = Vec::from_iter((1..60).map(|node| format!("n{node}"))).join(",");
+    let scenario = format!(
+        "{SMALL}
+        seconds = 10
+        machines = {{ cores = 1, packet_us = 200 }}
+        fault = [{{ at = 3, do = 'slow', nodes = '{followers}', by = 80, for = 5 }}]"
+    );
+    run(1, &scenario, &[("stepped_down", 0), ("elected", 0)]);
+}
+
+#[test]
+fn two_lost_sites_are_not_taken_for_load() {
+    let lose = |zone| format!("{{ at = 3, do = 'power-loss', nodes = 'zone {zone}', for = 3 }}");
+    for shards in [0, 4] {
+        let faults = format!("fault = [{}, {}]", lose('d'), lose('e'));
+        let scenario = format!("{SMALL}\nseconds = 7\nsettings.ingest_shards = {shards}\n{faults}");
+        assert_eq!(run(1, &scenario, &[("elected", 0)]).counters.get("node_down"), 24);
+    }
+}
