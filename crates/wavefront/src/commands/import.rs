@@ -119,8 +119,12 @@ fn print_updates(sheet: &Sheet) -> io::Result<()> {
             (serde_json::to_string(sheet.source_of(&update))?, update.key, update.written_value());
         let at_ms = update.at_ms.map_or(String::new(), |at_ms| format!(r#","at_ms":{at_ms}"#));
         let until_ms = update.until_ms.map_or(String::new(), |until_ms| format!(r#","until_ms":{until_ms}"#));
-        let revision = if update.revision > 0 { format!(r#","revision":{}"#, update.revision) } else { String::new() };
-        writeln!(out, r#"{{"source":{source},"key":{key},"value":{value}{at_ms}{until_ms}{revision}}}"#)?;
+        let (number, quality) = match sheet.is_estimate(&update) {
+            true => (update.revision_number(), r#","quality":"estimated""#),
+            false => (update.revision, ""),
+        };
+        let revision = if number > 0 { format!(r#","revision":{number}"#) } else { String::new() };
+        writeln!(out, r#"{{"source":{source},"key":{key},"value":{value}{at_ms}{until_ms}{revision}{quality}}}"#)?;
     }
     out.flush()
 }

@@ -16,7 +16,7 @@ use super::values::Quality;
 use anyhow::{Result, anyhow, ensure};
 use std::collections::BTreeSet;
 use wavefront_client::SignalInfo;
-use wavefront_graph::{Merge, SignalId, Value};
+use wavefront_graph::{Merge, SignalId, Value, check_revision};
 
 /// A file whose record is not found is sent whole, and its events are refused as another import's.
 const FIRST_METERS_MAX: usize = 65;
@@ -115,6 +115,13 @@ impl<'a> Draft<'a> {
             Some(_) => Entry::KEYED,
             None => 0,
         };
+        if source.takes_estimates {
+            check_revision(revision).map_err(|cause| anyhow!(cause))?;
+        }
+        let is_estimated = quality == Quality::Estimate && kind == RowKind::Reading && source.takes_estimates;
+        let flags = if is_estimated { flags | Entry::ESTIMATED } else { flags };
+        // The hashes in records know no substitutes.
+        let quality = if quality == Quality::Substitute { Quality::Estimate } else { quality };
         let (form, bits, shelf_offset) = self.shelf.put(value)?;
         let entry = Entry {
             place: self.place,

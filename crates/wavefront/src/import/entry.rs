@@ -76,6 +76,8 @@ impl Entry {
     pub const IN_SERIES: u8 = 2;
     /// It is stamped with the time from which the clocks went forward.
     pub const CLOCK_LEFT: u8 = 4;
+    /// It is an estimate, and its source knows of those.
+    pub const ESTIMATED: u8 = 8;
 
     #[inline]
     pub fn has(&self, flag: u8) -> bool {
@@ -103,12 +105,17 @@ impl Entry {
     }
 
     /// Of two rows of one reading, the later stands unless this is lower.
-    pub fn rank(&self) -> (u64, Quality) {
-        (self.revision, self.quality.min(Quality::Actual))
+    pub fn rank(&self) -> (bool, u64, Quality) {
+        (!self.has(Self::ESTIMATED), self.revision, self.quality.min(Quality::Actual))
     }
 
     pub fn says_the_same(&self, other: &Self) -> bool {
-        (self.form, self.bits, self.revision) == (other.form, other.bits, other.revision)
+        (self.form, self.bits) == (other.form, other.bits) && self.has_revision_of(other)
+    }
+
+    /// As its source compares them.
+    pub fn has_revision_of(&self, other: &Self) -> bool {
+        (self.revision, self.has(Self::ESTIMATED)) == (other.revision, other.has(Self::ESTIMATED))
     }
 
     #[inline]

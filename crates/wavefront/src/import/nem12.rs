@@ -291,7 +291,8 @@ impl Nem12<'_, '_> {
 fn qualities(flag: &str, events: &[Row], count: usize) -> Result<Vec<Quality>> {
     let quality = |flag: &str| match flag.chars().next().map(|letter| letter.to_ascii_uppercase()) {
         Some('A' | 'F') => Ok(Some(Quality::Actual)),
-        Some('E' | 'S') => Ok(Some(Quality::Estimate)),
+        Some('E') => Ok(Some(Quality::Estimate)),
+        Some('S') => Ok(Some(Quality::Substitute)),
         Some('N') => Ok(Some(Quality::Gap)),
         Some('V') => Ok(None),
         _ => bail!("{} is no quality of NEM12", excerpt(flag)),

@@ -44,7 +44,7 @@ pub struct Options {
     /// So many lines at the top are titles, whatever they look like
     #[arg(long, value_name = "LINES")]
     pub(super) titles: Option<u64>,
-    /// What a word in the quality column means, such as M=actual: actual, estimate, gap or withdrawn
+    /// What a word in the quality column means, such as M=actual: actual, estimate, substitute, gap or withdrawn
     #[arg(long, value_name = "WORD=MEANING", value_parser = |text: &str| pair(text, |meaning| Quality::from_str(meaning, true)))]
     pub(super) quality: Vec<(String, Quality)>,
     /// A gap withdraws the reading that its meter has for that time

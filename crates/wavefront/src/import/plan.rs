@@ -289,6 +289,18 @@ mod tests {
     }
 
     #[test]
+    fn a_record_of_0_4_0_stays_untraced_when_its_note_is_written_again() {
+        let are_untraced =
+            |note: &[u8]| Vec::from_iter(decode::<Records>(note).unwrap().0.iter().map(|it| it.is_untraced));
+        let (of_0_4_0, of_0_5_0) =
+            (encode(&[Record::default()].to_vec()), encode(&(vec![Record::default()], vec![0_u64])));
+        assert_eq!([are_untraced(&of_0_4_0), are_untraced(&of_0_5_0)], [[true], [false]]);
+        let mut records = decode::<Records>(&of_0_4_0).unwrap();
+        records.0.push(Record::default());
+        assert_eq!(are_untraced(&encode(&records)), [true, false]);
+    }
+
+    #[test]
     fn a_damaged_note_causes_no_panic() {
         let lines = ["tx,0,1,1700000000\n", "events,0,1,1700000000\n", "live,0,1,\n"].map(String::from);
         let (mut random, mut note) = (Xoshiro256PlusPlus::seed_from_u64(1), encode(&Record::default()));

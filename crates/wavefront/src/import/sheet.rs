@@ -10,7 +10,7 @@ use super::sort::{Cursor, Sorted, Sorter};
 use anyhow::Result;
 use std::collections::BTreeSet;
 use wavefront_client::SignalInfo;
-use wavefront_graph::{SignalId, Update};
+use wavefront_graph::{Quality, SignalId, Update};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub struct Sheet<'a> {
@@ -87,6 +87,11 @@ impl<'a> Sheet<'a> {
         Ok(std::iter::from_fn(move || next().transpose()))
     }
 
+    /// Whether its revision has the bit of an estimate. Before version 6, that bit is part of the number.
+    pub fn is_estimate(&self, update: &Update) -> bool {
+        signal(self.signals, update.source).takes_estimates && update.quality() == Quality::Estimated
+    }
+
     pub fn source_of(&self, update: &Update) -> &'a str {
         self.name(update.source)
     }
@@ -130,14 +135,17 @@ impl<'a> Sheet<'a> {
     #[inline]
     pub(super) fn update(&self, entry: &Entry) -> Result<Update> {
         let ((source, key), at_ms, until_ms) = (entry.meter(), entry.at_ms(), entry.until_ms());
-        Ok(Update { at_ms, until_ms, revision: entry.revision, ..Update::new(source, key, self.shelf.value(entry)?) })
+        let update =
+            Update { at_ms, until_ms, revision: entry.revision, ..Update::new(source, key, self.shelf.value(entry)?) };
+        Ok(if entry.has(Entry::ESTIMATED) { update.with_quality(Quality::Estimated) } else { update })
     }
 
     /// As a batch holds it: an event with its number.
     #[inline]
     pub(super) fn sent_update(&self, row: &Row) -> Result<Update> {
-        let revision = if row.kind == RowKind::Event { row.number } else { row.revision };
-        Ok(Update { revision, is_replaced: row.standing == Standing::Replaced, ..self.update(row)? })
+        let update = self.update(row)?;
+        let revision = if row.kind == RowKind::Event { row.number } else { update.revision };
+        Ok(Update { revision, is_replaced: row.standing == Standing::Replaced, ..update })
     }
 
     /// The lines of the file's first rows of this kind, for a message.

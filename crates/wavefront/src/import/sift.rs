@@ -70,7 +70,7 @@ impl Sifted {
     }
 }
 
-/// Of a reading's rows, that of the highest revision stands, then the best quality, then the last.
+/// Of a reading's rows, the last of the highest [rank](Entry::rank) stands.
 fn choose(rows: &mut [Row]) {
     let (mut rank, mut standing) = (rows[0].rank(), 0);
     for place in 0..rows.len() {
@@ -81,9 +81,9 @@ fn choose(rows: &mut [Row]) {
         rank = rank.max(rows[place].rank());
     }
     rows[standing].standing = Standing::Stands;
-    let Entry { form, bits, revision, .. } = rows[standing].entry;
-    let mut values = HashSet::from([(form, bits)]);
-    for row in rows.iter_mut().filter(|row| row.standing == Standing::Stood && row.revision == revision) {
+    let stands = rows[standing].entry;
+    let mut values = HashSet::from([(stands.form, stands.bits)]);
+    for row in rows.iter_mut().filter(|row| row.standing == Standing::Stood && row.has_revision_of(&stands)) {
         if values.insert((row.form, row.bits)) {
             row.standing = Standing::Replaced;
         }

@@ -592,3 +592,30 @@ fn columns_that_share_a_name_are_told_apart_by_their_places() {
     means(file, "--source live --ignore #1 --ignore value --column #3=value", &["live 0 1 2027-01-06 00:00"]);
     means("time,#1,2\n1799190000,1,2", "--source live --ignore #1 --key *=0", &["live 0 2 2027-01-05 23:00"]);
 }
+
+#[test]
+fn an_estimate_is_sent_as_one_where_its_source_knows_of_those() {
+    let rows = "source,time,value,revision,quality\nlive,2027-01-05,1,0,actual\nlive,2027-01-05,2,1,estimated\n\
+                live,2027-01-06,3,0,estimated\nlive,2027-01-07,4,0,substituted\nevents,2027-01-08,5,0,estimated\nlive,2027-01-09,6,0,E\n\
+                live,2027-01-09,6,0,A";
+    let day = "200,N,E1,1,E1,N1,S1,Wh,360,\n300,20270105,1,2,3,4,V,,,20270106080000,\n\
+               400,1,1,A,,\n400,2,2,E52,,\n400,3,3,S14,,\n400,4,4,F14,,\n900";
+    for (file, flags, expected, before) in
+        [(rows, UTC, "1 3e 4 5 6", "2 3 4 5 6"), (day, "--map N/E1=live --unit Wh", "1 2e 3 4", "1 2 3 4")]
+    {
+        let sent = |takes_estimates: bool| {
+            let mut signals = signals();
+            signals.iter_mut().for_each(|signal| signal.takes_estimates &= takes_estimates);
+            let sheet = sheet(file, flags, false, &signals).unwrap();
+            let mark = |it: &Update| if it.quality() == wavefront_graph::Quality::Estimated { "e" } else { "" };
+            let shown = |update: Update| format!("{}{}", update.written_value(), mark(&update));
+            (
+                Vec::from_iter(sheet.updates().unwrap().map(|it| shown(it.unwrap()))).join(" "),
+                sheet.extent(entry::RowKind::Reading),
+            )
+        };
+        let [now, then] = [true, false].map(sent);
+        assert_eq!((&*now.0, &*then.0), (expected, before));
+        assert_eq!(now.1, then.1, "an import goes on after the upgrade");
+    }
+}

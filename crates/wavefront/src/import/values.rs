@@ -18,6 +18,8 @@ pub enum Quality {
     Estimate,
     Actual,
     Withdrawn,
+    /// An estimate within its file. It is sent as an actual reading, so that it can replace one.
+    Substitute,
 }
 
 impl Quality {
@@ -27,13 +29,16 @@ impl Quality {
         }
         let known = match simplified(word).as_str() {
             "a" | "actual" | "good" | "ok" | "valid" | "validated" | "measured" | "final" => Some(Self::Actual),
-            "e" | "s" | "estimate" | "estimated" | "substitute" | "substituted" | "provisional" => Some(Self::Estimate),
+            "e" | "estimate" | "estimated" | "provisional" => Some(Self::Estimate),
+            "s" | "substitute" | "substituted" => Some(Self::Substitute),
             "invalid" | "bad" | "error" | "missing" | "null" | "unavailable" => Some(Self::Gap),
             "withdrawn" | "deleted" | "cancelled" | "canceled" => Some(Self::Withdrawn),
             _ => None,
         };
         known.with_context(|| {
-            format!("is unknown: say what it means, with --quality '{word}=actual', estimate, gap or withdrawn")
+            format!(
+                "is unknown: say what it means, with --quality '{word}=actual', estimate, substitute, gap or withdrawn"
+            )
         })
     }
 }

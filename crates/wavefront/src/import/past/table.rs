@@ -15,6 +15,7 @@ impl<'a> Table<'a> {
     pub fn of(sheet: &'a Sheet<'a>) -> Result<Self> {
         let mut entries = Vec::new();
         sheet.rows.scan(|row| entries.extend(Some(*row).filter(|row| !row.has(Entry::KEYED))))?;
+        entries.iter_mut().for_each(|row| row.entry.flags &= !Entry::ESTIMATED);
         entries.sort_unstable_by_key(|row: &Row| row.place.rows_before);
         Ok(Self { sheet, entries })
     }
@@ -37,7 +38,7 @@ pub fn first_kept(sheet: &Sheet) -> Result<Option<Entry>> {
     let (mut readings, mut first) = (Sorter::default(), u64::MAX);
     sheet.rows.scan(|row| match (row.kind, row.rank(), row.place.rows_before) {
         // The best of each reading comes first.
-        (RowKind::Reading, (revision, quality), place) => {
+        (RowKind::Reading, (_, revision, quality), place) => {
             readings.push([row.source.into(), row.key, row.time_ms, !revision, !(quality as u64), !place]);
         }
         (.., place) => first = first.min(place),
