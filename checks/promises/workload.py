@@ -11,7 +11,8 @@ FEEDERS = 12
 ON_THE_CLOCK = ("grid/window", "own/silent", "metered/window", "metered/peak", "metered/today")
 """These change without any update."""
 IMPORTED = ("file", "dated", "alarmed")
-"""Each has a source `NAME/meter` that only imports write, with `NAME/count` and `NAME/chain`. An alarm reads the last."""
+"""Each has a source `NAME/meter` that only imports write, with `NAME/count` and `NAME/chain`.
+An alarm reads the last."""
 PAD_GROUP = 10
 BOOK_SOURCES = [f"book/in/{number}" for number in range(4)]
 BOOKS = [f"book/out/{number}" for number in range(6)]

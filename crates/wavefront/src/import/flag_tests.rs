@@ -43,6 +43,17 @@ fn a_unit_above_the_header_is_not_passed_over() {
 }
 
 #[test]
+fn a_prefix_that_stands_apart_is_part_of_its_unit() {
+    for name in ["Value (K Wh)", "value [k Wh]", "value_k_wh", "Value (kWh)"] {
+        means(&format!("source,{name}\nlive,2"), "--unit Wh", &["live 0 2000"]);
+    }
+    is_refused("source,Value (100 Wh)\nlive,2", "--unit Wh", "cannot be converted");
+    for name in ["Meter K Wh", "Meter k (Wh)", "Meter (phase 1 Wh)"] {
+        means(&format!("time,{name}\n1799190000,2"), "--source events --unit Wh", &["events 0 2 2027-01-05 23:00"]);
+    }
+}
+
+#[test]
 fn a_source_takes_one_quantity() {
     let rows = "meter,value,unit\nA,1,kWh\nB,2,m³";
     let columns = "time,A (kWh),B (m³)\n1799190000,1,2";

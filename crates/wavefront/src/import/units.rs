@@ -8,6 +8,7 @@ const VOLUMES: [(&str, i32); 3] = [("l", 0), ("m3", 3), ("m³", 3)];
 
 /// What a unit measures, and its power of ten. Exports spell units in any letter case, so "mwh" could be either.
 fn scale(unit: &str) -> Option<(&'static str, i32)> {
+    let unit = &unit.replace([' ', '_'], "");
     let lower = unit.to_lowercase();
     if let Some(&(_, power)) = VOLUMES.iter().find(|(name, _)| *name == lower) {
         return Some(("l", power));
@@ -16,7 +17,7 @@ fn scale(unit: &str) -> Option<(&'static str, i32)> {
         "" => Some((base, 0)),
         "k" => Some((base, 3)),
         "m" if unit.starts_with('M') => Some((base, 6)),
-        "m" if unit != lower => Some((base, -3)),
+        "m" if *unit != lower => Some((base, -3)),
         "g" => Some((base, 9)),
         _ => None,
     })
@@ -38,6 +39,12 @@ pub fn split(name: &str) -> (&str, Option<&str>) {
     let (rest, unit) = inner.rsplit_once(['(', '[', '_', ' ']).unwrap_or(("", inner));
     // "Meter A" and "phase_v" are names.
     let is_unit = scale(unit).is_some() && (is_bracketed || unit.len() > 1 && unit.is_ascii() && !unit.ends_with('3'));
+    // The unit of "(K Wh)", "value_k_wh" and "(100 Wh)" is not Wh.
+    let (before, word) = rest.rsplit_once(['(', '[', '_', ' ']).unwrap_or(("", rest));
+    let opens_brackets = is_bracketed && rest[before.len()..].starts_with(['(', '[']);
+    let is_factor = word == "k" || opens_brackets && (["K", "M", "G"].contains(&word) || word.parse::<f64>().is_ok());
+    let is_beside = !inner[rest.len()..].starts_with(['(', '[']);
+    let (rest, unit) = if is_factor && is_beside { (before, &inner[rest.len() - word.len()..]) } else { (rest, unit) };
     if is_unit { (rest.trim_end(), Some(unit)) } else { (name, None) }
 }
 
