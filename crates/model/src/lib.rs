@@ -8,6 +8,8 @@
 //! - [`stripes`]: who holds its fragments, through lost disks, lazy repair and changes of the members.
 //! - [`catalog`]: when its fragments may be deleted.
 //!
+//! [`history`] checks that old waves outlive lost disks and changes of the members, and are not stored twice.
+//!
 //! [`expiry`] checks that no leader deletes history that a named sink is owed.
 //!
 //! [`juries`] checks that a cell's outputs never change once two of its runners have agreed on them.
@@ -18,6 +20,7 @@
 pub mod catalog;
 mod check;
 pub mod expiry;
+pub mod history;
 pub mod juries;
 mod nodes;
 pub mod recovery;

@@ -4,7 +4,8 @@ use std::{num::NonZeroUsize, process::ExitCode};
 
 use clap::{Parser, Subcommand};
 use wavefront_model::{
-    catalog::Catalog, check, expiry::Expiry, juries::Juries, recovery::Recovery, rosters::Rosters, stripes::Stripes,
+    catalog::Catalog, check, expiry::Expiry, history::History, juries::Juries, recovery::Recovery, rosters::Rosters,
+    stripes::Stripes,
 };
 
 /// Searches every state of a model for a lost block or page, or a value that changes
@@ -24,6 +25,7 @@ enum Which {
     Stripes(Stripes),
     Catalog(Catalog),
     Expiry(Expiry),
+    History(History),
     Juries(Juries),
 }
 
@@ -35,6 +37,7 @@ fn main() -> ExitCode {
         Which::Stripes(model) => check(model, threads.get()),
         Which::Catalog(model) => check(model, threads.get()),
         Which::Expiry(model) => check(model, threads.get()),
+        Which::History(model) => check(model, threads.get()),
         Which::Juries(model) => check(model, threads.get()),
     };
     println!("{report}");

@@ -3,6 +3,7 @@
 use clap::Parser;
 use wavefront_model::catalog::{Catalog, FREEING, KEEPING, SWEEPING};
 use wavefront_model::expiry::{Expiry, OWING};
+use wavefront_model::history::{self, History};
 use wavefront_model::stripes::{PROGRESS, SURVIVAL, Stripes, THRIFT, TRUTH};
 use wavefront_model::{Report, check};
 
@@ -14,6 +15,7 @@ const WAITED: &str = "a change waits for repair";
 fn search(command: &str) -> Report {
     let report = match command.split(' ').next() {
         Some("stripes") => check(Stripes::parse_from(command.split(' ')), 1),
+        Some("history") => check(History::parse_from(command.split(' ')), 1),
         Some("expiry") => check(Expiry::parse_from(command.split(' ')), 1),
         _ => check(Catalog::parse_from(command.split(' ')), 1),
     };
@@ -31,7 +33,7 @@ fn holds(command: &str, situations: &[&str]) {
 }
 
 fn breaks(claim: &str, command: &str, rules: &[&str]) {
-    let only = if claim == SURVIVAL { " --survival-only" } else { "" };
+    let only = if [SURVIVAL, history::SURVIVAL].contains(&claim) { " --survival-only" } else { "" };
     for rule in rules {
         assert_eq!(search(&format!("{command} --without {rule}{only}")).broken, Some(claim), "without {rule}");
     }
@@ -118,4 +120,25 @@ fn only_garbage_is_deleted_and_all_of_it() {
 fn history_goes_only_by_a_decision_in_the_log() {
     holds("expiry", &["history is deleted", "a commit outlives a lost decision"]);
     breaks(OWING, "expiry", &["saved", "logged"]);
+}
+
+#[test]
+fn history_outlives_one_replacement_after_another_and_is_stored_once() {
+    let command = "history --members 7 -k 2 --losses 7";
+    holds(command, &[LAZY]);
+    breaks(history::SURVIVAL, command, &["replicas"]);
+    breaks(history::TRUTH, command, &["replicas", "slots"]);
+    breaks(history::THRIFT, command, &["same-code"]);
+}
+
+#[test]
+fn history_is_repaired_lazily_where_it_has_slack() {
+    holds("history --members 11 -k 2 --losses 3", &[LAZY]);
+}
+
+#[test]
+fn an_old_code_is_freed_only_once_the_new_one_is_covered() {
+    let command = "history --members 7 -k 3 --drains 2 --losses 3";
+    holds(command, &["the old code is freed, and the leavers are gone"]);
+    breaks(history::SURVIVAL, command, &["cover-first", "hand-over"]);
 }

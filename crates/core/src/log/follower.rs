@@ -10,9 +10,10 @@ use crate::health::{MemoryUse, Symptoms};
 use crate::program::{PackedProgram, Program};
 use crate::protocol::fingerprints::Recorded;
 use crate::protocol::message::{FollowerMessage, Heartbeat, IDLE_WAVE_US, Message, Report, RunnerReport};
+use crate::protocol::repair::Stock;
 use crate::protocol::view::{ClusterState, Marks, View};
-use crate::types::timeout::{ACK_DELAY_US, ANSWER, OVERDUE, PROMISE};
-use crate::types::{Micros, NodeId, Progress, Term, Wave};
+use crate::types::timeout::{ACK_DELAY_US, ANSWER, BEHIND, OVERDUE, PROMISE};
+use crate::types::{Micros, NodeId, Progress, Term, Version, Wave};
 use std::sync::Arc;
 use wavefront_graph::Kinds;
 
@@ -54,13 +55,15 @@ pub struct Follower {
     reported_watching: bool,
     pub symptoms: Symptoms,
     memory_use: Option<MemoryUse>,
+    /// The serial of the stock that this leader was last told, and when.
+    stock_told: Option<(u64, Micros)>,
 }
 
 impl Follower {
     pub fn follow(&mut self, cx: &mut Context, leader: NodeId, term: Term) {
         if self.leader.replace((leader, term)) != Some((leader, term)) {
             (self.echo, self.synced_attempts, self.program_asked) = ((0, cx.mono_us()), vec![], (0, 0));
-            (self.serial, self.down_in, cx.bus.root) = (0, 0, None);
+            (self.serial, self.down_in, cx.bus.root, self.stock_told) = (0, 0, None, None);
             // If a loss was accepted, its waves are numbered again.
             self.marks.given_up = Default::default();
             self.report_us = Some(cx.mono_us());
@@ -228,17 +231,28 @@ impl Follower {
         self.report_us.is_some_and(|due_us| due_us <= cx.mono_us()) || (is_watching && !self.reported_watching)
     }
 
+    /// It is told again now and then, since it may be lost.
+    fn tell_stock(&mut self, cx: &mut Context, stock: Arc<Stock>) {
+        if self.stock_told.is_none_or(|(serial, told_us)| serial != stock.serial || cx.is_past(told_us, BEHIND)) {
+            self.stock_told = Some((stock.serial, cx.mono_us()));
+            self.tell_leader(cx, FollowerMessage::Stock(stock));
+        }
+    }
+
     pub fn report(
         &mut self,
         cx: &mut Context,
-        store: &Store,
+        store: &mut Store,
         runners: Vec<RunnerReport>,
         is_watching: bool,
         is_set_back: bool,
     ) {
         (self.report_us, self.reported_watching) = (None, is_watching);
         let Some((_, term)) = self.leader else { return };
-        let gap = store.gap(self.marks.kept);
+        let (gap, footing) = (store.gap(self.marks.kept), own_footing(cx, store, self.marks.kept));
+        if cx.bus.version() >= Version::SIX {
+            self.tell_stock(cx, store.stock(cx, self.marks.kept, footing));
+        }
         let report = Report {
             incarnation: cx.incarnation,
             roster: store.synced.roster,
@@ -257,7 +271,7 @@ impl Follower {
             runners: if self.current().is_some() { runners } else { vec![] },
             disk_waves: cx.disk_waves.try_into().unwrap_or(u16::MAX),
             is_damaged: !store.synced.is_sound,
-            footing: own_footing(cx, store, self.marks.kept),
+            footing,
             widest_k: store.widest_k(),
             whole_through: gap.map_or(store.checkpoint(), |(first, _)| first - 1),
             gap: gap.filter(|_| store.has_room(cx)),

@@ -1,11 +1,13 @@
 //! Which waves a node has fragments of, and where on its disk.
 
+use super::ties::Ties;
 use crate::context::DiskRange;
 use crate::protocol::block::TermLineage;
 use crate::protocol::cuts::{Cut, Cuts, Runs, hold};
 use crate::protocol::fragment::Fragment;
+use crate::protocol::repair::Stock;
 use crate::store::Inventory;
-use crate::types::roster::widest_k;
+use crate::types::roster::{Slot, widest_k};
 use crate::types::{Term, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +27,8 @@ pub struct Index {
     pub widest_k: usize,
     standard: Standard,
     tombstones: BTreeMap<u64, BTreeSet<Tombstone>>,
+    /// Rises whenever what it holds changes, but for new waves.
+    revision: u64,
 }
 
 /// What was given up of a segment: the waves after `after` in its records before byte `end`. It is stored, in a summary.
@@ -49,6 +53,8 @@ struct Standard {
     k_max: Option<usize>,
     /// Nor are those of a branch that was abandoned.
     lineage: Option<TermLineage>,
+    /// Nor those that were cut for another slot.
+    slot: Option<Slot>,
 }
 
 impl Standard {
@@ -59,11 +65,16 @@ impl Standard {
         }
     }
 
+    /// The first is after the last if none of it is.
+    fn on_lineage(&self, extent: &Extent) -> (Wave, Wave) {
+        let span = self.lineage.as_ref().map_or(Some((0, Wave::MAX)), |lineage| lineage.span(extent.origin));
+        span.map_or((1, 0), |(first, last)| (first.max(extent.first), last.min(extent.last)))
+    }
+
     fn useful_part(&self, extent: &Extent) -> Option<(Wave, Wave)> {
-        let (first, last) =
-            self.lineage.as_ref().map_or(Some((0, Wave::MAX)), |lineage| lineage.span(extent.origin))?;
-        let (first, last) = (first.max(extent.first), last.min(extent.last));
-        (first <= last && !extent.is_damaged && self.k_max.is_none_or(|k_max| extent.k <= k_max))
+        let (first, last) = self.on_lineage(extent);
+        let is_own = extent.k == 1 || self.slot.is_none_or(|slot| extent.cut.on_slot(slot).is_some());
+        (first <= last && is_own && !extent.is_damaged && self.k_max.is_none_or(|k_max| extent.k <= k_max))
             .then_some((first, last))
     }
 }
@@ -91,6 +102,10 @@ impl Entry {
         };
         Self { origin: fragment.origin, wave: fragment.wave, k, cut: Cut::of(fragment, positions_since) }
     }
+
+    pub fn contested(self) -> Self {
+        Self { cut: Cut::CONTESTED, ..self }
+    }
 }
 
 /// It is stored, in a summary.
@@ -101,6 +116,9 @@ pub struct Segment {
     has_record: bool,
     last_wave: Wave,
     extents: Vec<Extent>,
+    /// It is stored apart. Before version 6 it was not noted.
+    #[serde(skip)]
+    pub ties: Option<Ties>,
 }
 
 impl Segment {
@@ -199,6 +217,7 @@ impl Index {
         let recent = self.segments.values_mut().filter(|segment| segment.last_wave >= wave);
         let extents = recent.flat_map(|segment| &mut segment.extents);
         let raised = extents.filter(|it| it.k < k && (it.first..=it.last).contains(&wave)).map(|it| it.k = k).count();
+        self.revision += raised as u64;
         if raised > 0 && k > self.widest_k {
             self.recount();
         }
@@ -208,6 +227,21 @@ impl Index {
         if self.standard.k_max.replace(k_max) != Some(k_max) {
             self.recount();
         }
+    }
+
+    pub fn take_slot(&mut self, slot: Slot) {
+        if self.standard.slot.replace(slot) != Some(slot) {
+            self.recount();
+        }
+    }
+
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// Call it once old waves were added.
+    pub fn revise(&mut self) {
+        self.revision += 1;
     }
 
     pub fn follow(&mut self, lineage: &TermLineage) {
@@ -236,6 +270,47 @@ impl Index {
             segment.give_up(&tombstone);
             self.tombstones.entry(id).or_default().insert(tombstone);
         }
+    }
+
+    /// Gives up a segment, and the blocks that name its blobs. Where those were not noted, they may be in any of the neighbours.
+    pub fn give_up_with_namers(&mut self, cause: u64, neighbours: RangeInclusive<u64>) {
+        for id in Vec::from_iter(self.segments.keys().copied()) {
+            let is_gone =
+                |other| other == cause || (neighbours.contains(&other) && !self.segments.contains_key(&other));
+            let Some(ties) = self.segments[&id].ties.as_ref().filter(|_| id != cause) else {
+                if neighbours.contains(&id) || id == cause {
+                    self.give_up(cause, id..=id, 0);
+                }
+                continue;
+            };
+            for (first, end) in ties.on(is_gone, neighbours.contains(&id)) {
+                let tombstone = Tombstone { cause, end, after: first.saturating_sub(1) };
+                self.segments.entry(id).and_modify(|segment| segment.give_up(&tombstone));
+                self.add_tombstone(id, tombstone);
+            }
+        }
+    }
+
+    /// Those of the segment that this record is in, unless it was begun before version 6.
+    pub fn ties(&mut self, at: DiskRange) -> Option<&mut Ties> {
+        let segment = self.segments.get_mut(&at.segment)?;
+        if at.offset == 0 { Some(segment.ties.insert(Ties::default())) } else { segment.ties.as_mut() }
+    }
+
+    /// A blob of this wave has come into this segment after its block.
+    pub fn on_late_blob(&mut self, segment: u64, wave: Wave, is_last: bool) {
+        for (&id, own) in self.segments.iter_mut().filter(|(_, it)| it.last_wave >= wave) {
+            own.ties.iter_mut().for_each(|ties| ties.on_late(wave, (id != segment).then_some(segment), is_last));
+        }
+    }
+
+    /// The runs of waves that were given up with this segment.
+    pub fn given_up_for(&self, cause: u64) -> impl Iterator<Item = (Wave, Wave)> {
+        self.tombstones.iter().flat_map(move |(id, its)| {
+            let extents = self.segments.get(id).into_iter().flat_map(|segment| &segment.extents);
+            let hit = extents.filter(move |extent| its.iter().any(|it| it.cause == cause && it.covers(extent)));
+            hit.map(|it| self.standard.on_lineage(it)).filter(|(first, last)| first <= last)
+        })
     }
 
     /// Those whose cause is gone, each with its segment. A cause that is still on the disk is judged anew after a start.
@@ -286,6 +361,7 @@ impl Index {
 
     pub fn recount(&mut self) {
         (self.held, self.widest_k) = Default::default();
+        self.revise();
         for extent in self.segments.values().flat_map(|segment| &segment.extents) {
             self.standard.count(extent, &mut self.held, &mut self.widest_k);
         }
@@ -336,6 +412,26 @@ impl Index {
         let mut longest = Vec::from_iter(any);
         longest.sort_by_key(|&(first, last)| (first > 0, std::cmp::Reverse(last - first)));
         Cuts { any: longest.into_iter().take(WHOLE_RUNS_MAX).collect(), coded }
+    }
+
+    /// What it holds of these waves, going by the blocks alone.
+    pub fn stock(&self, from: Wave, through: Wave) -> Stock {
+        let mut stock = Stock::default();
+        for extent in self.segments.values().flat_map(|segment| &segment.extents) {
+            let part = self.standard.useful_part(extent).map(|(first, last)| (first.max(from), last.min(through)));
+            let Some((first, last)) = part.filter(|(first, last)| first <= last) else { continue };
+            if extent.k == 1 {
+                hold(&mut stock.whole, first, last);
+            } else if let Some(cut) = self.standard.slot.and_then(|slot| extent.cut.on_slot(slot)) {
+                let (k, runs) = stock.coded.entry(cut).or_default();
+                *k = (extent.k as u16).max(*k);
+                hold(runs, first, last);
+                if extent.cut == Cut::CONTESTED {
+                    hold(&mut stock.contested, first, last);
+                }
+            }
+        }
+        stock
     }
 
     /// Whether some fragment of each of these waves is on the disk, useful or not.
@@ -438,7 +534,9 @@ mod tests {
         use crate::protocol::erasure::Code;
         let whole = Fragment::whole(&block(1, 1, 0), Term::default());
         let k = |blobs| {
-            let fragment = Fragment { blobs: Some(blobs), ..whole.clone() }.cut(Code { k: 2, n: 40 }).swap_remove(0);
+            let fragment = Fragment { blobs: Some(blobs), ..whole.clone() }
+                .cut(Code { k: 2, n: 40 }, crate::types::Version::FIVE)
+                .swap_remove(0);
             Entry::of(&fragment, &Inventory::default(), (40, 0)).k
         };
         assert_eq!((k(vec![]), k(vec![crate::protocol::blob::Key { until: 9, id: 1 }])), (2, 13));
@@ -459,7 +557,8 @@ mod tests {
     #[test]
     fn a_fragment_that_came_after_the_members_changed_fits_no_earlier_one() {
         let whole = Fragment::whole(&crate::protocol::block::samples::block(1, 1, 0), Term::default());
-        let coded = whole.cut(crate::protocol::erasure::Code { k: 2, n: 5 }).swap_remove(0);
+        let coded =
+            whole.cut(crate::protocol::erasure::Code { k: 2, n: 5 }, crate::types::Version::FIVE).swap_remove(0);
         let [old, new, copy] = [(&coded, 0), (&coded, 9), (&whole, 9)].map(|(fragment, positions_since)| {
             let mut index = Index::default();
             index.add(DiskRange::default(), vec![Entry::of(fragment, &Inventory::default(), (5, positions_since))]);

@@ -9,4 +9,5 @@ pub mod founding;
 mod index;
 pub mod recovery;
 pub mod store;
+mod ties;
 pub mod time;

@@ -2,7 +2,12 @@
 
 use super::Node;
 use crate::program::batch::entries;
+use crate::protocol::blob::Key;
+use crate::protocol::erasure::Code;
+use crate::protocol::fragment::Fragment;
 use crate::protocol::stripe_fragment::FileName;
+use crate::protocol::view::ClusterState;
+use crate::store::record;
 use crate::types::{NodeId, Term, Wave, holds};
 use wavefront_graph::WaveTime;
 
@@ -14,7 +19,51 @@ pub struct LoggedWave {
     pub batches: Option<Vec<(Vec<u8>, u64)>>,
 }
 
+/// A block, or a blob that some block names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Piece {
+    Block(Wave, Term),
+    Blob(Wave, u64),
+}
+
+/// A fragment on a disk.
+pub struct StoredFragment {
+    pub piece: Piece,
+    /// The `k` and `n` of its code, and its index, unless it is a whole copy.
+    pub coding: Option<((u16, u16), u16)>,
+    pub names: Vec<Piece>,
+    /// Whether a repair has cut it.
+    pub is_repaired: bool,
+}
+
+impl StoredFragment {
+    /// Those that can be read in the bytes of a segment.
+    pub fn all_in(segment: &[u8]) -> Vec<Self> {
+        let blob = |key: &Key| Piece::Blob(key.until, key.id);
+        let new = |piece, code: Code, index: Option<u16>, names| {
+            let coding = index.filter(|_| code.k > 1).map(|index| ((code.k, code.n), index));
+            Self { piece, coding, names, is_repaired: code.slot_of(index).is_some() }
+        };
+        let mut all = vec![];
+        for record in record::intact(segment, 0, None).0 {
+            let names = |it: &Fragment| it.blobs.iter().flatten().map(blob).collect();
+            all.extend(
+                record.fragments.iter().map(|it| new(Piece::Block(it.wave, it.origin), it.code, it.index, names(it))),
+            );
+            all.extend(record.blob_fragments.iter().map(|it| new(blob(&it.key), it.code, it.index, vec![])));
+        }
+        all
+    }
+}
+
 impl Node {
+    /// The blocks that disks keep, as far as the latest checkpoint does without them.
+    pub fn history_below_floor(&self) -> impl Iterator<Item = Piece> {
+        self.follower.current().into_iter().flat_map(|ClusterState { view, marks, .. }| {
+            (marks.kept + 1..=marks.floor).filter_map(|wave| Some(Piece::Block(wave, view.lineage.origin(wave)?)))
+        })
+    }
+
     pub fn term_led(&self) -> Option<Term> {
         self.leader.as_ref().map(|leader| leader.term)
     }

@@ -114,6 +114,10 @@ impl Node {
             && let Some(recoded) = done.take::<Recode>()
         {
             self.cutter.on_recoded(cx, recoded);
+        } else if self.cutter.relayed.has_job(job)
+            && let Some(recoded) = done.take::<Recode>()
+        {
+            self.cutter.relayed.on_recoded(cx, recoded);
         } else if let Some(leader) = &mut self.leader {
             if let Some(block) = done.take::<Assemble>() {
                 leader.on_assembled(cx, job, block);

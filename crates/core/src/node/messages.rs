@@ -9,6 +9,7 @@ use crate::log::election::Election;
 use crate::net::Unreadable;
 use crate::protocol::blob::BlobMessage;
 use crate::protocol::message::{LeaderMessage, Message, Promise};
+use crate::protocol::repair::RepairMessage;
 use crate::protocol::stream::{Consumer, Producer, Pull, Stream};
 use crate::protocol::stripe_fragment::StripeMessage;
 use crate::types::rules::Mandate;
@@ -158,12 +159,18 @@ impl Node {
                 (_, Some(cluster_state)) if self.cutter.is_fetching(token) => {
                     self.cutter.on_fetched(&cluster_state.view, from, fragments)
                 }
+                (_, Some(cluster_state)) if self.cutter.relayed.is_fetching(token) => {
+                    self.cutter.relayed.on_fetched(&cluster_state.view, from, fragments)
+                }
                 (_, Some(cluster_state)) if self.inquiries.is_fetching(token) => {
                     self.inquiries.on_fetched(cluster_state, from, token, fragments)
                 }
                 (_, Some(cluster_state)) => self.sinks.on_fetched(cluster_state, from, token, fragments),
                 _ => {}
             },
+
+            Message::Repair(RepairMessage::Burst(token, portions)) => self.store.on_burst(cx, from, token, portions),
+            Message::Repair(RepairMessage::Taken(token)) => self.cutter.on_taken(from, token),
 
             Message::Scan(id, request) => {
                 let mut request = Some(request);
@@ -373,9 +380,10 @@ impl Node {
             LeaderMessage::Code(order) => self.coder.on_order(cx, order),
             LeaderMessage::Cut(order) => {
                 if let Some(cluster_state) = self.follower.current() {
-                    self.cutter.on_order(cx, &cluster_state.view, *order);
+                    self.cutter.relayed.on_order(cx, &cluster_state.view, *order);
                 }
             }
+            LeaderMessage::Repair(order) => self.cutter.on_order(*order),
             LeaderMessage::Succeed => self.vote(|election, voter| election.on_succeed(voter, term)),
             LeaderMessage::Resign { .. } => {}
         }

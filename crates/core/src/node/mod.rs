@@ -267,7 +267,7 @@ impl Node {
             self.primaries.flush(&mut self.cx, cluster_state, roster);
             self.cells.write_states(&mut self.cx, cluster_state, roster);
             self.coder.flush(&mut self.cx, roster.cluster, |digest| self.cells.planned(digest));
-            self.cutter.flush(&mut self.cx, &cluster_state.view);
+            self.cutter.flush(&mut self.cx, &cluster_state.view, roster);
             self.cx.blob_cache.flush(&mut self.cx.bus, &cluster_state.view, self.cx.now.mono_us);
             self.cx.stripe_cache.flush(&mut self.cx.bus, (&cluster_state.view, roster), self.cx.now.mono_us);
         }
@@ -276,11 +276,12 @@ impl Node {
         self.gateway.flush(&mut self.cx, leader, cluster.map(|(cluster_state, roster)| (cluster_state, &**roster)));
         self.store.on_cold_bytes(self.cold.filed_bytes());
         self.answer_audit();
+        self.store.answer_cutters(&mut self.cx);
         let is_watching =
             self.sinks.is_watching() || self.inquiries.scans.is_watching() || self.primaries.is_watching(&self.cx);
         if self.follower.is_report_due(&self.cx, is_watching) {
             let runners = self.cells.reports(&self.cx);
-            self.follower.report(&mut self.cx, &self.store, runners, is_watching, self.gateway.is_set_back());
+            self.follower.report(&mut self.cx, &mut self.store, runners, is_watching, self.gateway.is_set_back());
         }
     }
 

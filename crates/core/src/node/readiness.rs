@@ -2,7 +2,8 @@
 
 use super::{Node, problems, status};
 use crate::log::footing::own_footing;
-use crate::protocol::view::Footing;
+use crate::protocol::view::{ClusterState, Footing};
+use crate::types::Version;
 use crate::types::roster::Member;
 use crate::types::timeout::PROMISE;
 use crate::types::{Micros, Now, Refusal, Status};
@@ -115,8 +116,16 @@ impl Node {
         }
     }
 
+    /// The leader knows whether what this node lacks is covered, once it has heard what that is.
     pub(super) fn own_footing(&self) -> Footing {
-        own_footing(&self.cx, &self.store, self.follower.marks.kept)
+        let is_excused = |it: &ClusterState| it.view.footing(self.cx.me) == Footing::Whole;
+        let is_told = self.cx.bus.version() >= Version::SIX && !self.store.has_fresh_damage(&self.cx);
+        match own_footing(&self.cx, &self.store, self.follower.marks.kept) {
+            Footing::Refilling if is_told && self.follower.cluster_state.as_ref().is_some_and(is_excused) => {
+                Footing::Whole
+            }
+            own => own,
+        }
     }
 
     pub fn status(&self, now: Now) -> Status {
@@ -124,7 +133,6 @@ impl Node {
             .follower
             .current()
             .filter(|_| self.election.has_leader() && self.follower.is_heard() && self.follower.has_fresh_news());
-        let missing_history = self.store.gap(self.follower.marks.kept);
         let disk =
             status::Disk { footing: self.own_footing(), is_failing: self.store.disk_report(&self.cx).is_failing };
         let cluster = self
@@ -132,6 +140,8 @@ impl Node {
             .roster()
             .map(|roster| status::describe(&self.cx, roster, disk, cluster_state))
             .unwrap_or_default();
+        let may_lack = self.cx.bus.version() >= Version::SIX && cluster.own().is_some_and(|me| me.replica);
+        let missing_history = self.store.gap(self.follower.marks.kept).filter(|_| !may_lack);
         let out_of_touch = self.waiting_for(now);
         let is_in_touch = out_of_touch.is_none();
         let (waiting_for, marks, mut usage) =

@@ -48,6 +48,13 @@ pub struct Portion {
     pub blob_fragments: Vec<BlobFragment>,
 }
 
+impl Portion {
+    /// Headers count, since a fragment may have only a few bytes.
+    pub fn weight(&self) -> usize {
+        self.blob_fragments.iter().map(|it| &it.bytes).chain([&self.fragment.bytes]).map(|it| it.len() + 32).sum()
+    }
+}
+
 impl Plan {
     pub fn suits(&self, members: usize) -> bool {
         usize::from(self.code.n) == members && self.takers.iter().all(|taker| taker.position < self.code.n)

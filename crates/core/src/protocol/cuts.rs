@@ -1,9 +1,11 @@
 //! Which of the members' fragments of old waves fit together.
 //!
-//! Once the members have changed, a refill gives all of them a new code. One that is away then keeps only its old
-//! fragment, and cannot know that this is of no use beside the new ones.
+//! A repair adds to the code that a wave was saved in where it can, and else begins a cut by slot. Before version 6 it
+//! gave all members a new code once they had changed. One that is away keeps only its old fragment, and cannot know
+//! that this is of no use beside the new ones.
 
 use super::fragment::Fragment;
+use crate::types::roster::Slot;
 use crate::types::{Term, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cut {
     ballot: Term,
+    /// For a fragment that was cut for a slot, the largest wave less that slot. `k` is then 0 if it adds to the first cut.
     positions_since: Wave,
     k: u16,
 }
@@ -30,8 +33,33 @@ pub struct Cuts {
 }
 
 impl Cut {
+    pub const FIRST: Self = Self { ballot: Term::NONE, positions_since: 0, k: 0 };
+    /// Of the first cut, for a wave that was sent in more than one code. No node knows which of them was saved.
+    pub const CONTESTED: Self = Self { k: 1, ..Self::FIRST };
+
+    pub fn by_slot(k: u16) -> Self {
+        Self { positions_since: Wave::MAX, k, ..Self::FIRST }
+    }
+
+    pub fn k_by_slot(self) -> Option<u16> {
+        (self == Self::by_slot(self.k)).then_some(self.k)
+    }
+
+    /// Takes the cut of a fragment, and gives the one that it counts for on a member with this slot. A node that has
+    /// left and joined again may have fragments for a slot that is now another's.
+    pub fn on_slot(self, slot: Slot) -> Option<Self> {
+        match Slot::try_from(Wave::MAX - self.positions_since) {
+            Ok(own) => (own == slot).then(|| if self.k == 0 { Self::FIRST } else { Self::by_slot(self.k) }),
+            Err(_) => Some(if self == Self::CONTESTED { Self::FIRST } else { self }),
+        }
+    }
+
     /// For a fragment that comes while the members have had their positions since that wave.
     pub fn of(fragment: &Fragment, positions_since: Wave) -> Self {
+        if let Some(slot) = fragment.code.slot_of(fragment.index) {
+            let k = if fragment.code.n == fragment.code.k { fragment.code.k } else { 0 };
+            return Self { positions_since: Wave::MAX - Wave::from(slot), k, ..Self::FIRST };
+        }
         let later = Self { ballot: fragment.ballot, positions_since, k: fragment.code.k };
         if fragment.wave < positions_since { later } else { Self::default() }
     }
@@ -45,6 +73,19 @@ pub fn hold(runs: &mut Runs, mut first: Wave, mut last: Wave) {
         (first, last) = (first.min(start), last.max(end));
     }
     runs.insert(first, last);
+}
+
+pub fn has(runs: &Runs, wave: Wave) -> bool {
+    runs.range(..=wave).next_back().is_some_and(|(_, &last)| last >= wave)
+}
+
+pub fn release(runs: &mut Runs, wave: Wave) {
+    if let Some((&first, &last)) = runs.range(..=wave).next_back().filter(|&(_, &last)| last >= wave) {
+        runs.remove(&first);
+        runs.extend(
+            (first < wave).then(|| (first, wave - 1)).into_iter().chain((wave < last).then(|| (wave + 1, last))),
+        );
+    }
 }
 
 /// From the first to the last of these waves of which too few of the nodes hold any one cut.

@@ -3,6 +3,7 @@
 use super::blob::BlobMessage;
 use super::carry::StoredCell;
 use super::message::{FollowerMessage, LeaderMessage, Message, Question, Saving, Seed, ToPrimary, TransferNews};
+use super::repair::RepairMessage;
 use super::scan::ScanReply;
 use super::state::{CellState, Top};
 use super::stream::Flow;
@@ -27,6 +28,7 @@ impl Message {
             | Self::Blob(BlobMessage::Keep { is_bulk: true, .. } | BlobMessage::Fetched { .. })
             | Self::Stripe(StripeMessage::Keep(_) | StripeMessage::Fetched(..))
             | Self::Fetched { .. }
+            | Self::Repair(RepairMessage::Burst(..))
             | Self::ToLeader(_, FollowerMessage::Cut(..))
             | Self::Flow(_, Flow::Frames { more: true, .. } | Flow::Part { .. }) => Class::Bulk,
             Self::Scanned(.., ScanReply::Page(page)) if page.bytes.len() > LIVE_PAGE_BYTES_MAX => Class::Bulk,
@@ -37,7 +39,10 @@ impl Message {
                 | LeaderMessage::Answers { .. }
                 | LeaderMessage::Heard(..),
             )
-            | Self::ToLeader(_, FollowerMessage::Ask { .. } | FollowerMessage::Listing(_))
+            | Self::ToLeader(
+                _,
+                FollowerMessage::Ask { .. } | FollowerMessage::Listing(_) | FollowerMessage::Stock(_),
+            )
             | Self::ToPrimary(..)
             | Self::Blob(BlobMessage::Keep { .. })
             | Self::Scan(..)

@@ -28,9 +28,41 @@ impl Code {
         Self { k: if bytes < Self::BYTES_MIN { 1 } else { k.clamp(1, n) as u16 }, n: n as u16 }
     }
 
+    /// One that no node got by its position.
+    pub fn by_slot(k: u16) -> Self {
+        Self { k, n: k }
+    }
+
+    /// With at least as many parity shards as data shards, the library computes each parity shard alike however many
+    /// there are. So further ones fit those that a wave was saved in.
+    pub fn is_first_and_can_grow(self) -> bool {
+        self.k == 1 || self.k <= self.n / 2
+    }
+
+    /// The slot that the shard with this index is for, if it lies beyond the first `n`.
+    pub fn slot_of(self, index: Option<u16>) -> Option<u16> {
+        index?.checked_sub(self.n)
+    }
+
+    /// How many shards it takes for this index to be among them.
+    fn count_with(self, index: u16) -> usize {
+        if index < self.n { self.n.into() } else { (usize::from(index) + 1).max(2 * usize::from(self.k)) }
+    }
+
+    /// One shard for each slot, with its index.
+    pub fn cut_for(self, bytes: &Bytes, slots: &[u16]) -> Vec<(u16, Bytes)> {
+        let Some(last) = slots.iter().max() else { return vec![] };
+        let shards = self.shards(bytes, self.count_with(self.n + last));
+        slots.iter().map(|slot| (self.n + slot, shards[usize::from(self.n + slot)].clone())).collect()
+    }
+
     /// One shard for each node. Joined again, they end in some zeros.
     pub fn cut(self, bytes: &Bytes) -> Vec<Bytes> {
-        let (k, n) = (usize::from(self.k), usize::from(self.n));
+        self.shards(bytes, self.n.into())
+    }
+
+    fn shards(self, bytes: &Bytes, n: usize) -> Vec<Bytes> {
+        let k = usize::from(self.k);
         if k == 1 {
             return vec![bytes.clone(); n];
         }
@@ -48,6 +80,14 @@ impl Code {
         }
         shards
     }
+}
+
+/// A code, and which of its shards a node has. `None` is the whole.
+pub type Coding = (Code, Option<u16>);
+
+/// Whether a node that has got both knows that the others' shards may not fit together.
+pub fn are_rivals((code, index): Coding, (other, other_index): Coding) -> bool {
+    code.k.min(other.k) > 1 && (code != other || index.zip(other_index).is_some_and(|(own, other)| own != other))
 }
 
 /// Stripes stay in the cache, and give the same as one pass.
@@ -143,7 +183,8 @@ fn restore(code: Code, indexes: &[u16], group: &[(usize, Vec<&[u8]>)]) -> Option
     let k = usize::from(code.k);
     let (data, parity): (Vec<_>, Vec<_>) = indexes.iter().enumerate().map(row).partition(|&(index, _)| index < k);
     let parity = parity.into_iter().map(|(index, row)| (index - k, row));
-    Some(reed_solomon_simd::decode(k, usize::from(code.n).checked_sub(k)?, data, parity).ok()?.into_iter().collect())
+    let count = code.count_with(*indexes.last()?);
+    Some(reed_solomon_simd::decode(k, count.checked_sub(k)?, data, parity).ok()?.into_iter().collect())
 }
 
 /// Appends a shard, with its last chunk filled up.
@@ -184,6 +225,22 @@ mod tests {
 
     proptest! {
         #![proptest_config(crate::types::seeded_cases())]
+
+        #[test]
+        fn shards_for_slots_fit_those_for_positions(
+            content in prop::collection::vec(any::<u8>(), 1..3000),
+            (k, n) in (2..70u16).prop_flat_map(|k| (Just(k), prop_oneof![Just(k), Just(2 * k), 2 * k..5 * k])),
+            order in Just(Vec::from_iter(0..500u16)).prop_shuffle(),
+            slots in prop_oneof![Just(1u16), 1..500u16],
+        ) {
+            let (code, content, mut shards) = (Code { k, n }, Bytes::from(content), Shards::default());
+            let first = code.cut(&content);
+            for index in order.into_iter().filter(|&index| index < n + slots).take(k.into()) {
+                let for_slot = || code.cut_for(&content, &[index - n]).swap_remove(0).1;
+                shards.add(code, Some(index), first.get(usize::from(index)).cloned().unwrap_or_else(for_slot));
+            }
+            prop_assert_eq!(join(&[&shards]).swap_remove(0).unwrap().slice(..content.len()), content);
+        }
 
         #[test]
         fn many_are_joined_at_once_whatever_their_lengths_and_codes(

@@ -4,11 +4,11 @@ use super::blob::Key;
 use super::block::{Block, CheckpointChunk};
 use super::erasure::{self, Code, Shards};
 use crate::program::codec::put_varint;
-use crate::types::{Term, Wave};
+use crate::types::{Term, Version, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// In a larger cluster so many hold each blob that a few who missed it do not matter.
+/// Before version 6, the fragments of a larger cluster named no blobs. Its nodes could not tell which they had missed.
 pub const NAMING_NODES_MAX: u16 = 32;
 
 /// What one node holds of a block.
@@ -68,8 +68,9 @@ impl Fragment {
     }
 
     /// Cuts a whole fragment into one fragment for each of `code.n` nodes.
-    pub fn cut(&self, code: Code) -> Vec<Self> {
-        let blobs = || self.blobs.as_ref().filter(|keys| keys.is_empty() || code.n <= NAMING_NODES_MAX).cloned();
+    pub fn cut(&self, code: Code, version: Version) -> Vec<Self> {
+        let are_named = version >= Version::SIX || code.n <= NAMING_NODES_MAX;
+        let blobs = || self.blobs.as_ref().filter(|keys| are_named || keys.is_empty()).cloned();
         let fragment =
             |(bytes, index)| Self { code, index: (code.k > 1).then_some(index), blobs: blobs(), bytes, ..*self };
         code.cut(&self.bytes).into_iter().zip(0..).map(fragment).collect()
@@ -146,7 +147,7 @@ mod tests {
             let batches: Vec<u8> = (0..len).map(|at| (at % 251 + at / 4093) as u8 ^ seed).collect();
             let block = Block { batches: batches.clone().into(), ..crate::protocol::block::samples::block(1, 1, 0) };
             let k = 1 + k.index(order.len());
-            let fragments = Fragment::whole(&block, block.origin).cut(Code { k: k as u16, n: order.len() as u16 });
+            let fragments = Fragment::whole(&block, block.origin).cut(Code { k: k as u16, n: order.len() as u16 }, Version::SIX);
             let mut pile = Pile::default();
             for &index in &order[..k] {
                 prop_assert!(pile.rebuild().is_none());

@@ -10,6 +10,7 @@ use super::erasure;
 use super::fingerprints::{Fingerprints, Recorded};
 use super::fragment::Fragment;
 use super::holdings::Holdings;
+use super::repair::{RepairMessage, RepairOrder, RepairOutcome, Stock};
 use super::scan::{ScanId, ScanReply, ScanRequest};
 use super::sharding::{Shard, Stamp};
 use super::state::CellState;
@@ -117,6 +118,9 @@ pub enum Message {
 
     Scan(ScanId, ScanRequest),
     Scanned(ScanId, CellId, ScanReply),
+
+    /// Since version 6.
+    Repair(RepairMessage),
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -180,6 +184,8 @@ pub enum LeaderMessage {
     Recorded(Recorded),
     /// All that the log has of a cell, with the wave that is saved. Since version 5.
     Fingerprints(Course, Wave, Fingerprints),
+    /// It takes the place of `Cut` and `Refill` in version 6.
+    Repair(Box<RepairOrder>),
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -225,6 +231,10 @@ pub enum FollowerMessage {
     Released(Course, Fingerprints),
     /// Since version 5.
     WantFingerprints(CellId),
+    /// Since version 6.
+    Stock(Arc<Stock>),
+    /// With the order's token. Since version 6.
+    Repaired(u64, RepairOutcome),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ pub mod holdings;
 pub mod jury;
 pub mod message;
 pub mod quarantine;
+pub mod repair;
 mod requests;
 pub mod scan;
 mod selection;

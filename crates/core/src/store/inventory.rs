@@ -1,6 +1,7 @@
 //! Notices the blobs that a block names and that this node missed, so that the block counts as a gap in its history.
 
 use crate::protocol::blob::{BlobFragment, Key};
+use crate::protocol::erasure::{Coding, are_rivals};
 use crate::types::Wave;
 use std::collections::BTreeMap;
 
@@ -11,17 +12,33 @@ const OVERTAKING_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Inventory {
-    /// Each with how many such fragments rebuild it. The newer map first.
-    recent: [BTreeMap<Key, usize>; 2],
+    /// The newer map first.
+    recent: [BTreeMap<Key, Held>; 2],
     /// Those of old history in the last record. They come with their blocks, and would crowd out the recent ones.
     old: BTreeMap<Key, usize>,
     pub missing: BTreeMap<Wave, Vec<Key>>,
 }
 
+#[derive(Clone, Copy)]
+struct Held {
+    /// How many such fragments rebuild it.
+    k: usize,
+    /// Of the last fragment.
+    coding: Coding,
+    is_contested: bool,
+    /// Those of its first fragment and of its last.
+    segments: [u64; 2],
+}
+
 impl Inventory {
     /// Takes those of one record, with the checkpoint that it knew of. For each that came after its block, it gives
     /// the block's wave and its own `k`.
-    pub fn on_blob_fragments(&mut self, blob_fragments: &[BlobFragment], checkpoint: Wave) -> Vec<(Wave, usize)> {
+    pub fn on_blob_fragments(
+        &mut self,
+        blob_fragments: &[BlobFragment],
+        segment: u64,
+        checkpoint: Wave,
+    ) -> Vec<(Wave, usize)> {
         let mut late = vec![];
         if self.recent[0].len() >= RECENT_MIN {
             self.recent = [BTreeMap::new(), std::mem::take(&mut self.recent[0])];
@@ -32,14 +49,16 @@ impl Inventory {
             let k = self.k(&key).map_or(k, |held| held.min(k));
             match key.until <= checkpoint {
                 true => _ = self.old.insert(key, k),
-                false => self.on_new(key, k, &mut late),
+                false => self.on_new(key, (code, index), (k, segment), &mut late),
             }
         }
         late
     }
 
-    fn on_new(&mut self, key: Key, k: usize, late: &mut Vec<(Wave, usize)>) {
-        self.recent[0].insert(key, k);
+    fn on_new(&mut self, key: Key, coding: Coding, (k, segment): (usize, u64), late: &mut Vec<(Wave, usize)>) {
+        let is_contested = self.held(&key).is_some_and(|held| held.is_contested || are_rivals(held.coding, coding));
+        let segments = [self.held(&key).map_or(segment, |held| held.segments[0]), segment];
+        self.recent[0].insert(key, Held { k, coding, is_contested, segments });
         // It may have been overtaken by its block.
         let named = self.missing.iter_mut().rev().take(OVERTAKING_MAX).filter(|(_, keys)| keys.contains(&key));
         for (&wave, keys) in named {
@@ -51,7 +70,25 @@ impl Inventory {
 
     /// How many nodes it takes to rebuild a blob, going by the best fragment here.
     pub fn k(&self, key: &Key) -> Option<usize> {
-        [&self.old].into_iter().chain(&self.recent).find_map(|recent| recent.get(key).copied())
+        self.old.get(key).copied().or_else(|| Some(self.held(key)?.k))
+    }
+
+    /// Whether a recent blob has come in codes that do not fit together.
+    pub fn is_contested(&self, key: &Key) -> bool {
+        self.held(key).is_some_and(|held| held.is_contested)
+    }
+
+    /// The segments with the fragments of a blob that a block in this one names.
+    pub fn place(&self, key: &Key, segment: u64) -> Option<[u64; 2]> {
+        if self.old.contains_key(key) { Some([segment; 2]) } else { Some(self.held(key)?.segments) }
+    }
+
+    pub fn lacks_blobs_of(&self, wave: Wave) -> bool {
+        self.missing.get(&wave).is_some_and(|keys| !keys.is_empty())
+    }
+
+    fn held(&self, key: &Key) -> Option<&Held> {
+        self.recent.iter().find_map(|recent| recent.get(key))
     }
 
     /// The latest fragment of a wave decides, as an earlier one may be of an abandoned branch.
@@ -89,12 +126,12 @@ mod tests {
         let (mut inventory, key) = (Inventory::default(), |id| Key { until: 9, id });
         let blob_fragment =
             |id| BlobFragment { key: key(id), code: Code { k: 1, n: 1 }, index: None, bytes: Default::default() };
-        inventory.on_blob_fragments(&[blob_fragment(1)], 0);
+        inventory.on_blob_fragments(&[blob_fragment(1)], 0, 0);
         inventory.on_fragment(3, &[key(1)]);
         inventory.on_fragment(4, &[key(2)]);
         inventory.on_fragment(6, &[key(3)]);
         assert_eq!((inventory.gap(1, 9), inventory.gap(5, 9)), (Some((4, 4)), Some((6, 6))));
-        inventory.on_blob_fragments(&[blob_fragment(2)], 0);
+        inventory.on_blob_fragments(&[blob_fragment(2)], 0, 0);
         assert_eq!((inventory.gap(1, 9), inventory.gap(1, 5)), (Some((6, 6)), None));
     }
 }

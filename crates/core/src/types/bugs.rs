@@ -65,6 +65,10 @@ pub enum Bug {
     UnsavedCatalogSweeps,
     /// Consumers keep what lost jurors have released, though the log lacks it.
     NoRetrial,
+    /// A node deletes history in too wide a code before enough others have the new one.
+    OldCodeFreedEarly,
+    /// A node is a replica though it lacks history that is not covered without it.
+    UncoveredHistoryExcused,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -39,6 +39,11 @@ pub fn is_covered(sides: [(usize, usize); 2], k: usize) -> bool {
     sides.iter().all(|&(n, holders)| holders >= holders_needed(n, k))
 }
 
+/// Whether history is repaired that so many of `n` members lack: one more would take over half of its slack.
+pub fn is_thin(n: usize, lacking: usize, k: usize) -> bool {
+    lacking > 0 && 2 * (lacking + 1) > n.saturating_sub(holders_needed(n, k))
+}
+
 /// Whether a side of `n` members may go on alone. Nothing waits for those that are [excused](SideChange::excuses), once
 /// all the others hold it.
 pub fn is_handed_over(n: usize, holders: usize, excused: usize, k: usize) -> bool {

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 pub struct Term(#[serde(with = "postcard::fixint::le")] u64);
 
 impl Term {
+    /// No leader has it.
+    pub const NONE: Self = Self(0);
+
     pub fn next(self, entropy: u32) -> Self {
         Self((self.round() + 1) << 32 | u64::from(entropy))
     }

@@ -3,6 +3,8 @@
 //! A node votes again before it has its share of old history back. So history outlasts the loss of any minority of the
 //! disks, counted from the last moment at which every member said that it lacked nothing.
 
+mod audit;
+
 use crate::time::{Micros, SECOND};
 use std::collections::{BTreeMap, BTreeSet};
 use wavefront_core::Wave;
@@ -53,6 +55,8 @@ pub(super) struct History {
     pub state_bytes: u64,
     /// Those that have been short of room, and have said that they leave history to the others.
     pub shed: BTreeSet<usize>,
+    /// The replicas and `can_lose` when the disks were last read, and when they may be read again.
+    audited: ((Vec<usize>, usize), Micros),
 }
 
 #[derive(Default)]

@@ -254,6 +254,7 @@ impl World<'_> {
                 && self.machines[*node].condition == Condition::default()
             {
                 self.check_stripes(Some(status));
+                self.audit_history(*node, status);
             }
             self.ledger.on_quarantines(&status.quarantined);
             if let Err(excess) = self.scenario.bounds.check(&self.scenario.settings, &status.usage) {

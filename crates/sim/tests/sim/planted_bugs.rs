@@ -10,6 +10,7 @@ use wavefront_sim::{Promise, Scenario, Simulation, Violation, Watch};
 const SEEDS: u64 = 1_000;
 const OF_STRIPES: [Bug; 4] =
     [Bug::LackingNodesAreReplicas, Bug::StripesNotHandedOver, Bug::EarlierRunsHold, Bug::UnsavedCatalogSweeps];
+const OF_HISTORY: [Bug; 2] = [Bug::OldCodeFreedEarly, Bug::UncoveredHistoryExcused];
 /// Every seed from here on has stripes.
 const WITH_STRIPES: u64 = 800_000_000;
 
@@ -20,6 +21,8 @@ fn betrays(bug: Bug, violation: &Violation) -> bool {
         Bug::StatesDiffer => violation.message.contains("saved different states"),
         Bug::OwedHistoryDeleted => violation.message.contains("deleted the waves"),
         _ if OF_STRIPES.contains(&bug) => violation.promise == Promise::Durable,
+        Bug::OldCodeFreedEarly => loses_history,
+        Bug::UncoveredHistoryExcused => violation.message.contains("history would not outlive"),
         Bug::NoRepair => violation.promise == Promise::Timely,
         // The log then names a parcel that no disk has, which stops the intake or leaves a hole in the history.
         Bug::BlobOfferedUnsaved if loses_history || violation.message.contains("no write was acknowledged") => true,
@@ -36,6 +39,7 @@ fn betrays(bug: Bug, violation: &Violation) -> bool {
 fn each_is_found_within_a_thousand_seeds() {
     let is_drawn = |bug: &Bug| {
         !OF_STRIPES.contains(bug)
+            && !OF_HISTORY.contains(bug)
             && ![Bug::OwedHistoryDeleted, Bug::NewcomerVotesOnThePast, Bug::NoRetrial].contains(bug)
     };
     find(Bug::ALL.iter().copied().filter(is_drawn), 0..SEEDS, None);
@@ -59,6 +63,16 @@ fn so_is_a_second_pair_that_agrees() {
 #[test]
 fn so_is_a_value_that_outlives_its_jury() {
     find([Bug::NoRetrial], 0..20, Some(scenario("juries/all-that-agreed-are-cut-off.toml")));
+}
+
+#[test]
+fn so_is_an_old_code_that_is_freed_early() {
+    find([Bug::OldCodeFreedEarly], 0..20, Some(scenario("cases/recut-history-beside-a-lost-minority.toml")));
+}
+
+#[test]
+fn so_is_a_replica_that_lacks_what_is_not_covered() {
+    find([Bug::UncoveredHistoryExcused], 0..SEEDS, None);
 }
 
 fn scenario(name: &str) -> Scenario {

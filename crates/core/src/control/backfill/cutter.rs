@@ -1,66 +1,104 @@
-//! A member's part in a backfill: it does one stretch at a time for the leader.
+//! A member's part in a repair: it reads one stretch at a time, and sends the takers their fragments of it.
 
-use super::recode::Recoded;
+use super::bursts::Bursts;
+use super::recode::{Cutting, Recoded};
+use super::relayed;
 use super::stretch::{News, Stretch};
 use crate::context::Context;
 use crate::context::job::JobId;
-use crate::protocol::backfill::{Cut, CutOrder};
+use crate::protocol::backfill::Portion;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{FollowerMessage, Message};
+use crate::protocol::repair::{RepairOrder, RepairOutcome};
 use crate::protocol::view::View;
-use crate::types::{NodeId, Term};
+use crate::types::NodeId;
+use crate::types::roster::Roster;
 
 #[derive(Default)]
-pub struct Cutter(Option<Work>);
+pub struct Cutter {
+    work: Option<(RepairOrder, Step)>,
+    bursts: Bursts,
+    pub relayed: relayed::Cutter,
+}
 
-struct Work {
-    leader: (NodeId, Term),
-    order: CutOrder,
-    stretch: Stretch,
+enum Step {
+    Waiting,
+    Cutting(Stretch),
+    /// The leader hears of it once all is sent.
+    Sending(RepairOutcome),
+    Told(RepairOutcome),
 }
 
 impl Cutter {
-    pub fn on_order(&mut self, cx: &mut Context, view: &View, order: CutOrder) {
-        let is_sound = order.plan.suits(cx.bus.net.members.len());
-        let stretch = Stretch::start(cx, view, order.first, order.last);
-        self.0 = Some(Work { leader: (view.leader, view.term), order, stretch });
-        if !is_sound {
-            self.answer(cx, Cut::default());
+    /// The leader repeats an order until it has the outcome.
+    pub fn on_order(&mut self, order: RepairOrder) {
+        match &mut self.work {
+            Some((known, step)) if (known.roster, known.token) == (order.roster, order.token) => {
+                if let Step::Told(outcome) = *step {
+                    *step = Step::Sending(outcome);
+                }
+            }
+            _ => {
+                self.bursts.queue.clear();
+                self.work = Some((order, Step::Waiting));
+            }
         }
     }
 
+    fn stretch(&self) -> Option<&Stretch> {
+        if let Some((_, Step::Cutting(stretch))) = &self.work { Some(stretch) } else { None }
+    }
+
     pub fn is_fetching(&self, token: u64) -> bool {
-        self.0.as_ref().is_some_and(|work| work.stretch.is_fetching(token))
+        self.stretch().is_some_and(|stretch| stretch.is_fetching(token))
     }
 
     pub fn has_job(&self, job: JobId) -> bool {
-        self.0.as_ref().is_some_and(|work| work.stretch.has_job(job))
+        self.stretch().is_some_and(|stretch| stretch.has_job(job))
     }
 
     pub fn on_fetched(&mut self, view: &View, from: NodeId, fragments: Vec<Fragment>) {
-        if let Some(work) = &mut self.0 {
-            work.stretch.on_fetched(view, from, fragments);
+        if let Some((_, Step::Cutting(stretch))) = &mut self.work {
+            stretch.on_fetched(view, from, fragments);
         }
     }
 
     pub fn on_recoded(&mut self, cx: &mut Context, recoded: Recoded) {
-        if let Some(cut) = self.0.as_mut().and_then(|work| work.stretch.on_recoded(recoded)) {
-            self.answer(cx, cut);
-        }
+        let Some((order, step)) = &mut self.work else { return };
+        let Step::Cutting(stretch) = step else { return };
+        let Some(cut) = stretch.on_recoded(recoded) else { return };
+        cx.repair.spend(cut.bytes + cut.portions.iter().map(Portion::weight).sum::<usize>());
+        self.bursts.queue = cut.portions.into();
+        *step = Step::Sending(match cut.waves {
+            0 => RepairOutcome::Missing { wave: order.first, for_good: false, has_timed_out: false },
+            waves => RepairOutcome::Sent { waves, bytes: cut.bytes },
+        });
     }
 
-    pub fn flush(&mut self, cx: &mut Context, view: &View) {
-        self.0.take_if(|work| work.leader.1 != view.term);
-        if let Some(Work { order, stretch, .. }) = &mut self.0
-            && let News::NoBlock { .. } | News::NoBlob { .. } = stretch.poll(cx, view, |_| order.plan.clone())
+    pub fn on_taken(&mut self, taker: NodeId, token: u64) {
+        self.bursts.on_taken(taker, token);
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, view: &View, roster: &Roster) {
+        self.relayed.flush(cx, view);
+        self.work.take_if(|(order, _)| order.roster.0 < view.term);
+        let Some((order, step)) = &mut self.work else { return };
+        // Only a search among the leader's members can show a wave to be lost.
+        if matches!(step, Step::Waiting) && roster.version >= order.roster && (order.is_urgent || cx.repair.is_open()) {
+            *step = Step::Cutting(Stretch::start(cx, view, order.first, order.last));
+        }
+        if let Step::Cutting(stretch) = step
+            && let News::NoBlock { wave, lost, has_timed_out } | News::NoBlob { wave, lost, has_timed_out } =
+                stretch.poll(cx, view, |_| Cutting::BySlot(order.clone()))
         {
-            self.answer(cx, Cut::default());
+            *step = Step::Sending(RepairOutcome::Missing { wave, for_good: lost.for_good, has_timed_out });
         }
-    }
-
-    fn answer(&mut self, cx: &mut Context, cut: Cut) {
-        if let Some(Work { leader: (leader, term), order, .. }) = self.0.take() {
-            cx.send(leader, Message::ToLeader(term, FollowerMessage::Cut(order.token, cut)));
+        if let Step::Sending(outcome) = *step {
+            self.bursts.flush(cx, view);
+            if self.bursts.is_done() {
+                cx.send(view.leader, Message::ToLeader(view.term, FollowerMessage::Repaired(order.token, outcome)));
+                *step = Step::Told(outcome);
+            }
         }
     }
 }

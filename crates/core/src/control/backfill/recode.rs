@@ -1,19 +1,28 @@
 //! The slow steps of a backfill, as jobs: old blocks are rebuilt, and then cut again with their blobs.
 
 use crate::context::job::Task;
-use crate::protocol::backfill::{Plan, Portion, Taker};
+use crate::protocol::backfill::{Plan, Portion};
 use crate::protocol::blob::{BlobFragment, BlobRef};
 use crate::protocol::block::Block;
+use crate::protocol::cuts;
 use crate::protocol::erasure::Code;
 use crate::protocol::fragment::{Fragment, Pile};
-use crate::types::{Progress, Term};
+use crate::protocol::repair::RepairOrder;
+use crate::types::roster::Slot;
+use crate::types::{NodeId, Progress, Term};
 use bytes::Bytes;
 
 pub enum Recode {
     /// With the ballot for the new fragments.
     Rebuild(Vec<Pile>, Term),
     /// With the contents of all their blobs, each with the code that it was found in.
-    Cut(Vec<Rebuilt>, Vec<(Bytes, Code)>, Plan),
+    Cut(Vec<Rebuilt>, Vec<(Bytes, Code)>, Cutting),
+}
+
+pub enum Cutting {
+    BySlot(RepairOrder),
+    /// Before version 6.
+    ByPosition(Plan),
 }
 
 pub enum Recoded {
@@ -40,10 +49,15 @@ impl Task for Recode {
                 };
                 Recoded::Rebuilt(Pile::rebuild_all(&piles).zip(&piles).map_while(rebuild).collect())
             }
-            Self::Cut(blocks, blobs, plan) => {
+            Self::Cut(blocks, blobs, cutting) => {
                 let mut blobs = &blobs[..];
-                let cut =
-                    |block: &Rebuilt| plan.cut(block, blobs.split_off(..block.blob_refs.len()).unwrap_or_default());
+                let cut = |block: &Rebuilt| {
+                    let own = blobs.split_off(..block.blob_refs.len()).unwrap_or_default();
+                    match &cutting {
+                        Cutting::BySlot(order) => order.cut(block, own),
+                        Cutting::ByPosition(plan) => plan.cut(block, own),
+                    }
+                };
                 Recoded::Cut(blocks.iter().flat_map(cut).collect())
             }
         }
@@ -56,46 +70,27 @@ impl Rebuilt {
     }
 }
 
-impl Plan {
+impl RepairOrder {
+    /// The fragment of a member's slot lies beyond those that the wave was saved in. So it fits them, and is no one else's.
     fn cut(&self, Rebuilt { whole, blob_refs }: &Rebuilt, blobs: &[(Bytes, Code)]) -> Vec<Portion> {
-        let lacks = |taker: &Taker| taker.gap.is_some_and(|(first, last)| (first..=last).contains(&whole.wave));
-        let lacking = self.takers.iter().filter(|taker| lacks(taker)).count();
-        if lacking == 0 {
-            return vec![];
+        let lacking = self.takers.iter().filter(|(_, lacks)| cuts::has(lacks, whole.wave));
+        let (nodes, slots): (Vec<NodeId>, Vec<Slot>) = lacking.map(|(&taker, _)| taker).unzip();
+        let can_grow = |code: Code| code.k <= self.k_max && code.is_first_and_can_grow();
+        let keeps_code = self.keeps_code && can_grow(whole.code) && blobs.iter().all(|&(_, code)| can_grow(code));
+        // The block's code tells the cut, however small the block is.
+        let code = if keeps_code { Code { n: whole.code.n.max(2), ..whole.code } } else { Code::by_slot(self.k) };
+        let portion = |(node, (index, bytes)): (NodeId, (u16, Bytes))| {
+            let fragment = Fragment { code, index: Some(index), bytes, blobs: whole.blobs.clone(), ..*whole };
+            Portion { node, fragment, blob_fragments: vec![] }
+        };
+        let mut portions = Vec::from_iter(nodes.into_iter().zip(code.cut_for(&whole.bytes, &slots)).map(portion));
+        for (&BlobRef { key, .. }, (content, found)) in blob_refs.iter().zip(blobs) {
+            let k = self.k.into();
+            let code = if keeps_code { *found } else { Code::fitting(content.len(), k, k) };
+            for (portion, (index, bytes)) in portions.iter_mut().zip(code.cut_for(content, &slots)) {
+                portion.blob_fragments.push(BlobFragment { key, code, index: (code.k > 1).then_some(index), bytes });
+            }
         }
-        // Fragments of a new code are of no use beside the old ones, and after a change of positions they may repeat
-        // them. Then everyone gets one.
-        let mut is_for_all = false;
-        let mut cut = |bytes: &Bytes, old: Code| {
-            let code = self.code_for(bytes.len(), old, lacking);
-            is_for_all |= code.k > 1 && (code != old || whole.wave < self.positions_since);
-            (code, code.cut(bytes))
-        };
-        let block = cut(&whole.bytes, whole.code);
-        let cuts: Vec<_> = blobs.iter().map(|(content, code)| cut(content, *code)).collect();
-        let portion = |taker: &Taker| {
-            let part = |is_keeper: bool, all: &Bytes, (code, shards): &(Code, Vec<Bytes>)| match code.k == 1
-                || (is_keeper && lacks(taker))
-            {
-                true => (*code, None, all.clone()),
-                false => (*code, Some(taker.position), shards[usize::from(taker.position)].clone()),
-            };
-            let blob_fragments = blob_refs.iter().zip(blobs).zip(&cuts).map(|((blob_ref, (content, _)), cut)| {
-                let (code, index, bytes) = part(blob_ref.keepers.contains(&taker.id), content, cut);
-                BlobFragment { key: blob_ref.key, code, index, bytes }
-            });
-            let (code, index, bytes) = part(taker.is_keeper, &whole.bytes, &block);
-            let fragment = Fragment { code, index, bytes, blobs: whole.blobs.clone(), ..*whole };
-            Portion { node: taker.id, fragment, blob_fragments: blob_fragments.collect() }
-        };
-        self.takers.iter().filter(|taker| is_for_all || lacks(taker)).map(portion).collect()
-    }
-
-    /// The old code stays if it suits the roster, unless a new one for all takes fewer bytes than whole copies for a few.
-    /// Only those fit a new code, for a member that misses it.
-    fn code_for(&self, bytes: usize, old: Code, lacking: usize) -> Code {
-        let new = Code::fitting(bytes, self.code.k.into(), self.code.n.into());
-        let is_better = old.k > 1 || lacking * usize::from(new.k) <= usize::from(new.n);
-        if old.n == new.n && usize::from(old.k) <= self.k_max && is_better { old } else { new }
+        portions
     }
 }

@@ -1,11 +1,11 @@
 //! Reads a run of old waves with their blobs, and cuts the fragments that nodes lack of them.
 
-use super::recode::{Rebuilt, Recode, Recoded};
+use super::recode::{Cutting, Rebuilt, Recode, Recoded};
 use crate::context::Context;
 use crate::context::blob_cache::{BlobFetch, Lost};
 use crate::context::job::JobId;
 use crate::log::block_fetch::{BlockFetch, FetchState};
-use crate::protocol::backfill::{Cut, Plan};
+use crate::protocol::backfill::Cut;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::view::View;
 use crate::types::timeout::TICK_US;
@@ -65,7 +65,7 @@ impl Stretch {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, view: &View, plan: impl FnOnce(&Context) -> Plan) -> News {
+    pub fn poll(&mut self, cx: &mut Context, view: &View, cutting: impl FnOnce(&Context) -> Cutting) -> News {
         match &mut self.step {
             // Fragments are slower to rebuild from, so a slower node's whole blocks get a moment.
             Step::Reading(block_fetch) if block_fetch.is_answered() || cx.since(self.began_us) > TICK_US => {
@@ -89,7 +89,7 @@ impl Stretch {
             Step::Fetching(blocks, blob_fetch) => match blob_fetch.poll_coded(&mut cx.blob_cache, cx.now.mono_us) {
                 Ok(None) => {}
                 Ok(Some(blobs)) => {
-                    let recode = Recode::Cut(std::mem::take(blocks), blobs, plan(cx));
+                    let recode = Recode::Cut(std::mem::take(blocks), blobs, cutting(cx));
                     self.step = Step::Recoding(cx.work(recode));
                 }
                 Err(lost) => {

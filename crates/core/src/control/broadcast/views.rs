@@ -101,7 +101,9 @@ impl Leader {
             history_k: crate::control::backfill::history_k(roster, &self.peers),
             renewal_bytes: self.room.renewal_bytes,
             warnings: Warnings {
-                footings: self.peers.footings(cx, |run| self.stripes.excuses(cx, run)),
+                footings: self.peers.footings(cx, |id, peer| {
+                    self.history_excuses(cx, id, peer) && self.stripes.excuses(cx, (id, peer.incarnation))
+                }),
                 wrong_clocks: self.clock.wrong.clone(),
                 failing_disks: self.retention.failing_disks.clone(),
                 has_full_disk: self.retention.has_full_disk || self.reserves.are_in_use(),

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Audit {
     /// All of them were to leave before it began.
     leavers: BTreeSet<NodeId>,
-    number: u64,
+    pub number: u64,
     ask_us: Micros,
     answers: BTreeMap<NodeId, Audited>,
 }

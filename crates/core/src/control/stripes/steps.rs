@@ -54,6 +54,14 @@ impl Stripes {
         answer.filter(|it| it.whole_through + 1 >= leaver.since).map(|it| &it.cuts)
     }
 
+    pub fn audit_number(&self) -> u64 {
+        self.census.audit.number
+    }
+
+    pub fn is_audit_for(&self, leaver: NodeId) -> bool {
+        self.census.audit.is_for(leaver)
+    }
+
     pub fn on_audited(&mut self, from: NodeId, audited: Audited) {
         self.census.audit.on_answer(from, audited);
     }

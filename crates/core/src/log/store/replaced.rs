@@ -8,7 +8,7 @@
 use super::{Store, Stored};
 use crate::context::Context;
 use crate::protocol::view::Recut;
-use crate::types::Wave;
+use crate::types::{Version, Wave};
 
 impl Store {
     /// Gives up the segments that are mostly of no use, if the history that is cut again would crowd the disk beside them.
@@ -53,9 +53,19 @@ impl Store {
         let whole_through = self.gap(kept).map_or(*checkpoint, |(first, _)| first - 1);
         let recut_through = if Some(recut.k_max) <= index.k_max() { recut.through } else { 0 };
         let is_replaced = |&(id, last_wave): &(u64, Wave)| {
-            let whole_through = whole_through.min(if self.outdated.contains(&id) { recut_through } else { Wave::MAX });
             let named_through = scrub.past(id, last_wave).map_or(*checkpoint, |(_, wave)| wave);
-            last_wave <= self.synced.floor && named_through <= whole_through && index.newest_segment() > Some(id)
+            // Other gaps may stay for as long as they are covered.
+            let is_held = |(first, last): (Wave, Wave)| {
+                last <= *checkpoint && self.gap(kept.max(first.saturating_sub(1))).is_none_or(|(gap, _)| gap > last)
+            };
+            let is_refilled = || {
+                named_through <= whole_through
+                    || (cx.bus.version() >= Version::SIX && index.given_up_for(id).all(is_held))
+            };
+            last_wave <= self.synced.floor
+                && (named_through <= recut_through || !self.outdated.contains(&id))
+                && index.newest_segment() > Some(id)
+                && is_refilled()
         };
         for (id, last_wave) in Vec::from_iter(scrub.given_up().filter(is_replaced)) {
             self.delete(cx, id);

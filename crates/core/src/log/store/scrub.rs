@@ -10,7 +10,7 @@ use crate::context::{Context, DiskFault, DiskOp, DiskRange, DiskRead, Output};
 use crate::log::anchor::Seal;
 use crate::protocol::view::Marks;
 use crate::store::GIVEN_UP_US;
-use crate::types::timeout::{LASTING_US, REVIEW_US};
+use crate::types::timeout::{BEHIND, LASTING_US, REVIEW_US};
 use crate::types::{Micros, Progress, Wave};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,6 +45,8 @@ pub struct Scrub {
     pub wanted_floor: Wave,
     /// A gap up to this wave may come from damage.
     pub(super) doubted_through: Wave,
+    /// When it last found any.
+    damaged_us: Option<Micros>,
 }
 
 #[derive(Default)]
@@ -272,6 +274,11 @@ impl Store {
         self.state.scrub.unaudited.is_empty() && self.state.scrub.vanished.is_empty()
     }
 
+    /// Whether the leader's word on this node may be from before it heard of some damage.
+    pub fn has_fresh_damage(&self, cx: &Context) -> bool {
+        self.state.scrub.damaged_us.is_some_and(|then_us| !cx.is_past(then_us, BEHIND))
+    }
+
     /// A gap up to this wave may be of what the disk once had. Later ones are only of fragments that never came.
     pub fn doubted_through(&self) -> Wave {
         self.state.scrub.doubted_through
@@ -296,16 +303,30 @@ impl Stored {
 
     fn on_rotted(&mut self, cx: &mut Context, id: u64, seal: Seal, how: &str) {
         cx.warn("history_rotted", format!("segment {id} {how}"));
+        self.scrub.damaged_us = Some(cx.mono_us());
         self.give_up(id, seal);
     }
 
-    fn give_up(&mut self, id: u64, seal: Seal) {
-        // A blob is repaired with the block that names it. That may just have overtaken it, or come at any time
-        // until a later checkpoint.
-        let past = self.scrub.past(id, seal.last_wave);
-        let first = self.index.latest_before(id).unwrap_or(id);
-        self.index.give_up(id, first..=past.map_or(u64::MAX, |(past, _)| past), 0);
+    /// A blob is repaired with the block that names it. That may just have overtaken it, or come at any time until a
+    /// later checkpoint.
+    fn give_up_namers(&mut self, id: u64, last_wave: Wave) {
+        let (first, past) = (self.index.latest_before(id).unwrap_or(id), self.scrub.past(id, last_wave));
+        self.index.give_up_with_namers(id, first..=past.map_or(u64::MAX, |(past, _)| past));
         self.index.recount();
+    }
+
+    /// Before version 5, a node forgot which blocks had named the blobs of a segment that it had replaced.
+    pub(super) fn give_up_forgotten_namers(&mut self) {
+        for (id, last_wave) in self.replaced.clone() {
+            if self.index.given_up_for(id).next().is_none() {
+                self.give_up_namers(id, last_wave);
+                self.scrub.doubted_through = self.newest_wave();
+            }
+        }
+    }
+
+    fn give_up(&mut self, id: u64, seal: Seal) {
+        self.give_up_namers(id, seal.last_wave);
         if seal.last_wave > self.checkpoint {
             self.inventory.forget_blobs();
         }

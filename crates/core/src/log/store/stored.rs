@@ -5,11 +5,12 @@ use super::scrub::Scrub;
 use crate::context::DiskRange;
 use crate::log::anchor::Anchors;
 use crate::log::index::{Entry, Index};
+use crate::protocol::erasure::are_rivals;
 use crate::protocol::fragment::Fragment;
 use crate::store::record::{self, Found, Record, Secret};
 use crate::store::{BlobIndex, Inventory};
 use crate::types::roster::{Roster, Standing};
-use crate::types::{NodeId, StartError, Term, Wave};
+use crate::types::{NodeId, StartError, Term, Version, Wave};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -107,8 +108,9 @@ impl Stored {
     }
 
     pub(super) fn take_stock(&mut self, at: DiskRange, record: &Record) {
-        for (wave, k) in self.inventory.on_blob_fragments(&record.blob_fragments, record.checkpoint) {
+        for (wave, k) in self.inventory.on_blob_fragments(&record.blob_fragments, at.segment, record.checkpoint) {
             self.index.raise_k(wave, k);
+            self.index.on_late_blob(at.segment, wave, !self.inventory.lacks_blobs_of(wave));
         }
         for fragment in &record.fragments {
             self.inventory.on_fragment(fragment.wave, fragment.blobs.as_deref().unwrap_or_default());
@@ -116,12 +118,50 @@ impl Stored {
         let rosters = record.identity.iter().chain(&self.identity);
         let members =
             rosters.fold((1, 0), |(n, since), (_, it)| (it.members.len().max(n), it.positions_since.max(since)));
-        self.index.add(at, record.fragments.iter().map(|it| Entry::of(it, &self.inventory, members)).collect());
+        let entry = |fragment| {
+            let entry = Entry::of(
+                fragment,
+                &self.inventory,
+                (members.0, if Version(self.format) < Version::SIX { members.1 } else { 0 }),
+            );
+            if self.is_contested(fragment, members.1) { entry.contested() } else { entry }
+        };
+        self.index.add(at, record.fragments.iter().map(entry).collect());
+        if record.fragments.iter().any(|it| it.wave <= self.checkpoint) {
+            self.index.revise();
+        }
+        if Version(self.format) >= Version::SIX {
+            self.note_ties(at, record);
+        }
         self.index.keep(at.segment, self.blob_index.note(at, record));
         self.anchors.seal(at.segment).into_iter().for_each(|seal| self.scrub.on_sealed(at.segment, seal));
         if at.offset == 0 {
             self.scrub.on_begun(at.segment, record.checkpoint);
         }
+    }
+
+    fn note_ties(&mut self, at: DiskRange, record: &Record) {
+        let Some(ties) = self.index.ties(at) else { return };
+        for Fragment { wave, blobs, .. } in &record.fragments {
+            let places = blobs.iter().flatten().map(|key| self.inventory.place(key, at.segment));
+            // One that leaves out its blobs' names may rest on any.
+            for place in places.chain(blobs.is_none().then_some(None)) {
+                let others = place.map_or([None; 2], |segments| segments.map(Some)).into_iter();
+                others.filter(|&it| it != Some(at.segment)).for_each(|it| ties.add(*wave, at.offset + at.len, it));
+            }
+        }
+    }
+
+    /// Whether the block or a blob of it may have been sent in another code too: by an earlier leader, to other members,
+    /// or as nodes went missing. It is noted from version 6 on.
+    fn is_contested(&self, fragment: &Fragment, positions_since: Wave) -> bool {
+        let Fragment { wave, origin, ballot, code, index, .. } = *fragment;
+        let is_rival = |it: &Fragment| it.origin == origin && are_rivals((it.code, it.index), (code, index));
+        Version(self.format) >= Version::SIX
+            && code.slot_of(index).is_none()
+            && ((code.k > 1 && (ballot != origin || wave < positions_since))
+                || self.tail.get(&wave).is_some_and(|others| others.iter().any(is_rival))
+                || fragment.blobs.iter().flatten().any(|key| self.inventory.is_contested(key)))
     }
 
     pub(super) fn newest_wave(&self) -> Wave {

@@ -30,12 +30,12 @@ struct Summary {
 fn first_record<E>(
     (segment, file_len): (u64, u64),
     read: &mut impl FnMut(DiskRange) -> Result<Bytes, E>,
-) -> Result<Option<(Record, Option<Secret>)>, E> {
+) -> Result<Option<(Record, Option<Secret>, Version)>, E> {
     let start = |len: usize| DiskRange { segment, offset: 0, len: file_len.min(len as u64) };
     let Some(len) = record::framed_len(&read(start(record::HEADER_BYTES))?) else { return Ok(None) };
     let bytes = read(start(len))?;
     let Some(Ok(Found::Record(_, record))) = record::scan(&bytes, None).next() else { return Ok(None) };
-    Ok(Some((record, record::secret_of(&bytes))))
+    Ok(Some((record, record::secret_of(&bytes), Version(record::version_of(&bytes)))))
 }
 
 impl Stored {
@@ -47,13 +47,21 @@ impl Stored {
     ) -> Result<(), E> {
         let (mut firsts, mut summaries) = (BTreeMap::new(), BTreeMap::new());
         for &file @ (id, _) in files {
-            let Some((first, secret)) = first_record(file, &mut read)? else { continue };
+            let Some((first, secret, format)) = first_record(file, &mut read)? else { continue };
             if let Ok((mut summary, rest)) = postcard::take_from_bytes::<Summary>(&first.summary) {
                 // Format 2 has none of these, and all but the first came with format 5.
                 let (replaced, rest) = postcard::take_from_bytes::<BTreeMap<u64, Wave>>(rest).unwrap_or_default();
                 let (cuts, rest) = postcard::take_from_bytes::<Vec<Cut>>(rest).unwrap_or_default();
                 let (tombstones, rest) = postcard::take_from_bytes::<Vec<(u64, Tombstone)>>(rest).unwrap_or_default();
-                self.scrub.shortages.extend(postcard::from_bytes::<Shortage>(rest).map(|it| (summary.id, it)));
+                let shortage = match format < Version::SIX {
+                    true => postcard::from_bytes::<Shortage>(rest).ok(),
+                    false => {
+                        let shortage;
+                        (shortage, summary.blocks.ties) = postcard::from_bytes(rest).unwrap_or_default();
+                        shortage
+                    }
+                };
+                self.scrub.shortages.extend(shortage.map(|it| (summary.id, it)));
                 for (segment, tombstone) in tombstones {
                     if files.binary_search_by_key(&segment, |&(id, _)| id).is_ok() {
                         self.index.add_tombstone(segment, tombstone);
@@ -106,7 +114,7 @@ impl Stored {
     }
 
     /// Of the newest segment with a record, for the first record of the next. The replaced segments, the cuts, the
-    /// tombstones and any shortage follow it.
+    /// tombstones, any shortage and the ties follow it.
     pub(super) fn summary(&self, version: Version) -> Bytes {
         let summary = |id| {
             let (blocks, blobs) = (self.index.segment(id)?.clone(), self.blob_index.segment(id));
@@ -114,8 +122,12 @@ impl Stored {
         };
         let Some(mut summary) = self.index.newest_segment().and_then(summary) else { return Bytes::new() };
         let cuts = Vec::from_iter(summary.blocks.cuts().map(|cut| *cut));
+        let ties = summary.blocks.ties.take();
         let bytes = crate::types::encode(&(summary, &self.replaced));
         let tombstones = self.index.lasting_tombstones();
+        if version >= Version::SIX {
+            return crate::types::encode_onto(&(cuts, tombstones, self.shortage, ties), bytes).into();
+        }
         let has_more =
             self.shortage.is_some() || !tombstones.is_empty() || cuts.iter().any(|&cut| cut != Cut::default());
         if version < Version::FIVE || !has_more {

@@ -2,6 +2,7 @@
 
 mod lives;
 mod owed;
+mod ties;
 
 use super::*;
 use crate::context::{DiskFault, DiskRead, Measure};
@@ -37,6 +38,8 @@ struct Machine {
     /// The segments that failed appends have begun since the last sync. A power cut may leave them.
     unsynced: BTreeMap<u64, Vec<u8>>,
     bytes_read: std::cell::Cell<u64>,
+    /// That of its cluster, unless it is the oldest.
+    version: Option<Version>,
 }
 
 impl Machine {
@@ -58,6 +61,7 @@ impl Machine {
         };
         stored.load_all(&files, read).unwrap();
         let store = Store::new(&mut cx, &config, stored).unwrap();
+        self.version.into_iter().for_each(|version| cx.bus.set_version(version));
         (cx, store)
     }
 
@@ -399,28 +403,6 @@ fn the_stretches_of_a_refill_may_come_in_any_order() {
     }
     machine.pass(&mut cx, &mut store, 2 * SECOND);
     assert_eq!(store.gap(0), None);
-}
-
-/// An open bug.
-#[test]
-#[should_panic = " after "]
-fn rot_upon_rot_leaves_no_history_twice() {
-    let mut machine = Machine::with_history();
-    let ((mut cx, mut store), before) = (machine.start(2), machine.bytes());
-    for round in 0..12 {
-        machine.write(&mut cx, &mut store, 5001 + round);
-        machine.harm(3 + 4 * round, 0, 2);
-        machine.pass(&mut cx, &mut store, 3 * SECOND);
-        let (first, last) = store.gap(0).unwrap();
-        store.accept_refill(&cx, (first..=last).map(fragment).collect(), vec![], (Term::default(), round));
-        machine.pass(&mut cx, &mut store, 2 * SECOND);
-    }
-    assert!(machine.bytes() < before + before / 16, "{} after {before}", machine.bytes());
-    machine.write(&mut cx, &mut store, 5013);
-    let (mut cx, mut store) = machine.start(3);
-    machine.pass(&mut cx, &mut store, SECOND);
-    assert_eq!(store.gap(0), None);
-    assert!((1..5000).step_by(7).all(|wave| machine.fetch(&mut cx, &mut store, wave) == Some(1)));
 }
 
 #[test]

@@ -9,7 +9,6 @@ use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
 use crate::types::timeout::BEHIND;
 use crate::types::{Micros, Term, Wave};
-use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::mem::take;
 
@@ -45,7 +44,36 @@ pub(super) enum Bulk {
     Swept,
 }
 
+/// Their bytes, and the last wave that any is kept for.
+fn measure(fragments: &[Fragment], blob_fragments: &[BlobFragment]) -> (usize, Wave) {
+    let all = fragments
+        .iter()
+        .map(|it| (&it.bytes, it.wave))
+        .chain(blob_fragments.iter().map(|it| (&it.bytes, it.key.until)));
+    all.fold((0, 0), |(sum, until), (bytes, wave)| (sum + bytes.len(), until.max(wave)))
+}
+
 impl Refills {
+    /// It all goes into one record, so a node that has a block has its blobs too.
+    pub fn gather(&mut self, fragments: Vec<Fragment>, blob_fragments: Vec<BlobFragment>) {
+        let (bytes, until) = measure(&fragments, &blob_fragments);
+        (self.bytes, self.until) = (self.bytes + bytes, self.until.max(until));
+        self.fragments.extend(fragments);
+        self.blob_fragments.extend(blob_fragments);
+    }
+
+    pub fn wait(&mut self, cx: &Context, awaits_more: bool) {
+        self.due_us = if awaits_more { cx.mono_us() + BEHIND.base_us } else { 0 };
+    }
+
+    pub fn fragments(&self) -> &[Fragment] {
+        &self.fragments
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.bytes as u64 > GATHERED_BYTES_MAX
+    }
+
     pub fn take(&mut self) -> (Vec<Fragment>, Vec<BlobFragment>) {
         (self.bytes, self.until) = (0, 0);
         (take(&mut self.fragments), take(&mut self.blob_fragments))
@@ -53,8 +81,7 @@ impl Refills {
 }
 
 impl Store {
-    /// It all goes into one record, so a node that has a block has its blobs too. The acknowledgement only sets the
-    /// leader's pace: the gap lasts until that record is synced.
+    /// Before version 6. The acknowledgement only sets the leader's pace: the gap lasts until the record is synced.
     pub fn accept_refill(
         &mut self,
         cx: &Context,
@@ -63,28 +90,29 @@ impl Store {
         ack: (Term, u64),
     ) {
         let waves = BTreeSet::from_iter(fragments.iter().map(|fragment| fragment.wave));
-        let Some(&last) = waves.last() else { return };
-        let payloads = fragments.iter().map(|it| &it.bytes).chain(blob_fragments.iter().map(|it| &it.bytes));
-        let (bytes, queued) = (payloads.map(Bytes::len).sum::<usize>(), self.queue_bytes + self.refills.bytes);
-        let unsynced = queued + self.appending.as_ref().map_or(0, |append| append.at.len as usize);
-        self.budget.awaits_sinks = !self.has_room_for_refill(cx, unsynced + bytes);
-        // What is gathered shares a segment, so the floor holds all of it or none.
-        let until = blob_fragments.iter().map(|it| it.key.until).fold(last.max(self.refills.until), Wave::max);
-        let pinned = if until > self.state.floor { self.refills.bytes + bytes } else { 0 };
-        if queued > QUEUE_BYTES_MAX || self.budget.awaits_sinks || !self.claim_for_refill(pinned as u64) {
-            return;
-        }
+        let Some(&last) = waves.last().filter(|_| self.admits_refill(cx, &fragments, &blob_fragments)) else { return };
         self.queued_acks.push(ack);
         // The leader has begun again, by a report that knew nothing of what is gathered. Earlier waves alone do not
         // show that, since the members that cut them finish in any order.
         let is_repeated = self.refills.fragments.iter().any(|gathered| waves.contains(&gathered.wave));
-        let awaits_more = !is_repeated && self.gap(last).is_some_and(|(next, _)| next == last + 1);
-        self.refills.due_us = if awaits_more { cx.mono_us() + BEHIND.base_us } else { 0 };
+        self.refills.wait(cx, !is_repeated && self.gap(last).is_some_and(|(next, _)| next == last + 1));
         if !is_repeated {
-            (self.refills.bytes, self.refills.until) = (self.refills.bytes + bytes, until);
-            self.refills.fragments.extend(fragments);
-            self.refills.blob_fragments.extend(blob_fragments);
+            self.refills.gather(fragments, blob_fragments);
         }
+    }
+
+    pub(super) fn admits_refill(
+        &mut self,
+        cx: &Context,
+        fragments: &[Fragment],
+        blob_fragments: &[BlobFragment],
+    ) -> bool {
+        let ((bytes, until), queued) = (measure(fragments, blob_fragments), self.queue_bytes + self.refills.bytes);
+        let unsynced = queued + self.appending.as_ref().map_or(0, |append| append.at.len as usize);
+        self.budget.awaits_sinks = !self.has_room_for_refill(cx, unsynced + bytes);
+        // What is gathered shares a segment, so the floor holds all of it or none.
+        let pinned = if until.max(self.refills.until) > self.state.floor { self.refills.bytes + bytes } else { 0 };
+        queued <= QUEUE_BYTES_MAX && !self.budget.awaits_sinks && self.claim_for_refill(pinned as u64)
     }
 
     /// Decides what the next record holds, and gives it the segment for that.

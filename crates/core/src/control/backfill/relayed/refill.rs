@@ -37,16 +37,6 @@ struct Burst {
     has_clogged: bool,
 }
 
-pub fn weigh(Portion { fragment, blob_fragments, .. }: &Portion) -> usize {
-    // Headers count, since a fragment may have only a few bytes.
-    blob_fragments
-        .iter()
-        .map(|blob_fragment| &blob_fragment.bytes)
-        .chain([&fragment.bytes])
-        .map(|bytes| bytes.len() + 32)
-        .sum()
-}
-
 /// One burst is under way at a time, so on far links it must fill a round trip.
 fn span_us(peers: &Peers) -> Micros {
     peers.round_trip_max_us().max(BURST_US)
@@ -58,7 +48,7 @@ fn burst_bytes_max(peers: &Peers) -> usize {
 
 impl Refill {
     pub fn push(&mut self, portions: Vec<Portion>) {
-        self.queued_bytes += portions.iter().map(weigh).sum::<usize>();
+        self.queued_bytes += portions.iter().map(Portion::weight).sum::<usize>();
         self.queue.extend(portions);
     }
 
@@ -108,7 +98,7 @@ impl Refill {
         self.burst_bytes = self.burst_bytes.clamp(self.least_bytes, burst_bytes_max(audience.peers));
         let (mut bytes, mut by_node) = (0, BTreeMap::<NodeId, (Vec<Fragment>, Vec<BlobFragment>)>::new());
         while let Some(portion) = self.queue.pop_front_if(|_| bytes < self.burst_bytes) {
-            bytes += weigh(&portion);
+            bytes += portion.weight();
             if audience.peers.is_up(portion.node) {
                 let (fragments, blob_fragments) = by_node.entry(portion.node).or_default();
                 fragments.push(portion.fragment);

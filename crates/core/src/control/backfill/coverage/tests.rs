@@ -1,0 +1,81 @@
+use super::*;
+use crate::types::rules::minority;
+use proptest::prelude::*;
+
+/// Has these waves in each cut.
+fn row(id: usize, whole: Runs, coded: BTreeMap<Cut, (u16, Runs)>) -> Row {
+    let stock = Some(Stock { through: 8, footing: Footing::Refilling, whole, coded, ..Stock::default() }.into());
+    let (id, slot, sides) = (NodeId(id as u64), id as Slot, [true; 2]);
+    Row { id, slot, sides, is_staying: true, is_up: true, can_take: true, is_audited: true, stock, ..Row::default() }
+}
+
+/// So many of the members lack the history, which the others have with this `k`.
+fn roll(members: usize, lacking: usize, k: u16) -> Roll {
+    let coded = |id| BTreeMap::from_iter((id >= lacking).then(|| (Cut::FIRST, (k, Runs::from([(1, 8)])))));
+    let rows = (0..members).map(|id| row(id, Runs::new(), coded(id))).collect();
+    let k_max = (members - minority(members) - 1) as u16;
+    Roll { rows, first: 1, last: 8, k: k_max / 2, k_max, ..Roll::default() }
+}
+
+/// The `k` of each repair's cut by slot, and how many it is for.
+fn due(roll: &Roll) -> Vec<(Option<u16>, usize)> {
+    Coverage::new(roll).due.iter().map(|due| (due.k, due.takers.count_ones(..))).collect()
+}
+
+#[test]
+fn a_large_cluster_repairs_once_half_of_the_slack_is_gone_and_only_for_those_that_lack() {
+    assert_eq!([18, 19].map(|lacking| due(&roll(150, lacking, 38))), [vec![], vec![(None, 19)]]);
+    assert_eq!([38, 39].map(|lacking| Coverage::new(&roll(150, lacking, 38)).excused.len()), [150, 111]);
+}
+
+#[test]
+fn a_small_cluster_repairs_at_once() {
+    assert!((4..=9).all(|members| due(&roll(members, 1, 2)) == [(None, 1)]));
+}
+
+#[test]
+fn members_that_are_away_cause_no_repair() {
+    let mut roll = roll(150, 10, 38);
+    for row in &mut roll.rows[76..] {
+        (row.is_up, row.can_take) = (false, false);
+    }
+    assert_eq!((due(&roll), Coverage::new(&roll).excused.len()), (vec![], 150));
+    roll.rows[76..].iter_mut().for_each(|row| row.is_gone = true);
+    assert_eq!(due(&roll), [(None, 10)]);
+}
+
+#[test]
+fn all_get_a_new_cut_only_if_the_old_one_is_unfit_or_costs_twice_as_much() {
+    assert_eq!(due(&roll(150, 145, 2)), [(Some(37), 150)]);
+    assert_eq!(due(&roll(150, 145, 20)), [(None, 145)]);
+    let mut contested = roll(150, 1, 38);
+    Arc::make_mut(contested.rows[9].stock.as_mut().unwrap()).contested = [(3, 4)].into();
+    assert_eq!((due(&contested), Coverage::new(&contested).excused.len()), (vec![(Some(37), 150)], 149));
+}
+
+proptest! {
+    #![proptest_config(crate::types::seeded_cases())]
+
+    /// Each member has a bit for each wave: for whole copies, and for each of two cuts.
+    #[test]
+    fn the_replicas_outlive_what_can_lose_says(members in prop::collection::vec(([any::<u8>(); 5], 0..8u8), 7..12)) {
+        let runs = |bits: u8| {
+            let mut runs = Runs::new();
+            (1..=8).filter(|wave| bits >> (wave - 1) & 1 == 1).for_each(|it| crate::protocol::cuts::hold(&mut runs, it, it));
+            runs
+        };
+        let cuts = [(Cut::FIRST, 2), (Cut::by_slot(3), 3)];
+        let member = |(id, &([whole, a, b, c, d], state)): (usize, &([u8; 5], u8))| {
+            let coded = cuts.into_iter().zip([a | b, c | d]).map(|((cut, k), bits)| (cut, (k, runs(bits))));
+            Row { is_up: state > 0, ..row(id, runs(whole & a), coded.collect()) }
+        };
+        let roll = Roll { rows: members.iter().enumerate().map(member).collect(), ..roll(members.len(), 0, 2) };
+        let excused = Coverage::new(&roll).excused;
+        let replicas = Vec::from_iter(roll.rows.iter().filter(|row| row.is_up && excused.contains(&row.id)));
+        if let Some(can_lose) = replicas.len().checked_sub(members.len() - minority(members.len())) {
+            let holders = |cut, wave| replicas.iter().filter(|it| it.stock.as_ref().unwrap().holds(cut, wave)).count();
+            let ways = cuts.into_iter().chain([(Cut::by_slot(1), 1)]);
+            prop_assert!((1..=8).all(|wave| ways.clone().any(|(cut, k)| holders(cut, wave) >= usize::from(k) + can_lose)));
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! What a node tells the leader that it holds of the history, and how it takes in what it lacks. Since version 6.
+
+use super::{Store, Stored};
+use crate::context::Context;
+use crate::protocol::backfill::Portion;
+use crate::protocol::cuts::{self, Cut};
+use crate::protocol::message::Message;
+use crate::protocol::repair::{RepairMessage, Stock};
+use crate::protocol::view::Footing;
+use crate::types::{NodeId, Term, Wave};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub(super) struct Stocktaking {
+    stock: Arc<Stock>,
+    /// All that it was made from. Going through the index takes too long to do each time.
+    basis: Basis,
+    /// The last that it has finished.
+    audit: (Term, u64),
+    /// The cutters that wait to hear that there is room for more, each with its burst.
+    waiting: Vec<(NodeId, u64)>,
+}
+
+#[derive(Default, PartialEq)]
+struct Basis {
+    kept: Wave,
+    footing: Footing,
+    through: Wave,
+    dropped_through: Wave,
+    audit: (Term, u64),
+    revision: u64,
+    incomplete: usize,
+}
+
+impl Store {
+    /// Call it once the node has read all that it holds for this audit.
+    pub fn on_audited(&mut self, audit: (Term, u64)) {
+        self.stocktaking.audit = audit;
+    }
+
+    /// `kept` is the last wave that disks need not keep.
+    pub fn stock(&mut self, cx: &Context, kept: Wave, footing: Footing) -> Arc<Stock> {
+        let (Stored { index, inventory, checkpoint, .. }, taking) = (&self.state, &mut self.stocktaking);
+        let (through, dropped_through, audit) = (*checkpoint, self.budget.dropped_through(), taking.audit);
+        let (revision, incomplete) = (index.revision(), inventory.missing.len());
+        let basis = Basis { kept, footing, through, dropped_through, audit, revision, incomplete };
+        if basis != taking.basis {
+            let (incarnation, serial, held) = (cx.incarnation, taking.stock.serial + 1, index.stock(kept + 1, through));
+            let mut stock = Stock { incarnation, serial, audit, footing, through, dropped_through, ..held };
+            for (&wave, _) in inventory.missing.iter().filter(|(_, keys)| !keys.is_empty()) {
+                let coded = stock.coded.values_mut().map(|(_, runs)| runs);
+                coded.chain([&mut stock.whole]).for_each(|runs| cuts::release(runs, wave));
+            }
+            (taking.stock, taking.basis) = (stock.into(), basis);
+        }
+        taking.stock.clone()
+    }
+
+    /// Takes those of the portions that it lacks. So no repeat is stored twice, however late the leader's news is.
+    pub fn on_burst(&mut self, cx: &Context, cutter: NodeId, burst: u64, mut portions: Vec<Portion>) {
+        self.stocktaking.waiting.push((cutter, burst));
+        let Some(slot) = self.slot(cx) else { return };
+        let appending = self.appending.iter().flat_map(|append| &append.record.fragments);
+        let unsynced = BTreeSet::from_iter(appending.chain(self.refills.fragments()).map(|it| it.wave));
+        let Basis { kept, footing, .. } = self.stocktaking.basis;
+        let (stock, offered) = (self.stock(cx, kept, footing), portions.len());
+        let cut = |portion: &Portion| Cut::of(&portion.fragment, 0).on_slot(slot);
+        let lacks = |cut, wave| wave <= stock.through && !stock.holds(cut, wave) && !unsynced.contains(&wave);
+        portions.retain(|portion| cut(portion).is_some_and(|cut| lacks(cut, portion.fragment.wave)));
+        let next = portions.last().and_then(|last| cut(last).map(|cut| (cut, last.fragment.wave + 1)));
+        let awaits_more =
+            portions.len() == offered && next.is_some_and(|(cut, wave)| wave <= self.state.floor && lacks(cut, wave));
+        let (fragments, blob_fragments): (Vec<_>, Vec<_>) =
+            portions.into_iter().map(|it| (it.fragment, it.blob_fragments)).unzip();
+        let blob_fragments = blob_fragments.concat();
+        if !fragments.is_empty() && self.admits_refill(cx, &fragments, &blob_fragments) {
+            self.refills.gather(fragments, blob_fragments);
+        }
+        self.refills.wait(cx, awaits_more);
+    }
+
+    /// The cutters go no faster than this disk.
+    pub fn answer_cutters(&mut self, cx: &mut Context) {
+        if !self.refills.is_backed_up() {
+            for (cutter, burst) in self.stocktaking.waiting.drain(..) {
+                cx.send(cutter, Message::Repair(RepairMessage::Taken(burst)));
+            }
+        }
+    }
+}

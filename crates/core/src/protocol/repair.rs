@@ -1,0 +1,71 @@
+//! What the members hold of the history, and how they repair it for each other. Since version 6.
+
+use super::backfill::Portion;
+use super::cuts::{Cut, Runs, has};
+use super::view::Footing;
+use crate::types::roster::{Incarnation, RosterVersion, Slot};
+use crate::types::{NodeId, Term, Wave};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The waves of which one node has its fragment of the block and of every blob that the block names.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stock {
+    pub incarnation: Incarnation,
+    /// Rises with each change in this run of the node.
+    pub serial: u64,
+    /// The last audit that it has finished.
+    pub audit: (Term, u64),
+    /// By the node's own rule, which knows nothing of what the others hold.
+    pub footing: Footing,
+    /// It says nothing of later waves.
+    pub through: Wave,
+    /// It has no room for the waves up to this one.
+    pub dropped_through: Wave,
+    /// Whole copies, which fit any cut.
+    pub whole: Runs,
+    /// Each with the largest `k` among those waves.
+    pub coded: BTreeMap<Cut, (u16, Runs)>,
+    /// The waves that it knows to have been sent in more than one code.
+    pub contested: Runs,
+}
+
+impl Stock {
+    pub fn holds(&self, cut: Cut, wave: Wave) -> bool {
+        has(&self.whole, wave) || self.coded.get(&cut).is_some_and(|(_, runs)| has(runs, wave))
+    }
+}
+
+/// A member is to read a stretch of the history, and send the takers their fragments of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RepairOrder {
+    pub token: u64,
+    pub roster: RosterVersion,
+    pub first: Wave,
+    pub last: Wave,
+    /// Whether the waves keep the code that they were saved in, where that can be.
+    pub keeps_code: bool,
+    /// Of the cut by slot, for those that do not.
+    pub k: u16,
+    pub k_max: u16,
+    /// Each with the waves that it lacks.
+    pub takers: BTreeMap<(NodeId, Slot), Runs>,
+    /// Some of the waves are not covered.
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum RepairOutcome {
+    /// So many waves from the first on are sent, and so many bytes were read for them.
+    Sent { waves: Wave, bytes: usize },
+    /// The first wave that was not found. It is lost `for_good` if every member has answered.
+    Missing { wave: Wave, for_good: bool, has_timed_out: bool },
+}
+
+/// Between a cutter and a taker.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum RepairMessage {
+    Burst(u64, Vec<Portion>),
+    /// The taker has room for the next.
+    Taken(u64),
+}
