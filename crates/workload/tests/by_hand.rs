@@ -104,3 +104,15 @@ fn the_newest_energy_of_an_interval_is_its_own_even_if_that_is_0() {
         assert_eq!([oracle.value(newest), oracle.witness().unwrap().value(newest).unwrap()], [&right; 2]);
     }
 }
+
+#[test]
+fn a_back_dated_price_holds_for_the_time_before_its_tariff_went_to_floats() {
+    let reactors = json!([
+        {"name": "flat", "kind": "tariff", "params": {"zone": "UTC", "price": 30}},
+        {"name": "taxed", "kind": "linear", "inputs": ["flat"], "params": {"weights": [2]}},
+        {"name": "bill", "kind": "bill", "inputs": ["taxed", "meter"]}]);
+    let (mut desk, retune) =
+        (Desk::new(&["meter"], reactors), |it| json!({"retune": [{"name": "flat", "params": it}]}));
+    desk.read("meter", 10, None, Some(1)).read("meter", 30, None, Some(100)).edit(retune(json!({"price": 30.5})), 60);
+    assert_eq!(desk.edit(retune(json!({"price": 40.5})), 20).get("bill"), 60.0 + 8100.0);
+}

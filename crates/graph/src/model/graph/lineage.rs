@@ -34,8 +34,10 @@ impl Graph {
     pub fn under(self, rule_set: RuleSet) -> Self {
         let (before, lineage) = (self.rule_set(), Lineage { rule_set, ..self.lineage });
         let leaves_four = before == RuleSet::Four && rule_set > RuleSet::Four;
-        let graph = if leaves_four && rule_set >= RuleSet::Six { self.marking_the_readers_of_sums() } else { self };
-        if leaves_four { graph.noting_replacements() } else { graph }.with_lineage(lineage).marking_the_untraced(before)
+        let comes_to_six = !before.is_past() && before < RuleSet::Six && rule_set >= RuleSet::Six;
+        let graph = if leaves_four && comes_to_six { self.marking_the_readers_of_sums() } else { self };
+        let graph = if leaves_four { graph.noting_replacements() } else { graph }.with_lineage(lineage);
+        if comes_to_six { graph.noting_former_levels().marking_the_untraced(before) } else { graph }
     }
 
     /// How many edits have led to it. Unlike its [digest](Self::digest), that never comes back when an edit is undone.

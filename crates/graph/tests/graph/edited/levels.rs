@@ -1,9 +1,10 @@
 //! The readers of a level that dated readings have moved are errors for all times whose amounts they lack.
 
 use super::{HOUR, NOW, Site, plain};
+use crate::meters::under;
 use crate::rig::reactor;
 use serde_json::{Value as Json, json};
-use wavefront_graph::Error;
+use wavefront_graph::{Error, RuleSet};
 
 const DAY: u64 = 24 * HOUR;
 
@@ -190,4 +191,22 @@ fn but_not_if_the_level_never_changed_and_the_total_has_all_times() {
     let mut site = of_a_dial();
     site.edit(to_the_register(), None).reading("dial", 1000, NOW - 2 * HOUR).reading("dial", 1100, NOW - HOUR);
     assert_eq!(site.numbers(["all", "so_far"]), [100.0; 2]);
+}
+
+#[test]
+fn so_is_a_reading_that_no_wire_brings_if_version_5_has_made_the_level_a_total() {
+    let signals = [
+        json!({"name": "dial"}),
+        plain("used", "register", &["dial"]),
+        plain("net", "sum", &["dial"]),
+        plain("outer", "sum", &["net"]),
+        plain("all", "total", &["net"]),
+        plain("last", "total", &["outer"]),
+    ];
+    let mut site = Site(under(RuleSet::Five, &signals));
+    site.0.wave(NOW);
+    let edited_ms = site.write("dial", 0).write("dial", 5).edit(to_the_register(), None).now();
+    site.raise().reading("dial", 7, edited_ms).numbers(["all", "last"]);
+    site.reading("dial", 3, NOW + 1500);
+    assert!(["all", "last"].iter().all(|name| site.0.error(name).contains("under another name")));
 }

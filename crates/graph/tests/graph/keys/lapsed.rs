@@ -4,10 +4,11 @@ use super::replaced::{
     DAY, HOUR, NOW, THEN, daily, days, each, edit, groups, invoice, meters_under, price, raised, source,
 };
 use super::rig::{KeyedRig, graph, per};
-use crate::rig::reactor;
+use crate::rig::{Rig, reactor};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
-use wavefront_graph::{Kinds, Reactor, Result, RuleSet, SetAside, Updates, View, Wave};
+use std::collections::BTreeMap;
+use wavefront_graph::{Graph, Kinds, Reactor, Result, RuleSet, SetAside, Updates, View, Wave};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Drawn(i64);
@@ -108,6 +109,29 @@ fn a_late_reading_is_not_lost_if_version_4_has_replaced_its_total_by_one_of_othe
         rig.write("dial", 7, 1200, Some(NOW + 1)).write("smart", 7, 5, Some(NOW + 1)).wave(NOW + 4);
         assert_eq!(rig.whole.set_aside_count(), 2, "{old} {new} {space:?}");
     }
+}
+
+#[test]
+fn a_graph_that_version_5_has_founded_has_no_untraced_time() {
+    let signals = [
+        json!({"name": "dial"}),
+        json!({"name": "moved"}),
+        own(None, "net", "drawn", "dial"),
+        own(None, "other", "total", "moved"),
+        daily("days", "net"),
+    ];
+    let kinds = Kinds::standard().kind::<Drawn>("drawn");
+    let mut rig = Rig::of(crate::rig::graph(&kinds, &signals).unwrap().under(RuleSet::Five));
+    rig.reading("dial", 0, 100, Some(THEN)).reading("moved", 0, 1, Some(THEN)).wave(NOW);
+    let reactors = [own(None, "net", "total", "smart"), own(None, "other", "total", "smart")];
+    let change = json!({"sources": [{"name": "smart"}], "reactors": reactors, "remove": ["dial"]});
+    let (old, saved) = (rig.engine.graph().clone(), BTreeMap::from_iter(rig.engine.save()));
+    let new = old.edited_as_packed(&old.pack_edit(&serde_json::from_value(change).unwrap())).unwrap().graph;
+    new.settle_by(2, NOW + 1, &old, |was| saved.get(&was).cloned()).unwrap();
+    let raised = Graph::decode(&new.encode(), &kinds).unwrap().under(RuleSet::NEWEST);
+    rig.switch_to(new.into()).wave(NOW + 1).switch_to(raised.into()).wave(NOW + 2);
+    assert_eq!(rig.reading("moved", 0, 2, Some(THEN + HOUR)).wave(NOW + 3).get("other"), 3);
+    assert_eq!(rig.engine.set_aside_count(), 0);
 }
 
 #[test]

@@ -64,8 +64,12 @@ pub fn days(rig: &KeyedRig, name: &str, key: Option<u64>) -> Json {
 
 /// As `upgrade finish` does.
 pub fn raised(rig: KeyedRig) -> KeyedRig {
+    raised_to(rig, RuleSet::NEWEST)
+}
+
+pub fn raised_to(rig: KeyedRig, rule_set: RuleSet) -> KeyedRig {
     let (mut saved, old) = (std::collections::BTreeMap::from_iter(rig.whole.save()), rig.whole.graph().clone());
-    let graph = Graph::decode(&old.encode(), old.kinds()).unwrap().under(RuleSet::NEWEST);
+    let graph = Graph::decode(&old.encode(), old.kinds()).unwrap().under(rule_set);
     let (all, mut rig) = (Vec::from_iter(graph.ids().chain(graph.part_ids())), rig.uncut());
     rig.whole = Engine::new(graph.into(), &all, &mut |id| saved.remove(&id)).unwrap();
     rig

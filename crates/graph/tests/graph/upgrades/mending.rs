@@ -1,7 +1,7 @@
 //! Amounts that no kept fact accounts for outlast a mending edit, and no late price misses them silently.
 
 use super::raise_after_edits;
-use crate::keys::replaced::raised;
+use crate::keys::replaced::raised_to;
 use crate::keys::rig::{KeyedRig, graph as keyed_graph, per};
 use crate::meters::under;
 use crate::rig::{Rig, reactor, source};
@@ -323,18 +323,25 @@ fn a_bill_follows_a_former_price_that_an_edit_of_version_4_has_cut_off() {
     }
 }
 
-#[test]
-fn each_key_of_a_window_keeps_the_step_that_it_had_under_version_4() {
+/// A key's reading of version 4 is corrected after a new `step_ms`. Gives the window when only its old step is left.
+fn corrected_window(way: &[RuleSet]) -> Json {
     let window = per("meter", reactor("window", "window", &["m"], json!({"ms": 2 * HOUR, "step_ms": HOUR})));
     let graph = keyed_graph(&Kinds::standard(), &[per("meter", source("m", "last")), window]).unwrap();
     let mut rig = KeyedRig::of(graph.under(RuleSet::Four));
     rig.write("m", 7, 100, Some(NOW + 10)).wave(NOW + 20);
-    let mut rig = raised(rig);
+    for &rule_set in way {
+        rig = raised_to(rig, rule_set);
+        rig.wave(NOW + 30);
+    }
     let retune = json!({"retune": [{"name": "window", "params": {"step_ms": 1}}]});
-    rig.wave(NOW + 30).edit(retune, None, NOW + 40).unwrap().wave(NOW + 40);
-    assert_eq!(rig.write("m", 7, 1, Some(NOW + 10)).wave(NOW + 50).json("window"), json!({"7": 1}));
-    let shown = rig.wave(NOW + 2 * HOUR + 20).json("window");
-    assert!(shown == json!({"7": 1}), "the correction leaves with the reading: {shown}");
+    rig.edit(retune, None, NOW + 40).unwrap().wave(NOW + 40).write("m", 7, 1, Some(NOW + 10)).wave(NOW + 50);
+    rig.wave(NOW + 2 * HOUR + 20).json("window")["7"].take()
+}
+
+#[test]
+fn each_key_of_a_window_keeps_the_step_that_it_had_under_version_4() {
+    assert_eq!(WAYS.map(corrected_window), [1; 2]);
+    assert_eq!(corrected_window(&[RuleSet::Five]), 100, "version 5 keeps its result");
 }
 
 /// So many of a dial's four readings have come under version 4.

@@ -3,7 +3,9 @@
 //! Such a total has only the amounts since that edit. A reading for the time before would have moved the level, had it
 //! come in time. So the readers that added up the level go on hearing its sources, and a late one spoils them likewise.
 
-use super::Dated;
+use super::chronicle::PricePart;
+use super::steps::Axis;
+use super::{Annals, Dated, Dates};
 use crate::{Graph, RuleSet, SignalId, Sort};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +57,39 @@ impl Graph {
         }
         all.values_mut().for_each(|levels| levels.retain(|it| !it.times.is_empty() && !it.sources.is_empty()));
         all.into_iter().filter(|it| !it.1.is_empty()).filter_map(|(was, levels)| Some((heir(was)?, levels))).collect()
+    }
+
+    /// For a graph that has just come to rule set six. Only the definitions of its sums tell which were levels, and
+    /// nothing whether those had changed. So only a reading that reaches a reader by no wire spoils it.
+    pub(in crate::model::graph) fn noting_former_levels(self) -> Self {
+        let (mut former_levels, mut levels) = (FormerLevels::new(), BTreeMap::<_, (u64, BTreeSet<_>)>::new());
+        let sums = self.has_redefinitions().then(|| self.reactors_of(Sort::Relaying)).into_iter().flatten();
+        for id in sums.filter(|&id| self.is_total(id) && !self.has_parts(id)) {
+            let (mut until_ms, mut sources) = (0, BTreeSet::new());
+            for (from_ms, end_ms, part) in self.dated().parts(id).by(Axis::Clocks).stretches() {
+                let PricePart::Reactor { inputs, .. } = part else { continue };
+                for &input in inputs.iter().filter(|it| it.index() < self.len()) {
+                    let (level_ms, behind) = match levels.get(&input) {
+                        Some((level_ms, behind)) if from_ms < *level_ms => (end_ms.min(*level_ms), behind.clone()),
+                        None if !self.is_total(input) => (end_ms, self.plain_sources_behind(input)),
+                        _ => continue,
+                    };
+                    until_ms = until_ms.max(level_ms);
+                    sources.extend(behind);
+                }
+            }
+            for (reader, wired) in self.adders_of(id).take_while(|_| !sources.is_empty()) {
+                let (times, sources) = (wired.start..wired.end.min(until_ms), sources.clone());
+                let level = FormerLevel { times, pending: None, is_untaken: true, sources };
+                former_levels.entry(reader).or_default().push(level);
+            }
+            levels.extend((until_ms > 0).then_some((id, (until_ms, sources))));
+        }
+        if former_levels.is_empty() {
+            return self;
+        }
+        let (annals, lineage) = (Annals { former_levels, ..Annals::clone(&self.dates.annals) }, self.lineage);
+        Self { dates: Dates::new(annals.into(), self.settlement().cloned()), ..self }.with_lineage(lineage)
     }
 
     /// The plain reactors that have added up the signal, each with the times of one wire.

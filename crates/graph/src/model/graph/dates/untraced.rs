@@ -90,15 +90,15 @@ impl Graph {
         for id in edited.into_iter().filter(|&id| id.index() < self.len() && !before.is_past()) {
             let Some(until_ms) = self.last_replaced_ms(id).filter(|&it| self.is_held_until(id, it)) else { continue };
             let heard = BTreeSet::from_iter(self.lapse(id).into_iter().flat_map(|it| &it.wires).map(|it| it.input));
-            // A later version keeps those wires, or refuses the edit.
-            let is_by_four = was_edited_by_four || (unwired.contains_key(&id) && heard.is_empty());
+            // Version 5 leaves like traces of sound edits, but keeps the wires of a `sum` or `linear`.
+            let is_by_four = |end_ms| was_edited_by_four || unwired.get(&id) == Some(&Some(end_ms));
             let may_have_had = |input: &SignalId| {
-                self.dated().parts(id).by(super::Axis::Clocks).stretches().any(|(from_ms, _, part)| match part {
+                self.dated().parts(id).by(super::Axis::Clocks).stretches().any(|(from_ms, end_ms, part)| match part {
                     _ if from_ms >= until_ms => false,
                     PricePart::Reactor { inputs, .. } if inputs.iter().all(|it| it.index() < self.len()) => {
-                        inputs.contains(input) && self.is_total(*input) && (is_by_four || unwired.contains_key(&id))
+                        inputs.contains(input) && self.is_total(*input) && is_by_four(end_ms)
                     }
-                    _ => is_by_four && (self.is_source(*input) || self.is_total(*input)),
+                    _ => was_edited_by_four && (self.is_source(*input) || self.is_total(*input)),
                 })
             };
             let unheard = lost.iter().filter(|it| **it != id && !heard.contains(it)).copied().filter(may_have_had);
