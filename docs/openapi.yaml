@@ -107,6 +107,38 @@ paths:
               schema: {$ref: "#/components/schemas/Series"}
         default: {$ref: "#/components/responses/Refused"}
 
+  /v1/gaps:
+    get:
+      operationId: gaps
+      summary: The times for which the keys of a source with `per` and merge `last` have no actual reading
+      x-role: ReadSome
+      parameters:
+        - {name: signal, in: query, required: true, schema: {type: string}}
+        - name: key
+          in: query
+          description: Without it, each key that has gaps has rows.
+          schema: {$ref: "#/components/schemas/Count"}
+        - {name: from_ms, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 0}
+        - {name: to_ms, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 4102444800000}
+        - name: every_ms
+          in: query
+          description: The most that a reading without an end covers.
+          schema: {$ref: "#/components/schemas/Count"}
+      responses:
+        "200":
+          description: The gaps, cut to those times, as of a wave that is as fresh as a read's.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [wave]
+                properties:
+                  wave: {$ref: "#/components/schemas/Count"}
+                  rows: {$ref: "#/components/schemas/Gaps"}
+                  keys: {type: object, additionalProperties: {$ref: "#/components/schemas/Gaps"}}
+                  forgotten_until_ms: {$ref: "#/components/schemas/Count"}
+        default: {$ref: "#/components/responses/Refused"}
+
   /v1/subscribe:
     get:
       operationId: subscribe
@@ -841,6 +873,15 @@ components:
           description: >-
             Every actual reading ranks above every estimate. An estimate needs an `at_ms`, a source whose merge is not
             `sum`, and a cluster at version 6.
+    Gaps:
+      type: array
+      items:
+        description: The start, the end and the cause.
+        type: array
+        prefixItems:
+          - {$ref: "#/components/schemas/Count"}
+          - {$ref: "#/components/schemas/Count"}
+          - {enum: [missing, estimated, forgotten]}
     Receipt:
       type: object
       required: [wave, time_ms, index]

@@ -42,9 +42,9 @@ pub use engine::metering::prices::{BarMark, BarredKeys, PriceBar};
 #[doc(hidden)]
 pub use engine::plain::{Blueprint, Forerunner};
 pub use engine::plain::{Crossing, Engine, Outputs, Passed, Rise, SignalState, Slot, Unsaved};
-pub use engine::rows::SeriesRow;
 #[doc(hidden)]
-pub use engine::rows::{Extract, Gathering, Holders, PagePlace, RowPage, SeriesQuery};
+pub use engine::rows::{Extract, GapQuery, Gathering, Holders, PagePlace, RowPage, SeriesQuery};
+pub use engine::rows::{Gap, GapCause, SeriesRow};
 pub use model::author::builder::{Feeds, GraphBuilder, Signal, Space, WiresTo};
 pub use model::author::data::{Custom, Data, ValueType};
 pub use model::author::growth::Growth;

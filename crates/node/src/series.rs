@@ -23,7 +23,13 @@ pub struct Asked {
     pub signal: String,
     pub key: Option<u64>,
     pub times: Range<u64>,
-    pub step_ms: Option<u64>,
+    pub sort: Sort,
+}
+
+#[derive(Clone, Copy)]
+pub enum Sort {
+    Series { step_ms: Option<u64> },
+    Gaps { every_ms: Option<u64> },
 }
 
 pub struct Series {
@@ -45,8 +51,12 @@ impl Asked {
         }
         let unknown = || Refusal::Invalid(format!("the graph has no signal {:?}", self.signal));
         let signal = graph.find(&self.signal).ok_or_else(unknown)?;
-        SeriesQuery::new(graph, signal, self.key, self.times.clone(), self.step_ms)
-            .map_err(|refusal| invalid(censor.and_then(|it| it.refusal_of_series(graph, signal)).unwrap_or(refusal)))
+        match self.sort {
+            Sort::Series { step_ms } => SeriesQuery::new(graph, signal, self.key, self.times.clone(), step_ms)
+                .map_err(|refusal| censor.and_then(|it| it.refusal_of_series(graph, signal)).unwrap_or(refusal)),
+            Sort::Gaps { every_ms } => SeriesQuery::for_gaps(graph, signal, self.key, self.times.clone(), every_ms),
+        }
+        .map_err(invalid)
     }
 }
 

@@ -15,7 +15,7 @@ from ._errors import (
     Unsettled,
 )
 from ._sink import Sink
-from ._values import Frame, Json, Keyed, Receipt, Rows, Series, SignalError, Statement, Update
+from ._values import Frame, Gap, Gaps, Json, Keyed, Receipt, Rows, Series, SignalError, Statement, Update
 from ._writer import Writer
 
 __version__ = "0.6.0"
@@ -26,6 +26,8 @@ __all__ = [
     "Denied",
     "Error",
     "Frame",
+    "Gap",
+    "Gaps",
     "HistoryGone",
     "Invalid",
     "Json",

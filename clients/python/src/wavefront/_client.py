@@ -11,7 +11,7 @@ from ._cluster import STATUS, Cluster
 from ._errors import Invalid
 from ._sink import Sink, sink_path
 from ._transport import Request, Transport, get
-from ._values import Frame, Only, Rows
+from ._values import Frame, Gaps, Only, Rows
 from ._writer import Writer
 
 
@@ -112,6 +112,16 @@ class Client:
         """
         request = get("/v1/series", signal=signal, key=key, from_ms=from_ms, to_ms=to_ms, step_ms=step_ms)
         return Rows.from_json(self._cluster.call(request))
+
+    def gaps(
+        self, source: str, from_ms: int, to_ms: int, *, key: int | None = None, every_ms: int | None = None
+    ) -> Gaps:
+        """The times from `from_ms` up to `to_ms` for which the keys of a source with `per` have no actual reading.
+
+        A reading without an end covers the time to the next, but at most `every_ms`.
+        """
+        request = get("/v1/gaps", signal=source, key=key, from_ms=from_ms, to_ms=to_ms, every_ms=every_ms)
+        return Gaps.from_json(self._cluster.call(request))
 
     def drop_sink(self, name: str) -> None:
         """Forgets a named sink's position, and lets go of the history that was kept for it."""

@@ -176,6 +176,31 @@ class Rows:
         return cls(answer["wave"], list(map(_row, answer.get("rows", ()))), keys, answer.get("forgotten_until_ms"))
 
 
+@dataclass(frozen=True, slots=True)
+class Gap:
+    """Times for which a key has no actual reading."""
+
+    start_ms: int
+    end_ms: int
+    cause: Literal["missing", "estimated", "forgotten"]
+
+
+@dataclass(frozen=True, slots=True)
+class Gaps:
+    """A source's gaps, all of one wave."""
+
+    wave: int
+    rows: Sequence[Gap]
+    """Of the key that was named."""
+    keys: Mapping[int, Sequence[Gap]]
+    """Otherwise, those of each key that has some."""
+
+    @classmethod
+    def from_json(cls, answer: dict[str, Any]) -> Self:
+        keys = {int(key): [Gap(*row) for row in rows] for key, rows in answer.get("keys", {}).items()}
+        return cls(answer["wave"], [Gap(*row) for row in answer.get("rows", ())], keys)
+
+
 def _row(row: list[Any] | dict[str, Any]) -> Row:
     if isinstance(row, dict):
         details = [row.get(name) for name in ("difference", "complete", "lines", "missing_ms", "estimated_ms")]

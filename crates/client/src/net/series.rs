@@ -4,8 +4,8 @@ use super::cluster::Stub;
 use super::parts::Messages;
 use super::{Client, Error};
 use std::ops::Range;
-use wavefront_graph::SeriesRow;
-use wavefront_proto::{KeyRows, SeriesPage, SeriesRequest};
+use wavefront_graph::{Gap, SeriesRow};
+use wavefront_proto::{GapsRequest, KeyRows, SeriesPage, SeriesRequest};
 
 /// A question to be [read](Self::read).
 #[must_use]
@@ -52,13 +52,71 @@ impl SeriesRead<'_> {
     pub async fn read(self) -> Result<Rows, Error> {
         let request = &self.request;
         let call = |mut stub: Stub| Messages::begin(async move { stub.read_series(request.clone()).await });
-        let pages = self.client.cluster.call_large(call).await?;
-        let (wave, is_by_key) = pages.first.as_ref().map_or((0, false), |first| (first.wave, first.is_by_key));
-        Ok(Rows { wave, is_by_key, forgotten_until_ms: None, pages, keys: Default::default() })
+        self.client.cluster.call_large(call).await.map(Rows::new)
+    }
+}
+
+/// A question about a source's gaps, to be [read](Self::read).
+#[must_use]
+pub struct GapsRead<'a> {
+    client: &'a Client,
+    request: GapsRequest,
+}
+
+/// The answer, key by key as it arrives.
+pub struct Gaps(Rows);
+
+impl Client {
+    /// The parts of these Unix times for which the keys of a source with `per` have no actual reading.
+    pub fn gaps(&self, source: &str, times_ms: Range<u64>) -> GapsRead<'_> {
+        let Range { start: from_ms, end: to_ms } = times_ms;
+        GapsRead {
+            client: self,
+            request: GapsRequest { signal: source.into(), from_ms, to_ms, key: None, every_ms: None },
+        }
+    }
+}
+
+impl GapsRead<'_> {
+    pub fn key(mut self, key: impl Into<Option<u64>>) -> Self {
+        self.request.key = key.into();
+        self
+    }
+
+    /// Lets a reading without an end cover at most so long.
+    pub fn every_ms(mut self, every_ms: impl Into<Option<u64>>) -> Self {
+        self.request.every_ms = every_ms.into();
+        self
+    }
+
+    /// The answer is as fresh as a [read](Client::read).
+    pub async fn read(self) -> Result<Gaps, Error> {
+        let request = &self.request;
+        let call = |mut stub: Stub| Messages::begin(async move { stub.read_gaps(request.clone()).await });
+        self.client.cluster.call_large(call).await.map(Rows::new).map(Gaps)
+    }
+}
+
+impl Gaps {
+    /// All of the answer is of this wave.
+    pub fn wave(&self) -> u64 {
+        self.0.wave
+    }
+
+    /// The next key that has gaps, in no order, with all of them by rising time.
+    pub async fn next(&mut self) -> Result<Option<(u64, Vec<Gap>)>, Error> {
+        let Some((key, rows)) = self.0.next().await? else { return Ok(None) };
+        let gaps = rows.iter().map(Gap::of_row).collect::<Option<_>>();
+        Ok(Some((key, gaps.ok_or_else(|| Error::BrokeOff("it has a gap of an unknown cause".into()))?)))
     }
 }
 
 impl Rows {
+    fn new(pages: Messages<SeriesPage>) -> Self {
+        let (wave, is_by_key) = pages.first.as_ref().map_or((0, false), |first| (first.wave, first.is_by_key));
+        Self { wave, is_by_key, forgotten_until_ms: None, pages, keys: Default::default() }
+    }
+
     /// The next key that has rows, in no order, with all of them by rising time.
     pub async fn next(&mut self) -> Result<Option<(u64, Vec<SeriesRow>)>, Error> {
         loop {

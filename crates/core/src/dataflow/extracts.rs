@@ -40,6 +40,9 @@ impl Share {
     pub fn of(cell: &Cell, sought: &Sought) -> Self {
         match sought {
             Sought::Series(query) => Self::Series(cell.extract(query)),
+            Sought::Gaps(query, gaps) => {
+                Self::Series(cell.extract(&wavefront_graph::SeriesQuery { gaps: Some(*gaps), ..query.clone() }))
+            }
             Sought::SetAside(signals) => Self::Made(Ok((encode(&cell.set_aside(signals)).into(), None))),
             Sought::Values(signals) => {
                 let (parted, others): (Vec<_>, Vec<_>) = signals.iter().partition(|&&signal| cell.has_per(signal));

@@ -89,7 +89,7 @@ impl Inquiry {
         Some(match self {
             Self::Series(program, query) if let Holders::Owners(holders) = query.holders(program.graph()) => {
                 let cells = BTreeSet::from_iter(holders.into_iter().map(|holder| program.cell_of(holder)));
-                (program, cells.into_iter().map(|cell| (cell, Sought::Series(query.clone()))).collect())
+                (program, cells.into_iter().map(|cell| (cell, Sought::rows_of(query))).collect())
             }
             Self::Values(selection) => (&selection.program, of(selection.by_cell(), Sought::Values)),
             Self::SetAside(it) if it.program.graph().has_keys() => {

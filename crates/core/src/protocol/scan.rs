@@ -9,7 +9,7 @@ use crate::types::Wave;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use wavefront_graph::{PagePlace, SeriesQuery, SignalId};
+use wavefront_graph::{GapQuery, PagePlace, SeriesQuery, SignalId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Sought {
@@ -18,6 +18,14 @@ pub enum Sought {
     Values(Arc<[SignalId]>),
     /// What these signals have set aside.
     SetAside(Arc<[SignalId]>),
+    /// From version 6 on.
+    Gaps(SeriesQuery, GapQuery),
+}
+
+impl Sought {
+    pub fn rows_of(query: &SeriesQuery) -> Self {
+        query.gaps.map_or_else(|| Self::Series(query.clone()), |gaps| Self::Gaps(query.clone(), gaps))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

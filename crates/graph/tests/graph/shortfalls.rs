@@ -5,7 +5,7 @@ use crate::rig::{reactor, source};
 use serde_json::{Value as Json, json};
 use wavefront_graph::Quality::{self, Actual, Estimated};
 use wavefront_graph::limits::REVISION_MAX;
-use wavefront_graph::{RuleSet, Update, Value};
+use wavefront_graph::{Gap, RuleSet, SeriesQuery, Update, Value};
 
 const MINUTE: u64 = 60_000;
 const HOUR: u64 = 60 * MINUTE;
@@ -166,4 +166,26 @@ fn the_raise_issues_no_statement_and_counts_only_later_periods() {
         // This one had a statement, but no reading.
         assert_eq!(meter.hours([40 * 24 + 23], Actual).stated(40), json!([100, false, 23 * 60, 0]));
     }
+}
+
+#[test]
+fn the_gaps_of_a_source_tell_forgotten_times_from_missing_ones() {
+    let [mut old, mut meter] =
+        [RuleSet::Five, RuleSet::NEWEST].map(|it| Meter::new(&signals("total", &json!({})), Some("meter"), it));
+    let query = |meter: &mut Meter| {
+        SeriesQuery::for_gaps(meter.rig.whole.graph(), meter.rig.id("wh"), Some(7), day(0)..day(9000), None)
+    };
+    assert!(query(&mut old).unwrap_err().to_string().contains("upgrade finish"));
+    meter.hours([5, 7], Actual).settle();
+    meter.now_ms = day(8001);
+    meter.hours([8000 * 24], Estimated).settle();
+    let query = query(&mut meter).unwrap();
+    let (page, _) = meter.rig.whole.extract(&query).page((0, 0)).unwrap();
+    let gaps = Vec::from_iter(page.keys[0].1.iter().filter_map(Gap::of_row));
+    assert_eq!(
+        Vec::from_iter(gaps.iter().map(|it| it.cause.name())),
+        ["missing", "forgotten", "missing", "estimated", "missing"]
+    );
+    assert!(gaps.windows(2).all(|pair| pair[0].end_ms == pair[1].start_ms), "{gaps:?}");
+    assert!(gaps[1].start_ms == day(0) + 5 * HOUR && gaps[1].end_ms >= day(0) + 8 * HOUR, "{gaps:?}");
 }

@@ -13,6 +13,7 @@ use crate::Handle;
 use crate::access::{Caller, Denial, Role};
 use crate::http::{Routes, pacing};
 use crate::selecting::Patterns;
+use crate::series::{Asked, Sort};
 use crate::serving::{abridged, aside_if, in_time};
 use crate::subscription::{self, sink_name};
 use axum::middleware::{from_fn, map_request, map_response};
@@ -39,6 +40,7 @@ const METHODS: &[(&str, Role)] = &[
     ("Read", Role::ReadSome),
     ("ReadInParts", Role::ReadSome),
     ("ReadSeries", Role::ReadSome),
+    ("ReadGaps", Role::ReadSome),
     ("CommitSink", Role::ReadSome),
     ("DropSink", Role::ReadSome),
     ("ListNodes", Role::AnyToken),
@@ -67,6 +69,7 @@ impl Wavefront for Service {
     type WriteStream = write::WriteStream;
     type SubscribeStream = BoxStream<'static, Result<proto::SubscribeResponse, Status>>;
     type ReadInPartsStream = BoxStream<'static, Result<proto::ReadResponse, Status>>;
+    type ReadGapsStream = Self::ReadSeriesStream;
     type ReadSeriesStream = BoxStream<'static, Result<proto::SeriesPage, Status>>;
 
     async fn resolve(&self, request: Request<proto::ResolveRequest>) -> Reply<proto::Signals> {
@@ -114,7 +117,14 @@ impl Wavefront for Service {
 
     async fn read_series(&self, request: Request<proto::SeriesRequest>) -> Reply<Self::ReadSeriesStream> {
         let (caller, proto::SeriesRequest { signal, key, from_ms, to_ms, step_ms }) = open(request);
-        let asked = crate::series::Asked { signal, key, times: from_ms..to_ms, step_ms };
+        let asked = Asked { signal, key, times: from_ms..to_ms, sort: Sort::Series { step_ms } };
+        asked.check(&caller)?;
+        series::read(&self.handle.on_behalf_of(&caller), asked).await.map(Response::new).map_err(status)
+    }
+
+    async fn read_gaps(&self, request: Request<proto::GapsRequest>) -> Reply<Self::ReadGapsStream> {
+        let (caller, proto::GapsRequest { signal, key, from_ms, to_ms, every_ms }) = open(request);
+        let asked = Asked { signal, key, times: from_ms..to_ms, sort: Sort::Gaps { every_ms } };
         asked.check(&caller)?;
         series::read(&self.handle.on_behalf_of(&caller), asked).await.map(Response::new).map_err(status)
     }

@@ -54,6 +54,7 @@ fn router(handle: Handle) -> Router {
             Role::ReadSome,
             get(frames::subscribe).layer(from_fn(event_source::keep_trying)),
         )
+        .route_with_query("/v1/gaps", Role::ReadSome, get(series::gaps).route_layer(from_fn(pacing::pace)))
         .route_with_query("/v1/series", Role::ReadSome, get(series::series).route_layer(from_fn(pacing::pace)))
         .route("/v1/status", Role::AnyToken, get(admin::status))
         .route_with_query("/v1/sinks/{name}", Role::ReadSome, delete(admin::drop_sink))

@@ -11,6 +11,7 @@ mod dismiss;
 mod drain;
 mod edit;
 mod explain;
+mod gaps;
 mod generate;
 mod import;
 mod keys;
@@ -60,6 +61,8 @@ enum Command {
     Watch(watch::Args),
     /// Print a source's readings, a running total's growth over time, or the statements of a close or an invoice
     Series(series::Args),
+    /// Print the times for which a source's keys have no actual reading
+    Gaps(gaps::Args),
     /// Import readings from a CSV, Parquet or NEM12 file; safe to interrupt and to run again
     Import(import::Args),
     /// Carry messages and values between a cluster and MQTT, Kafka or PostgreSQL, until interrupted
@@ -113,6 +116,7 @@ impl Cli {
             Command::Write(args) => write::run(args),
             Command::Read(args) => read::run(args),
             Command::Watch(args) => watch::run(args),
+            Command::Gaps(args) => gaps::run(args),
             Command::Series(args) => series::run(args),
             Command::Import(args) => import::run(args),
             Command::Connect(args) => connect::run(args, app),

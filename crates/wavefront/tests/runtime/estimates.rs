@@ -1,4 +1,4 @@
-//! Estimates through each door.
+//! Estimates through each door, and the gaps of a source.
 
 use crate::common::shell::Shell;
 use crate::common::{Cluster, WAVEFRONT, run};
@@ -60,7 +60,42 @@ fn an_estimate_from_any_client_gives_way_to_actual_readings() {
         let (signals, graph) = client.signals(&["fees"]).await.unwrap();
         let fee = Update { source: signals[0].id, ..fee }.with_quality(Quality::Estimated);
         let refusal = client.writer().write(Batch::of_updates(graph, [fee].into_iter())).await;
-        assert!(matches!(refusal, Err(Error::Invalid(it)) if it.contains("takes no estimates")));
+        assert!(matches!(refusal, Err(Error::Rejected(it)) if it.contains("takes no estimates")));
     });
     assert_eq!(used(), 2002);
+}
+
+#[test]
+fn gaps_tell_what_is_missing_and_what_is_estimated() {
+    let graph = json!({
+        "keys": {"meter": {"expected": 10, "retain_days": 36_500}},
+        "sources": [{"name": "wh", "per": "meter"}, {"name": "plain"}],
+    });
+    let cluster = Cluster::of(WAVEFRONT.into(), 3, Some(&graph), &[]);
+    let (node, shell) = (cluster.node(0), Shell::of(&cluster));
+    let readings = |key, values: serde_json::Value, intervals, quality| json!({"source": "wh", "key": key, "at_ms": AT_MS, "step_ms": 1000, "values": values, "intervals": intervals, "quality": quality});
+    let updates = [
+        readings(7, json!([1, null, null, null, 1]), true, "actual"),
+        readings(7, json!([2, 2, 2]), true, "estimated"),
+        readings(8, json!([1, null, null, 1]), false, "actual"),
+        readings(9, json!([1, 1, 1, 1, 1, 1]), true, "actual"),
+    ];
+    assert_eq!(node.try_write(1, json!(updates)).0, 200);
+    let ask = |query: &str| format!("/v1/gaps?from_ms={}&to_ms={}&signal={query}", AT_MS + 500, AT_MS + 6000);
+    let gap = |start_ms: u64, end_ms: u64, cause: &str| json!([AT_MS + start_ms, AT_MS + end_ms, cause]);
+    let of_intervals = [gap(1000, 3000, "estimated"), gap(3000, 4000, "missing"), gap(5000, 6000, "missing")];
+    assert_eq!(node.get(&ask("wh"))["keys"], json!({"7": of_intervals, "8": [gap(3000, 6000, "missing")]}));
+    let of_points = json!([gap(1000, 3000, "missing"), gap(4000, 6000, "missing")]);
+    assert_eq!(cluster.node(1).get(&ask("wh&key=8&every_ms=1000"))["rows"], of_points);
+    assert_eq!(node.get(&ask("wh&key=1"))["rows"], json!([gap(500, 6000, "missing")]));
+    for query in ["plain", "wh&every_ms=0", "nothing"] {
+        assert_eq!(node.call("GET", &ask(query), "").0, 400, "{query}");
+    }
+    let times = "--from 2026-01-01T00:00:00Z --to 2026-01-01T00:00:03Z";
+    let row = "2026-01-01T00:00:01Z,2026-01-01T00:00:03Z";
+    assert_eq!(shell.ok(&format!("gaps wh {times}")).trim(), format!("key,start,end,cause\n7,{row},estimated"));
+    assert_eq!(
+        shell.ok(&format!("gaps wh {times} --key 8 --every 1s")).trim(),
+        format!("start,end,cause\n{row},missing")
+    );
 }

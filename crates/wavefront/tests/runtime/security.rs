@@ -180,6 +180,7 @@ fn over_http_each_route_needs_its_role() {
         ("GET /v1/read?signals=*", &neither),
         ("GET /v1/read?signals=nothing", &neither),
         ("GET /v1/series?signal=in/a&from_ms=0&to_ms=1", &[&writer]),
+        ("GET /v1/gaps?signal=total&from_ms=0&to_ms=1", &neither),
         ("GET /v1/series?signal=total&from_ms=0&to_ms=1", &neither),
         ("GET /v1/series?signal=nothing&from_ms=0&to_ms=1", &neither),
         ("GET /v1/subscribe?signals=in*", &neither),

@@ -64,7 +64,8 @@ impl KeyedCircuit {
                 }
                 _ => part.values.get(key).is_some(),
             };
-            sheet.query.key.is_none() || part.is_partial || inputs.clone().chain([own]).any(has_key)
+            let wants_any = sheet.query.key.is_none() || sheet.query.gaps.is_some();
+            wants_any || part.is_partial || inputs.clone().chain([own]).any(has_key)
         };
         let mut keys = Vec::from_iter(keys.into_iter().filter(is_known)).into_iter();
         let plain = if let Role::Reactor(reactor) = &signal.role { &reactor.plain[..] } else { &[] };

@@ -4,11 +4,13 @@
 
 mod coarse;
 mod extract;
+mod gaps;
 mod query;
 mod sheet;
 mod steps;
 
 pub use extract::{Extract, PagePlace};
-pub use query::{Asked, Holders, SeriesQuery};
+pub use gaps::{Gap, GapCause};
+pub use query::{Asked, GapQuery, Holders, SeriesQuery};
 pub(crate) use sheet::{FORGOTTEN, Sheet, UNPRICED};
 pub use sheet::{Gathering, RowPage, SeriesRow};

@@ -3,7 +3,7 @@
 use super::coarse::has_own_sums;
 use super::steps::Ruler;
 use crate::types::error::excerpt;
-use crate::{Graph, GraphError, SignalId};
+use crate::{Graph, GraphError, Merge, RuleSet, SignalId};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -18,6 +18,15 @@ pub struct SeriesQuery {
     pub step_ms: Option<u64>,
     /// It asks a gathering kind's input, since that kind's own sums are too coarse. A [`Gathering`](super::Gathering) adds up its pages.
     pub is_scattered: bool,
+    /// It asks for a source's [gaps](super::Gap) in place of its readings. It is sent apart, since version 5 has none.
+    #[serde(skip)]
+    pub gaps: Option<GapQuery>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GapQuery {
+    /// The most that a reading without an end covers.
+    pub every_ms: Option<u64>,
 }
 
 /// Which statements a query is for.
@@ -69,13 +78,32 @@ impl SeriesQuery {
             ))),
             _ => {
                 let step_ms = step_ms.or((is_total && !is_source).then_some(length_ms.max(1)));
-                let query = Self { signal, key, times, step_ms, is_scattered: false };
+                let query = Self { signal, key, times, step_ms, is_scattered: false, gaps: None };
                 Ok(Self {
                     is_scattered: graph.gathers(signal) && !has_own_sums(graph, signal, &query.ruler()),
                     ..query
                 })
             }
         }
+    }
+
+    pub fn for_gaps(
+        graph: &Graph,
+        signal: SignalId,
+        key: Option<u64>,
+        times: Range<u64>,
+        every_ms: Option<u64>,
+    ) -> Result<Self, GraphError> {
+        let is_metered = graph.is_source(signal) && graph.per(signal).is_some() && graph.merge(signal) == Merge::Last;
+        let problem = match every_ms {
+            _ if !is_metered => format!("{:?} is no source with `per` and merge `last`", excerpt(graph.name(signal))),
+            _ if graph.rule_set() < RuleSet::Six => {
+                "gaps need version 6: upgrade every node, and run `wavefront upgrade finish`".into()
+            }
+            Some(0) => "every_ms must be at least 1".into(),
+            _ => return Ok(Self { gaps: Some(GapQuery { every_ms }), ..Self::new(graph, signal, key, times, None)? }),
+        };
+        Err(GraphError::new(problem))
     }
 
     pub(crate) fn asked(&self, clock_ms: u64) -> Asked {

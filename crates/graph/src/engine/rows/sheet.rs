@@ -1,7 +1,7 @@
 //! Rows as they are written, sent and gathered.
 
 use super::steps::{CUT, Ruler, Steps};
-use super::{SeriesQuery, coarse};
+use super::{GapQuery, SeriesQuery, coarse, gaps};
 use crate::engine::plain::pieces;
 use crate::model::source::HeldFacts;
 use crate::storage::store::{Lost, Sample, Series, samples};
@@ -243,6 +243,15 @@ impl<'a> Sheet<'a> {
 
     /// Adds a source's updates of one key to the rows of another. Those that are `held` until their time are no growth yet.
     pub fn read_source(&mut self, series: &Series, held: Option<&HeldFacts>, of_key: u64, key: u64) {
+        if let Some(GapQuery { every_ms }) = self.query.gaps {
+            // A key without gaps has no rows, and yet fills the page's share of work.
+            self.amounts += series
+                .len(Some(of_key))
+                .min(self.query.times.end.saturating_sub(self.query.times.start) / USUAL_STEP_MS)
+                as usize;
+            let gaps = gaps::gaps(series, of_key, self.query.times.clone(), every_ms);
+            return gaps.into_iter().for_each(|gap| self.push(key, gap.into_row()));
+        }
         let held = held.filter(|_| self.query.step_ms.is_none());
         let foreseen = held.and_then(|held| held.foreseen(&series.dated, of_key, self.times()));
         let has_dated = foreseen.is_some();

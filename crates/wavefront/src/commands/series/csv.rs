@@ -12,6 +12,11 @@ use wavefront_graph::Value;
 const BARE_KEY_MAX: u64 = 99_999_999_999;
 const TIMES_KNOWN_MAX: usize = 1 << 17;
 
+/// Quotes alone do not make a long key text in a spreadsheet. Programs that expect a number skip the tab.
+pub fn key_cell(key: u64, is_bare: bool, digits: &mut itoa::Buffer) -> [&str; 3] {
+    if key > BARE_KEY_MAX && !is_bare { ["\"\t", digits.format(key), "\""] } else { ["", digits.format(key), ""] }
+}
+
 pub struct Csv<W> {
     out: W,
     table: Table,
@@ -39,11 +44,7 @@ impl<W: Write> Printer for Csv<W> {
             line.clear();
             table.cells(key, row, |cell| {
                 match cell {
-                    // Quotes alone do not make it text there. Programs that expect a number skip the tab.
-                    Cell::Key(key) if key > BARE_KEY_MAX && !*has_bare_keys => {
-                        line.extend(["\"\t", itoa::Buffer::new().format(key), "\""]);
-                    }
-                    Cell::Key(key) => *line += itoa::Buffer::new().format(key),
+                    Cell::Key(key) => line.extend(key_cell(key, *has_bare_keys, &mut itoa::Buffer::new())),
                     Cell::Time(ms) => line.push_str(times.entry(ms).or_insert_with(|| time(ms))),
                     Cell::Value(&Value::Int(int)) => *line += itoa::Buffer::new().format(int),
                     Cell::Value(value @ (Value::Float(_) | Value::Bool(_))) => *line += &value.to_string(),

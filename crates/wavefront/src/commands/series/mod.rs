@@ -4,6 +4,8 @@ mod csv;
 mod parquet;
 mod table;
 
+pub(super) use csv::key_cell;
+
 use super::print;
 use super::target::Target;
 use crate::whole_file::{self, Readers};
@@ -92,7 +94,7 @@ fn write(args: Args, out: impl Write + Send) -> Result<()> {
     Ok(out.flush()?)
 }
 
-fn time(time_ms: u64) -> String {
+pub(super) fn time(time_ms: u64) -> String {
     Timestamp::from_millisecond(time_ms as i64).map_or_else(|_| time_ms.to_string(), |time| time.to_string())
 }
 
