@@ -189,3 +189,18 @@ fn the_gaps_of_a_source_tell_forgotten_times_from_missing_ones() {
     assert!(gaps.windows(2).all(|pair| pair[0].end_ms == pair[1].start_ms), "{gaps:?}");
     assert!(gaps[1].start_ms == day(0) + 5 * HOUR && gaps[1].end_ms >= day(0) + 8 * HOUR, "{gaps:?}");
 }
+
+#[test]
+fn a_source_that_becomes_the_meter_again_is_read_again() {
+    let mut signals = Vec::from(signals("total", &json!({})));
+    signals.insert(0, source("other", "last"));
+    for mut meter in Meter::both(&signals) {
+        let by = |name| {
+            let it = with(signals[3].clone(), &json!({"inputs": ["used", name]}));
+            json!({"reactors": [with(it.clone(), &json!({"params": with(it["params"].clone(), &json!({"meter": name}))}))]})
+        };
+        meter.hours([0, 23], Actual).settle();
+        meter.edit(by("other"), Some(0)).hours(1..23, Estimated).settle();
+        assert_eq!(meter.edit(by("wh"), Some(0)).stated(0), json!([2400, true, 0, 22 * 60]));
+    }
+}

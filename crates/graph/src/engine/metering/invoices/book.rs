@@ -154,7 +154,11 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         let is_raised = self.is_outdated(terms.rule_set);
         let has_new_terms = self.gaps.coverage.is_none() || facts.is_edit_wave() || has_new_rules;
         let (coverage, mut regapped) = (self.gaps.coverage.get_or_insert_default(), Vec::new());
-        for (_, source) in terms.sources.iter().enumerate().filter(|&(place, _)| terms.is_meter(place)) {
+        let meters = || terms.sources.iter().enumerate().filter(|&(place, _)| terms.is_meter(place)).map(|it| it.1);
+        if has_new_terms {
+            coverage.retain(|hash| meters().any(|it| it.hash == hash));
+        }
+        for source in meters() {
             let Some(id) = source.id.filter(|&id| has_new_terms || changed_ms(id).is_some()) else { continue };
             let (time_ms, first_ms) = (facts.arrival().time_ms, terms.calendar.first_ms);
             let news = News { changed: &past.changed(id), time_ms, is_raised, first_ms };

@@ -56,8 +56,8 @@ pub(super) struct Shortfall {
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(super) struct Coverage<S: Spells> {
-    /// Each source that has been the meter.
-    sources: Vec<Followed>,
+    /// Each source that is the meter of some period. Its place numbers its sets, and so stays.
+    sources: Vec<Option<Followed>>,
     spells: S,
 }
 
@@ -83,16 +83,33 @@ pub(super) struct News<'a> {
 }
 
 impl<S: Spells> Coverage<S> {
+    fn place(&self, source: &Source) -> Option<usize> {
+        self.sources.iter().position(|it| it.as_ref().is_some_and(|it| it.hash == source.hash))
+    }
+
+    /// Forgets the sources that are no longer a meter, since it will miss their readings.
+    pub fn retain(&mut self, is_meter: impl Fn(u64) -> bool) {
+        for (place, followed) in self.sources.iter_mut().enumerate() {
+            let is_gone = followed.take_if(|it| !is_meter(it.hash)).is_some();
+            for key in Vec::from_iter(self.spells.keys().take_while(|_| is_gone)) {
+                let Meter { covered, estimated, retired } = Meter::new(place, key);
+                [covered, estimated, retired].into_iter().for_each(|set| set.clear(&mut self.spells, 0..OPEN_MS));
+            }
+        }
+    }
+
     /// Gives the times in which a period may have another [`Shortfall`] now.
     pub fn follow(&mut self, source: &Source, readings: &Readings, news: &News) -> Vec<Range<u64>> {
         let (Readings { series, keys, .. }, terms) = (readings, hash_of_terms(source, news.first_ms));
-        let place = self.sources.iter().position(|it| it.hash == source.hash).unwrap_or_else(|| {
-            let unknown = keys.iter().filter_map(|&key| unknown_times(series, key, news.is_raised));
-            let unknown = unknown.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end));
-            self.sources.push(Followed { hash: source.hash, terms: !terms, unknown: unknown.unwrap_or_default() });
+        let place = self.place(source).or_else(|| self.sources.iter().position(Option::is_none)).unwrap_or_else(|| {
+            self.sources.push(None);
             self.sources.len() - 1
         });
-        let Followed { terms: known, unknown, .. } = &mut self.sources[place];
+        let Followed { terms: known, unknown, .. } = self.sources[place].get_or_insert_with(|| {
+            let unknown = keys.iter().filter_map(|&key| unknown_times(series, key, news.is_raised));
+            let unknown = unknown.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end));
+            Followed { hash: source.hash, terms: !terms, unknown: unknown.unwrap_or_default() }
+        });
         let since_ms = (std::mem::replace(known, terms) != terms).then(|| news.first_ms.max(unknown.end));
         let kept = |key| Some(since_ms?.max(series.dated.head(key).first_ms)..OPEN_MS);
         let whole = keys.iter().filter_map(|&key| Some(Changed { key, times: kept(key)?, has_loss: true }));
@@ -106,7 +123,7 @@ impl<S: Spells> Coverage<S> {
     /// Whether it knows what these sources, of which each has replaced the one before, lack in a period.
     pub fn knows<'a>(&self, sources: impl Iterator<Item = &'a Source>, period: &Range<u64>) -> bool {
         let is_known = |it: &Followed| period.end <= it.unknown.start || it.unknown.end <= period.start;
-        let mut all = sources.map(|source| self.sources.iter().find(|it| it.hash == source.hash).map(is_known));
+        let mut all = sources.map(|source| self.sources[self.place(source)?].as_ref().map(is_known));
         all.try_fold(true, |_, is_known| (is_known != Some(false)).then_some(is_known.is_some())) == Some(true)
     }
 
@@ -114,7 +131,7 @@ impl<S: Spells> Coverage<S> {
         let overlap_ms = |it: &Range<u64>| it.end.min(period.end).saturating_sub(it.start.max(period.start));
         let mut sum = Shortfall::default();
         for source in sources {
-            let Some(place) = self.sources.iter().position(|it| it.hash == source.hash) else { continue };
+            let Some(place) = self.place(source) else { continue };
             let is_dial =
                 source.trackings.iter().any(|it| matches!(it.0, Tracking::Dial { .. }) && overlap_ms(&it.1) > 0);
             for meter in self.spells.keys().map(|key| Meter::new(place, key)) {
