@@ -113,11 +113,12 @@ paths:
       summary: The times for which the keys of a source with `per` and merge `last` have no actual reading
       x-role: ReadSome
       parameters:
-        - {name: signal, in: query, required: true, schema: {type: string}}
+        - {name: signal, in: query, required: true, schema: {type: string}, example: wh}
         - name: key
           in: query
           description: Without it, each key that has gaps has rows.
           schema: {$ref: "#/components/schemas/Count"}
+          example: 7
         - {name: from_ms, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 0}
         - {name: to_ms, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 4102444800000}
         - name: every_ms

@@ -98,6 +98,11 @@ def test_an_estimate_gives_way_to_an_actual_reading(client):
     assert client.series("in/b", NOON, NOON + 2).rows == [(NOON, 1), (NOON + 1, 4)]
 
 
+def test_gaps_are_only_for_sources_with_keys(client):
+    with pytest.raises(Invalid, match="no source with `per`"):
+        client.gaps("in/b", NOON, NOON + 1, key=1, every_ms=1)
+
+
 def test_mistakes_are_named_and_leave_the_writer_as_it_was(client):
     writer = client.writer()
     for updates, cause in [

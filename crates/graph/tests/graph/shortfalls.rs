@@ -170,8 +170,8 @@ fn the_raise_issues_no_statement_and_counts_only_later_periods() {
 
 #[test]
 fn the_gaps_of_a_source_tell_forgotten_times_from_missing_ones() {
-    let [mut old, mut meter] =
-        [RuleSet::Five, RuleSet::NEWEST].map(|it| Meter::new(&signals("total", &json!({})), Some("meter"), it));
+    let signals = [source("wh", "last"), reactor("it", "total", &["wh"], json!({}))];
+    let [mut old, mut meter] = [RuleSet::Five, RuleSet::NEWEST].map(|it| Meter::new(&signals, Some("meter"), it));
     let query = |meter: &mut Meter| {
         SeriesQuery::for_gaps(meter.rig.whole.graph(), meter.rig.id("wh"), Some(7), day(0)..day(9000), None)
     };

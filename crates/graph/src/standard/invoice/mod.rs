@@ -7,7 +7,7 @@ pub use params::{InvoiceParams, Item, Line};
 use crate::engine::keyed::metering::KeyedInvoices;
 use crate::engine::keyed::{Amounts, Operators, Site};
 use crate::engine::metering::QUARTER_HOUR_MS;
-use crate::engine::metering::invoices::{Book, Changed, Input, Page, Past, Readings, Terms, by_quarters};
+use crate::engine::metering::invoices::{Book, Changed, Input, Page, Past, Readings, SpellTable, Terms, by_quarters};
 use crate::engine::metering::long_spans::LongSpans;
 use crate::engine::metering::periods::Stated;
 use crate::engine::plain::Facts;
@@ -60,7 +60,7 @@ impl Custom for Invoice<f64> {
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Invoices<N: Number = i64> {
-    book: Book<N, Table<u64, Stated<Page<N>>>, Table<(u64, u64), u64>>,
+    book: Book<N, Table<u64, Stated<Page<N>>>, SpellTable>,
     /// Each input's growth, by the [hash](Input::hash) of its name and the quarter hour. Its sources may forget sooner.
     quarters: Table<(u64, u64), N::Sum>,
     /// By the hash of their input. One of no input only opens its periods.

@@ -187,7 +187,9 @@ impl Meter {
         let holes = covered.tuple_windows().map(|(one, next)| one.end..next.start);
         let mut missing = Vec::new();
         for Range { mut start, end } in holes.take_while(|hole| hole.start <= times.end) {
-            for retired in self.retired.since(all, start).take_while(|it| it.start < end).chain([end..end]) {
+            for retired in
+                self.retired.since(all, start).take_while(|it| it.start < end).chain(std::iter::once(end..end))
+            {
                 missing.extend((retired.start > start + HOLE_MS_MAX).then_some(start..retired.start));
                 start = retired.end;
             }

@@ -19,7 +19,7 @@ pub(crate) use grid::by_quarters;
 pub(crate) use page::Page;
 pub(crate) use readings::Readings;
 pub(crate) use sources::Source;
-pub(crate) use spells::SpellList;
+pub(crate) use spells::{SpellList, SpellTable};
 pub(crate) use terms::{Input, Terms};
 
 use crate::SignalId;

@@ -27,7 +27,9 @@ pub(crate) trait Spells: Default + Serialize + DeserializeOwned {
     }
 }
 
-impl Spells for Table<Place, u64> {
+pub(crate) type SpellTable = Table<Place, u64>;
+
+impl Spells for SpellTable {
     fn at_or_before(&self, place: Place) -> Option<(Place, u64)> {
         Table::at_or_before(self, place)
     }
