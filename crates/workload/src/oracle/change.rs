@@ -35,15 +35,19 @@ impl Oracle {
         // Whether a cluster has forgotten what it may forget is its own matter.
         let (unused, mut may_lack) =
             (&new.settlement().expect("the witness has settled it").judgement.unused, Vec::new());
+        let horizon_ms = self.keys.horizon_ms(&old);
         for (id, doubt) in old.ids().zip(&self.state.doubts) {
-            let may_lack_some =
-                |it: &Listing| match it.takes_growth && !books.facts.definitions[it.input.index()].is_source() {
-                    true => may_lack.get(it.input.index()) != Some(&false),
-                    false => {
-                        let updates = books.facts.updates(it.input);
-                        updates.undated_count > 0 || updates.kept_from_ms > 0
-                    }
-                };
+            let may_lack_some = |it: &Listing| match it.takes_growth
+                && !books.facts.definitions[it.input.index()].is_source()
+            {
+                true => may_lack.get(it.input.index()) != Some(&false),
+                false => {
+                    let updates = books.facts.updates(it.input);
+                    let mut oldest = updates.meters.values().filter_map(|meter| meter.entries.items().first());
+                    let may_have_expired = old.per(it.input).is_some() && oldest.any(|it| it.at.time_ms < horizon_ms);
+                    updates.undated_count > 0 || updates.kept_from_ms > 0 || may_have_expired
+                }
+            };
             let is_removed = |it: &Listing| heirs.get(it.input.index()).is_none_or(Option::is_none);
             let definition = &books.facts.definitions[id.index()];
             let is_partial =

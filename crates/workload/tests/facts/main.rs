@@ -15,6 +15,7 @@ mod play;
 mod refusals;
 mod seeds;
 mod shrink;
+mod traced;
 mod wild;
 
 use play::{Failure, Figures};

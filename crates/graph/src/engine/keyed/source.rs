@@ -207,9 +207,11 @@ impl SourcePart {
     pub(super) fn kept(&self, has_values: bool) -> Kept {
         let series = &self.book.series;
         let has_updates = has_values || !series.dated.is_blank() || self.due_ms().is_some();
+        let undated = self.undated.unordered();
         Kept {
             has_updates,
             from_ms: series.kept_from_ms().max(self.unkept_until_ms),
+            undated_until_ms: undated.map(|(_, &(stamp, _))| time_of(stamp) + 1).fold(self.unkept_until_ms, u64::max),
             errors: self.outages.spells().collect(),
             ..Kept::default()
         }

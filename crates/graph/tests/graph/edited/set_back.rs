@@ -179,3 +179,43 @@ fn new_periods_begin_after_the_undated_updates_of_an_input_that_was_lost_while_t
     let edit = json!({"retune": [{"name": "it", "params": {"period": "half_hour"}}]});
     assert!(edit_as_advised(&mut site, edit, time) > NOW + 3 * HOUR + 1001);
 }
+
+#[test]
+fn so_they_do_if_that_input_was_lost_after_the_clocks_were_set_back() {
+    let close = reactor("it", "close", &["events"], json!({"zone": "UTC", "period": "hour"}));
+    let mut site = Site::new(&[], &[source("events", "sum"), source("other", "sum"), close]);
+    site.0.wave(NOW + 3 * HOUR);
+    let [first, time] = mended(site.write("events", 5).now());
+    let edit = json!({"rewire": [{"name": "it", "remove": ["events"], "add": ["other"]}]});
+    site.0.try_edit(&serde_json::from_value(edit).unwrap(), None, first).unwrap().wave(first);
+    edit_as_advised(&mut site, json!({"retune": [{"name": "it", "params": {"period": "half_hour"}}]}), time);
+}
+
+#[test]
+fn another_mapping_takes_no_undated_amount_of_an_earlier_wave() {
+    let groups = |mapping| per("group", plain("groups", "group_sum", &[mapping, "events"]));
+    for (at_ms, is_refused) in [(None, true), (Some(NOW), false)] {
+        let mappings = [("old", 1), ("new", 2)].map(|(name, to)| per("meter", json!({"name": name, "initial": to})));
+        let mut rig = KeyedRig::new(&[&mappings[..], &[per("meter", source("events", "sum")), groups("old")]].concat());
+        let [first, time] = mended(NOW + 6 * HOUR);
+        rig.write("events", 7, 5, at_ms).wave(NOW + 6 * HOUR).wave(first);
+        assert_eq!(rig.edit(json!({"reactors": [groups("new")]}), None, time).is_err(), is_refused);
+        assert_eq!(rig.wave(time).json("groups")["1"], 5);
+    }
+}
+
+#[test]
+fn a_window_gets_no_new_step_that_live_readings_would_miss() {
+    let edit = json!({"retune": [{"name": "w", "params": {"ms": 2000, "step_ms": 100}}]});
+    for at_ms in [NOW, NOW + 6 * HOUR] {
+        let mut site =
+            Site::new(&["meter"], &[reactor("w", "window", &["meter"], json!({"ms": HOUR, "step_ms": HOUR}))]);
+        site.0.wave(NOW + 6 * HOUR);
+        let [first, time] = mended(site.reading("meter", 1, at_ms).now());
+        site.0.wave(first);
+        match at_ms {
+            NOW => _ = site.0.try_edit(&serde_json::from_value(edit.clone()).unwrap(), None, time).unwrap(),
+            _ => _ = edit_as_advised(&mut site, edit.clone(), time),
+        }
+    }
+}

@@ -5,8 +5,9 @@ use super::quotes::target;
 use super::{KeyJudge, Scene};
 use crate::oracle::kinds::{is_forgotten, is_unknown, says};
 use crate::oracle::number::Number;
-use crate::oracle::rules::definition::{Role, Rule};
+use crate::oracle::rules::definition::{Listing, Role, Rule};
 use crate::oracle::rules::stateless::Stateless;
+use crate::oracle::rules::time::Moment;
 use serde_json::{Value as Json, json};
 use std::cmp::Ordering;
 use wavefront_graph::{Error, Merge, SignalId, Value};
@@ -170,10 +171,13 @@ impl KeyJudge {
             }
         };
         // Without keys, a reactor cannot tell which periods lack a price.
-        let is_of_former =
-            |shown| definition.listings.iter().any(|it| scene.values.get(it.input.index()) == Some(shown));
         let lacks_amounts = sums.is_open || !sums.unpriced.is_empty();
-        let is_of_input = |shown| read.contains(shown) || (lacks_amounts && is_of_former(shown));
+        // An edit whose date lies ahead leaves it its former input until then.
+        let counts = |it: &&Listing| lacks_amounts || !it.weights.at(Moment::dated(scene.now.date_ms)).is_empty();
+        let is_of_former = |shown| {
+            definition.listings.iter().filter(counts).any(|it| scene.values.get(it.input.index()) == Some(shown))
+        };
+        let is_of_input = |shown| read.contains(shown) || is_of_former(shown);
         let waits = |shown| graph.space(id).is_none() && says(shown, "unknown, since") && is_of_input(shown);
         if shown.is_some_and(waits) {
             self.statements.entry((id, key)).or_default().wait(sums, shown);

@@ -34,6 +34,8 @@ impl Facts {
     pub fn define(&mut self, graph: &Graph, id: SignalId, date: EditDate, is_added: bool) {
         let (new, kind) = (self.timeless(graph, id), standard_kind(graph, id));
         let namesakes = self.namesakes_of_set_inputs(graph, id, is_added);
+        let was_lost = |input: &SignalId| self.definitions.get(input.index()).is_some_and(|it| it.was_lost);
+        let lost = Vec::from_iter(graph.inputs(id).iter().copied().filter(was_lost));
         let (form, old) = (new.form.newest().clone(), &mut self.definitions[id.index()]);
         let is_redefined =
             if is_added { old.is_replacement && date.from_ms.is_some() } else { *old.form.newest() != form };
@@ -49,7 +51,9 @@ impl Facts {
             let before = old.form.newest().clone();
             self.former_rules.insert(id, before.rule.clone());
             let is_unused = |plan: &SignalId| {
-                self.written[plan.index()].meters.is_empty() && self.shown[plan.index()].meters.is_empty()
+                self.written[plan.index()].meters.is_empty()
+                    && self.shown[plan.index()].meters.is_empty()
+                    && !lost.contains(plan)
             };
             let added_plans = form.inputs.strip_prefix(&before.inputs[..]).filter(|_| kind == "lookup");
             if let Some(plans) = added_plans {

@@ -89,7 +89,7 @@ impl Graph {
         asked.extend(self.asked_for_moves(old).map(|(_, was)| was));
         asked.extend(self.newly_divided(old).map(|(_, source)| source));
         asked.extend(self.dates.annals.leaving.values().map(|&(was, _)| was));
-        self.each_need(0, |Need { reactor, of, .. }| match of {
+        self.each_need(old, 0, |Need { reactor, of, .. }| match of {
             Needed::Ahead(id, Hindering::Dated) => {
                 asked.extend([id, reactor].into_iter().filter_map(|it| self.predecessor(it, old)))
             }
@@ -136,14 +136,14 @@ impl Graph {
             match need.of {
                 Needed::Removed(_) if is_priced_anew => ahead_ms,
                 // Of a key's updates, only those are missed that have expired.
-                Needed::Ahead(id, _) if self.has_parts(id) => {
+                Needed::Ahead(id, Hindering::Forgotten) if self.has_parts(id) => {
                     let retain_ms = self.predecessor(id, old).and_then(|was| old.retain_ms(was));
                     time.time_ms.saturating_sub(retain_ms.unwrap_or(0))
                 }
                 _ => time.time_ms.max(time.clock_ms()).max(ahead_ms),
             }
         };
-        self.each_need(self.moment_ms(time), |need| {
+        self.each_need(old, self.moment_ms(time), |need| {
             if refusal.is_none() && need.from_ms < counted_until_ms(&need) {
                 refusal = self.lack(old, &need, time, &kept).map(|lack| {
                     let problem = format!("the edit cannot hold from {}, as {lack}", date(need.from_ms));
@@ -234,7 +234,8 @@ impl Graph {
 
     pub(super) fn kept_from_ms(&self, id: SignalId, Kept { has_updates, from_ms, undated_until_ms, .. }: Kept) -> u64 {
         // The edit may itself end the keeping of those.
-        let unkept_ms = if !self.is_source(id) || self.keeps_undated(id) { 0 } else { undated_until_ms };
+        let drops_them = self.is_source(id) && !self.has_parts(id) && !self.keeps_undated(id);
+        let unkept_ms = if drops_them { undated_until_ms } else { 0 };
         if has_updates { from_ms.max(unkept_ms) } else { 0 }
     }
 
@@ -249,7 +250,7 @@ impl Graph {
     }
 
     /// These signals, and all that [feed](Self::is_fed) them.
-    fn feeding(&self, signals: impl Iterator<Item = SignalId>) -> BTreeSet<SignalId> {
+    pub(super) fn feeding(&self, signals: impl Iterator<Item = SignalId>) -> BTreeSet<SignalId> {
         let (mut found, mut unvisited) = (BTreeSet::new(), Vec::from_iter(signals));
         while let Some(id) = unvisited.pop() {
             if found.insert(id) && self.is_fed(id) {
@@ -397,7 +398,8 @@ impl Graph {
         }
     }
 
-    fn each_need(&self, clock_ms: u64, mut each: impl FnMut(Need)) {
+    fn each_need(&self, old: &Graph, clock_ms: u64, mut each: impl FnMut(Need)) {
+        self.each_need_of_steps(old, clock_ms, &mut each);
         self.each_need_ahead(clock_ms, &mut each);
         let Some(date_ms) = self.edited_from_ms() else { return };
         let (dated, mut forms) = (self.dated_in(Era::Unsettled), <[BTreeMap<_, _>; 2]>::default());

@@ -6,6 +6,7 @@
 use super::needs::{Kept, Need, Needed, date};
 use super::{Era, Judgement, Settlement, UNLISTED};
 use crate::engine::metering::QUARTER_HOUR_MS;
+use crate::limits::DUE_LEAD_MS;
 use crate::{Graph, SignalId, Sort, WaveTime};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,8 @@ pub(super) enum Hindering {
     ForgottenDated,
     Dated,
     Undated,
+    /// Readings that lie further ahead than live ones do.
+    Early,
     /// The changes of a price that goes by the waves, from before its record begins.
     Unrecorded,
 }
@@ -63,6 +66,8 @@ impl Graph {
             }
             Hindering::Undated if self.is_source(id) => kept.undated_until_ms,
             Hindering::Undated => u64::MAX,
+            Hindering::Early if self.has_parts(id) => u64::MAX,
+            Hindering::Early => kept.dated_until_ms.saturating_sub(DUE_LEAD_MS + 1),
             Hindering::Unrecorded => match self.predecessor(id, old).is_some_and(|was| old.is_price_by_waves(was)) {
                 true => self.kept_from_ms(id, kept),
                 false => u64::MAX,
@@ -70,9 +75,22 @@ impl Graph {
         }
     }
 
+    /// A new `step_ms` holds only after a window's newest reading, so live ones would keep the old step.
+    pub(super) fn each_need_of_steps(&self, old: &Graph, from_ms: u64, each: &mut impl FnMut(Need)) {
+        let step = |graph: &Graph, id| graph.setup(id).params_json()["step_ms"].take();
+        let windows = self.ids().skip(self.source_count()).filter(|&id| self.is_wired_by_the_wave(id));
+        for (reactor, was) in windows.filter_map(|id| Some((id, self.predecessor(id, old)?))) {
+            if old.params(was) != self.params(reactor) && step(old, was) != step(self, reactor) {
+                let sources = self.feeding(self.ever_metered(reactor)).into_iter().filter(|&id| self.is_source(id));
+                sources.for_each(|id| each(Need { reactor, from_ms, of: Needed::Ahead(id, Hindering::Early) }));
+            }
+        }
+    }
+
     /// What holds from the clocks lies before earlier waves, if those have been set back.
     pub(super) fn each_need_ahead(&self, clock_ms: u64, each: &mut impl FnMut(Need)) {
         let (dated, mut forms) = (self.dated_in(Era::Unsettled), BTreeMap::new());
+        let repriced = BTreeMap::from_iter(self.repriced(dated));
         for (&reactor, restated) in &dated.restating().restated {
             let amendment = self.dates.annals.amendments.get(&reactor);
             let goes_by_the_wave = amendment.is_some_and(|it| it.goes_by_the_wave);
@@ -88,6 +106,22 @@ impl Graph {
             let inputs = Vec::from_iter(restated.iter().map(|&(input, _)| input).chain(lost.iter().copied()));
             for &id in inputs.iter().filter(|&&id| self.is_source(id) && self.has_parts(id)) {
                 each(Need { reactor, from_ms: clock_ms, of: Needed::Ahead(id, Hindering::Forgotten) });
+            }
+            let cuts_periods_anew = is_retuned && self.setup(reactor).kind.traits.sort == Sort::Following;
+            let mut need_no_undated = |inputs: Vec<SignalId>| {
+                let origins = self.feeding(inputs.into_iter()).into_iter().filter(|&id| !self.is_fed(id));
+                origins.for_each(|id| {
+                    each(Need { reactor, from_ms: clock_ms, of: Needed::Ahead(id, Hindering::Undated) })
+                });
+            };
+            // A mapping has one date for all amounts, so another would also take the undated ones of earlier waves.
+            if self.gathers(reactor) && repriced.contains_key(&reactor) {
+                need_no_undated(self.ever_metered(reactor).collect());
+            }
+            // An input that was lost for readings before that time is not asked again, though its undated amounts went on.
+            if cuts_periods_anew {
+                let had = self.dated_before().wires(reactor).into_iter().filter(|wire| clock_ms < wire.undated.end);
+                need_no_undated(had.map(|wire| wire.input).filter(|it| !inputs.contains(it)).collect());
             }
             if self.has_parts(reactor) {
                 continue;
@@ -120,7 +154,7 @@ impl Graph {
                 need(clock_ms, &origins(&Vec::from_iter(former)), Hindering::Dated);
             }
             // Undated amounts keep their wiring, but lie in the periods of their clocks. The open one runs to its end.
-            if is_retuned && self.setup(reactor).kind.traits.sort == Sort::Following {
+            if cuts_periods_anew {
                 need(
                     clock_ms.div_ceil(QUARTER_HOUR_MS).saturating_mul(QUARTER_HOUR_MS),
                     &origins(&inputs),
