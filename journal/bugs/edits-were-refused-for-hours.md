@@ -1,5 +1,7 @@
 # After fast clocks, an edit was refused for hours
 
+Version 6 [puts no edit off](../edits-under-set-back-clocks.md) any more.
+
 **Found by** the simulator: seeds 459, 71001004, 310770020, 310770552 and 310771972.
 
 **How it showed.** Most clocks were six hours ahead for seconds, and then mended. An edit was refused for the next six to twelve hours, with all its parts, such as an alarm's new limit.

@@ -1,6 +1,6 @@
-"""changes.md: while the clocks are set back, an edit holds "from the earliest date that works". A window swaps a meter that has
-only undated updates, of which an `energy` made it keep and forget some. The edit is put off for six hours, so the window
-counts the old meter's live readings and not the new one's. --control leaves out the `energy`, which the edit does not touch.
+"""While the clocks are set back, a window swaps a meter that has only undated updates, of which an `energy` made it keep and
+forget some. The edit needs none of those, so it must hold from the clocks. 0.5.0 put it off for six hours.
+--control leaves out the `energy`, which the edit does not touch.
 """
 
 from lib import *

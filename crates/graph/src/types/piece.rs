@@ -60,6 +60,11 @@ impl Arrival {
     pub fn clock_ms(self) -> u64 {
         self.time_ms.saturating_sub_signed(self.behind_ms)
     }
+
+    /// From when a record of values that begins in this wave tells them. Version 5 claimed the time since the clocks.
+    pub(crate) fn known_from_ms(self, rule_set: crate::RuleSet) -> u64 {
+        if rule_set >= crate::RuleSet::Six { self.time_ms } else { self.time_ms.min(self.clock_ms()) }
+    }
 }
 
 /// What a piece is cut from.

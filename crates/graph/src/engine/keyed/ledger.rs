@@ -166,7 +166,7 @@ impl Ledger {
         // An edit that makes it a price finds values whose past nobody has kept.
         let begins = !self.values.has_undated() && values.unordered().any(|(key, _)| news.previous(key) != Some(None));
         if begins {
-            self.values.note_gap(arrival.time_ms.min(arrival.clock_ms()));
+            self.values.note_gap(arrival.known_from_ms(facts.graph().rule_set()));
         }
         let all = values.keys_if(begins);
         for key in all.chain(news.changed.iter().map(|&(key, _)| key).filter(|_| !begins)) {

@@ -193,7 +193,7 @@ impl Circuit {
             let facts = self.held.facts.get_mut(&slot).expect("it has facts");
             let value = &self.board.signals[slot as usize].value;
             if let (true, Some(record)) = (std::mem::take(&mut facts.record_begins), &mut facts.record) {
-                let first = Stamp::start_of(arrival.time_ms.min(arrival.clock_ms()));
+                let first = Stamp::start_of(arrival.known_from_ms(self.held.graph.rule_set()));
                 let stamp = if record.is_empty() { first } else { arrival.into() };
                 record.push(stamp, value, self.held.graph.record_room());
             }

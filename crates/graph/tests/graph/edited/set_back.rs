@@ -219,3 +219,26 @@ fn a_window_gets_no_new_step_that_live_readings_would_miss() {
         }
     }
 }
+
+#[test]
+fn a_source_whose_undated_updates_were_not_kept_becomes_no_price_for_their_time() {
+    for space in [None, Some("meter")] {
+        let own = |signal| crate::mended_invoices::with(signal, &json!({"per": space}));
+        let mut rig = KeyedRig::new(&[own(source("rate", "last")), own(source("events", "sum"))]);
+        let [first, time] = mended(NOW + 6 * HOUR);
+        rig.write("rate", 7, 4, None).write("events", 7, 1, Some(NOW + HOUR)).wave(NOW + 6 * HOUR).wave(first);
+        let edit = json!({"reactors": [own(plain("bill", "bill", &["rate", "events"]))]});
+        let refusal = rig.edit(edit, None, time).err().unwrap().to_string();
+        assert!(refusal.contains(r#"the updates of "rate" cannot"#), "{refusal}");
+    }
+}
+
+#[test]
+fn the_record_of_a_price_claims_no_time_before_it_began() {
+    let mut site = Site::new(&["p", "use"], &[source("q", "sum"), plain("bill", "bill", &["p", "use"])]);
+    site.0.wave(NOW + 6 * HOUR);
+    let [first, time] = mended(site.write("q", 100).now());
+    let edit = json!({"reactors": [plain("bill", "bill", &["q", "use"])]});
+    site.0.try_edit(&serde_json::from_value(edit).unwrap(), Some(NOW + 7 * HOUR), first).unwrap().wave(first);
+    edit_as_advised(&mut site, json!({"reactors": [plain("other", "bill", &["q", "use"])]}), time);
+}

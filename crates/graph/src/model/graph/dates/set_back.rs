@@ -24,6 +24,8 @@ pub(super) enum Hindering {
     Early,
     /// The changes of a price that goes by the waves, from before its record begins.
     Unrecorded,
+    /// Those that a source did not keep, as long as it was no price or mapping.
+    Unkept,
 }
 
 /// What to do about an edit that cannot hold from the clocks.
@@ -51,7 +53,10 @@ impl Graph {
     pub(super) fn lacking_until_ms(&self, old: &Graph, need: &Need, kept: &impl Fn(SignalId) -> Kept) -> u64 {
         let kept_of = |id| self.predecessor(id, old).map(kept);
         let Needed::Ahead(id, hindering) = need.of else { return u64::MAX };
-        let Some(kept) = kept_of(id).filter(|it| it.has_updates) else { return 0 };
+        // A source's value also changes with its `initial`.
+        let has_changed =
+            |it: &Kept| it.has_updates || (matches!(hindering, Hindering::Unrecorded) && self.is_source(id));
+        let Some((was, kept)) = self.predecessor(id, old).zip(kept_of(id).filter(has_changed)) else { return 0 };
         // A track may have made dated amounts of undated updates, but only its own readers get those.
         let is_read_as_it_is = self.is_source(id)
             && !self.is_tracking(need.reactor)
@@ -68,10 +73,10 @@ impl Graph {
             Hindering::Undated => u64::MAX,
             Hindering::Early if self.has_parts(id) => u64::MAX,
             Hindering::Early => kept.dated_until_ms.saturating_sub(DUE_LEAD_MS + 1),
-            Hindering::Unrecorded => match self.predecessor(id, old).is_some_and(|was| old.is_price_by_waves(was)) {
-                true => self.kept_from_ms(id, kept),
-                false => u64::MAX,
-            },
+            Hindering::Unrecorded if old.is_price_by_waves(was) => self.kept_from_ms(id, kept),
+            Hindering::Unrecorded => u64::MAX,
+            Hindering::Unkept if old.is_price_source(was) => 0,
+            Hindering::Unkept => self.kept_from_ms(id, kept),
         }
     }
 
@@ -89,7 +94,7 @@ impl Graph {
 
     /// What holds from the clocks lies before earlier waves, if those have been set back.
     pub(super) fn each_need_ahead(&self, clock_ms: u64, each: &mut impl FnMut(Need)) {
-        let (dated, mut forms) = (self.dated_in(Era::Unsettled), BTreeMap::new());
+        let (dated, [mut forms, mut new_forms]) = (self.dated_in(Era::Unsettled), Default::default());
         let repriced = BTreeMap::from_iter(self.repriced(dated));
         for (&reactor, restated) in &dated.restating().restated {
             let amendment = self.dates.annals.amendments.get(&reactor);
@@ -121,8 +126,18 @@ impl Graph {
             // An input that was lost for readings before that time is not asked again, though its undated amounts went on.
             if cuts_periods_anew {
                 let had = self.dated_before().wires(reactor).into_iter().filter(|wire| clock_ms < wire.undated.end);
-                need_no_undated(had.map(|wire| wire.input).filter(|it| !inputs.contains(it)).collect());
+                // What is asked for the time 0 must cover every other time.
+                let is_left_out = |input: &SignalId| clock_ms == 0 || !inputs.contains(input);
+                need_no_undated(had.map(|wire| wire.input).filter(is_left_out).collect());
             }
+            self.dated_in(Era::Always).each_price_need(reactor, clock_ms, &mut new_forms, &mut |from_ms, of| {
+                let of = match of {
+                    Needed::Kept(id) => Needed::Ahead(id, Hindering::Unkept),
+                    Needed::Waves(id) => Needed::Ahead(id, Hindering::Unrecorded),
+                    of => of,
+                };
+                each(Need { reactor, from_ms, of });
+            });
             if self.has_parts(reactor) {
                 continue;
             }
@@ -165,9 +180,9 @@ impl Graph {
             if self.divides(reactor) {
                 need(clock_ms, &origins(&inputs), Hindering::Undated);
             }
-            dated.each_price_need(reactor, clock_ms, &mut forms, &mut |from_ms, of| {
+            // What it takes back goes by its former prices.
+            self.dated_before().each_price_need(reactor, clock_ms, &mut forms, &mut |from_ms, of| {
                 if let Needed::Waves(price) = of {
-                    let from_ms = if from_ms == Settlement::FAR_AHEAD.clock_ms { clock_ms } else { from_ms };
                     need(from_ms, &[price], Hindering::Unrecorded);
                 }
             });
