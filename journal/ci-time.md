@@ -84,3 +84,23 @@ had been sought on all cores, though most show within a few seeds. Both now run 
 The next run failed one test of a hand-over, through [a race](a-change-of-the-leader.md#a-rival-for-the-heir) that needs a sync of over 20 ms. The tests of real processes had run beside five compilers,
 just after the debug build had written 17 GB. Now that build has no line tables, real nodes start only once the compilers are done and the disk is flushed, and clockless tests run in the scheduler's idle class.
 No test was changed.
+
+## Less generic code, and no LTO
+Reflection of states is now compiled only for users' kinds. Then four profiles were built side by side on 32 cores, with the default features.
+0.5.0 was built alone, so it had less competition for the cores' halves, and its user time is somewhat too low beside the others.
+The last two columns are three alternating runs of `benchmarks/run.py national,meters=40000`.
+
+| | user time, s | wall, s | MB | history, ns | a correction, µs |
+|---|---|---|---|---|---|
+| 0.5.0, thin LTO | 2,362 | 180 | 72.3 | 539, 577, 580 | 87, 79, 77 |
+| less reflection, thin LTO | 2,343 | 293 | 63.4 | 586, 530, 576 | 85, 72, 79 |
+| **no LTO** (`release`) | 2,286 | 260 | 63.5 | 574, 520, 580 | 83, 76, 79 |
+| no LTO, 4 units, `opt-level = 2` | 2,024 | 331 | 59.0 | 594, 583, 496 | 88, 79, 83 |
+| **no LTO, 1 unit** (`dist`) | 1,959 | 674 | 54.5 | 569, 543, 543 | 81, 70, 75 |
+
+So thin LTO gained neither size nor speed on this load. The storm was not compared.
+
+**A wrong guess** was that its 24 minutes would be saved: it only moves the making of code from the crates to the link. Dropping it pays with each further program, which now only links. CI has four.
+
+**The targets are missed:** 50 MB, and half the time. Of 52 MB of code, dropping takes 4.9, B-trees 5.1, collecting into vectors 2.0 and sorting 2.8. Those are the copies to cut next.
+`core` takes longer to build than `graph`, though its library has half the size. Nobody has looked at why.

@@ -258,7 +258,9 @@ fn a_list_that_skips_or_resends_the_repeated_hour_is_not_misdated() {
         let payload = Json::from_iter(halves.iter().map(reading)).to_string().into();
         let message =
             Message { topic: "m/int".into(), payload, timestamp_ms: Some(NOON_MS as i64), ..Message::default() };
-        let rows = Rows::of(&message, &routes, &mut Folds::default()).rows;
+        let mut folds = Folds::default();
+        let (mut rows, unconfirmed) = (Rows::of(&message, &routes, &mut folds).rows, folds.take_unconfirmed());
+        rows.iter_mut().for_each(|row| row.take_back(&unconfirmed));
         assert_eq!(rows.len(), halves.len());
         for (row, half) in rows.iter().zip(halves) {
             let (at_ms, may_be_open) = (row.date.unwrap().at_ms, halves != steady && (4..8).contains(half));
