@@ -77,10 +77,10 @@ fn a_node_that_is_emptied_during_anothers_refill_shares_the_rest_of_it() {
             traffic = {{ updates_per_s = 600000, batch = 4000 }}
             clients = {{ sinks = 0, visits_per_s = 0 }}
             links = {{ mbit_s = 1000, delay_ms = [10.0, 20.0] }}
-            fault = [{{ at = 30, do = "wipe", nodes = "n3", for = 0.1 }}, {second}]"#
+            fault = [{{ at = 22, do = "wipe", nodes = "n3", for = 0.1 }}, {second}]"#
         );
         run(&scenario, 0, None).counters.get("history_backfilled")
     };
-    let (alone, both) = (stretches(""), stretches(r#"{ at = 30, do = "wipe", nodes = "n4", for = 0.5 }"#));
+    let (alone, both) = (stretches(""), stretches(r#"{ at = 22, do = "wipe", nodes = "n4", for = 0.5 }"#));
     assert!(alone > 10 && 2 * both < 3 * alone, "{both} stretches for two nodes, and {alone} for one");
 }

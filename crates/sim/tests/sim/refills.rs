@@ -44,7 +44,7 @@ fn after_a_load(nodes: usize, faults: &str) -> String {
         "nodes = {nodes}
         seconds = 60
         graph = {{ reactors = 3 }}
-        traffic = {{ updates_per_s = 10, batch = 10, storm = {{ at = 1, for = 5, times = 3000 }} }}
+        traffic = {{ updates_per_s = 300, batch = 300, storm = {{ at = 1, for = 5, times = 1000 }} }}
         clients = {{ sinks = 1, named = 0, rewinding = 1, visits_per_s = 0 }}
         settings = {{ ingest_shards = 2, evict_after_s = 2 }}
         fault = [{faults}]"
