@@ -166,7 +166,7 @@ impl Model for History {
             Step::Repair(slot) => state.members[slot] = self.repair(before, slot)?,
             Step::Free(slot) => {
                 let is_covered = self.covers(before, before.staying) || !self.has(Rule::CoverFirst);
-                only_if(self.is_too_wide(before) && state.members[slot].has_new && is_covered)?;
+                only_if(self.is_too_wide(before) && is_covered)?;
                 state.members[slot].first = None;
             }
             Step::Drain => state.staying = self.members - self.drains,

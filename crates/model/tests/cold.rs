@@ -127,7 +127,7 @@ fn history_outlives_one_replacement_after_another_and_is_stored_once() {
     let command = "history --members 7 -k 2 --losses 7";
     holds(command, &[LAZY]);
     breaks(history::SURVIVAL, command, &["replicas"]);
-    breaks(history::TRUTH, command, &["replicas", "slots"]);
+    breaks(history::TRUTH, command, &["slots"]);
     breaks(history::THRIFT, command, &["same-code"]);
 }
 
