@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A newer export has 5, 7 and then 5 for one reading, which stands at 7. It is a conflict, and --all-new replaces the 7.
 
-By default the first two rows are estimates and the third is actual. Control: all are actual.
---first-estimate: only the first is an estimate. Control: all are actual.
+By default the first two rows are estimates and the third is actual, so it counts at once. Control: all are actual.
+--first-estimate: only the first is an estimate, so the actual 5 is new, and counts at once. Control: all are actual.
 --grown: a log with 5 is imported, 7 is written by hand, and the log gains 7 and 5. Control: it had the 7 at its first import.
 --killed: its import is killed, and repeated from another folder, as on another machine. Control: from the same.
 """
@@ -23,6 +23,7 @@ def load(name, values, estimates=0):
     return done
 
 
+estimates = 0
 with node():
     if "--grown" in sys.argv:
         load("a.csv", [5, 7] if CONTROL else [5])
@@ -48,7 +49,8 @@ with node():
         load("a.csv", [5, 7], estimates=estimates)
         done = load("b.csv", [5, 7, 5], estimates=estimates)
     is_named = done.returncode == 1 and ": conflict" in done.stderr
-    command(*done.args[1:3], "--all-new").check_returncode()
+    if not estimates:
+        command(*done.args[1:3], "--all-new").check_returncode()
     got = call("/v1/read?signals=total")["values"]["total"]
 print(f"expected 5, got {got}; exit {done.returncode}")
-sys.exit(got != 5 or not is_named)
+sys.exit(got != 5 or (done.returncode != 0 if estimates else not is_named))
