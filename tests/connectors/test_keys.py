@@ -50,6 +50,18 @@ def test_mqtt_carries_readings_to_keys_and_a_message_for_each_key_back(lab: Lab)
     assert device.topics == {"out/invoice", *(f"out/invoice/{meter}" for meter in INVOICES)}
 
 
+def test_an_estimate_gives_way_to_an_actual_reading_in_either_order(lab: Lab) -> None:
+    broker, cluster = Mosquitto(lab), Cluster(lab, graph(METERS))
+    device, set_up = test_mqtt.Device(lab, broker), SET_UP.format(broker.address, "meters/+", "out/{signal}")
+    connector = cluster.connect("mqtt", set_up.replace("[out]", 'quality = "q"\n[out]'))
+    connector.says("subscribed")
+    actual, estimate = {"wh": 5, "q": "actual"}, {"wh": 70, "q": "estimated"}
+    for meter, readings in enumerate([[actual, estimate], [estimate, actual], [estimate]]):
+        for reading in readings:
+            device.publish(1, {"id": meter, "readings": [reading | {"at": START_MS}]})
+    connector.while_running(lambda: invoices(device.heard) == {0: 5, 1: 5, 2: 70})
+
+
 def test_kafka_carries_readings_to_keys_and_a_record_for_each_key_back(lab: Lab) -> None:
     broker = Tansu(lab, test_kafka.TOPICS | {"meters": 1})
     cluster = Cluster(lab, graph(METERS, {"name": "kafka/grid/meters/0"}))

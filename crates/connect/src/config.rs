@@ -242,6 +242,7 @@ mod tests {
             (Mqtt, route("topic = '$share/g/a'\ntime = 't'"), "shared subscription"),
             (Kafka, route("topic = 'a/+'"), "Kafka topic"),
             (Kafka, route("topic = 'a'\nrevision = 'r'"), "needs a `time`"),
+            (Kafka, route("topic = 'a'\nquality = 'q'"), "needs a `time`"),
             (Kafka, route("topic = 'a'\ninterval_ms = 5"), "two of"),
             (Kafka, route("topic = 'a'\nuntil = 'u'"), "two of"),
             (Kafka, route("topic = 'a'\ntime = 't'\nuntil = 'u'\ninterval_ms = 5"), "two of"),

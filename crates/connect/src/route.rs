@@ -15,7 +15,7 @@ use std::borrow::Cow;
 use std::fmt;
 use std::num::NonZeroU64;
 use wavefront_client::{SignalInfo, key_of};
-use wavefront_graph::check_at_ms;
+use wavefront_graph::{Quality, Revision, RuleSet, check_at_ms, check_revision};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A field that a list's readings share is read once for each of them.
@@ -38,6 +38,7 @@ pub struct Route {
     #[serde(default, deserialize_with = "zone")]
     time_zone: Option<TimeZone>,
     revision: Option<String>,
+    quality: Option<String>,
     #[serde(default)]
     pub at_least_once: bool,
 }
@@ -70,6 +71,7 @@ impl Route {
             "an interval takes two of `time`, `until` and `interval_ms`"
         );
         ensure!(self.is_dated() || self.revision.is_none(), "a `revision` needs a `time`");
+        ensure!(self.is_dated() || self.quality.is_none(), "a `quality` needs a `time`");
         if protocol == Protocol::Kafka {
             let is_legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
             ensure!(self.topic.bytes().all(is_legal), "a Kafka topic has letters, digits, ., _ and -, and no wildcard");
@@ -152,9 +154,9 @@ impl Route {
         given.flatten().fold(0, |hash, text| xxh3_64_with_seed(text.as_bytes(), hash))
     }
 
-    fn fields(&self) -> [(&str, &Option<String>); 6] {
-        let Self { each, value, key, time, until, revision, .. } = self;
-        [("each", each), ("value", value), ("key", key), ("time", time), ("until", until), ("revision", revision)]
+    fn fields(&self) -> [(&str, &Option<String>); 7] {
+        let Self { each, value, key, time, until, revision, quality, .. } = self;
+        [("each", each), ("value", value), ("key", key), ("time", time), ("until", until), ("revision", revision), ("quality", quality)]
     }
 
     /// Gives each reading of the message, or why it cannot be used. `route` is this table's place in the file.
@@ -205,7 +207,7 @@ impl Route {
         };
         let (key, has_two_keys) =
             self.key.as_ref().map_or(Ok((0, false)), |field| scope.parse(field, |json| self.key(json)))?;
-        let revision = self.revision.as_ref().map_or(Ok(0), |field| scope.parse(field, natural))?;
+        let revision = self.revision(scope)?;
         let stream = self.time_zone.as_ref().map(|_| stream(scope.message, route, &source, key));
         let date = self.date(scope, |moment| {
             let Some(stream) = stream else { return Some(moment.first_ms) };
@@ -214,6 +216,15 @@ impl Route {
             folds.settle(stream, moment, sent_ms.unwrap_or_else(now_ms))
         })?;
         Ok(Row { route, number, source, key, has_two_keys, value, date, revision, stream })
+    }
+
+    /// As an update has it, with the quality.
+    fn revision(&self, scope: &Scope) -> Result<u64> {
+        let number = |json: &Json| natural(json).and_then(|it| check_revision(it).map(|()| it).map_err(anyhow::Error::msg));
+        let quality = |json: &Json| Quality::deserialize(json).ok().context("it is not \"actual\" or \"estimated\"");
+        let number = self.revision.as_ref().map_or(Ok(0), |field| scope.parse(field, number))?;
+        let quality = self.quality.as_ref().map_or(Ok(Quality::Actual), |field| scope.parse(field, quality))?;
+        Ok(Revision { quality, number }.pack(RuleSet::NEWEST))
     }
 
     fn date(&self, scope: &Scope, settle: impl FnOnce(Moment) -> Option<u64>) -> Result<Option<Date>> {

@@ -39,6 +39,7 @@ pub struct Row {
     pub has_two_keys: bool,
     pub value: Untyped,
     pub date: Option<Date>,
+    /// With the quality, as an [`Update`] has it.
     pub revision: u64,
     /// Its meter as [`Folds`] knows it, if it has a local time.
     pub stream: Option<u64>,
@@ -150,6 +151,10 @@ impl Row {
         };
         let update = Update { at_ms, until_ms, revision: self.revision, ..Update::new(source.id, self.key, value) };
         update.check_dating().map_err(anyhow::Error::msg)?;
+        ensure!(
+            update.quality().is_actual() || source.takes_estimates,
+            "it is an estimate, which no `sum` source takes, and no other before `upgrade finish`"
+        );
         Ok((update, merge))
     }
 }

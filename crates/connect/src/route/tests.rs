@@ -94,6 +94,22 @@ fn a_bad_reading_spoils_no_other_in_its_list() {
 }
 
 #[test]
+fn only_the_word_for_it_makes_an_estimate() {
+    let rank = |source, quality: &str, revision: u64| {
+        let payload = format!(r#"{{"v": 1, "at": {NOON_MS}, "q": {quality}, "r": {revision}}}"#);
+        let update = one("value = 'v'\ntime = 'at'\nquality = 'q'\nrevision = 'r'", source, &payload);
+        update.map(|update| (update.quality(), update.revision_number()))
+    };
+    assert_eq!(rank("int", r#""estimated""#, 3), Ok((Quality::Estimated, 3)));
+    assert_eq!(rank("events", r#""actual""#, 3), Ok((Quality::Actual, 3)));
+    assert!(rank("events", r#""estimated""#, 3).unwrap_err().contains("`sum`"));
+    assert!(rank("int", r#""actual""#, 1 << 63).unwrap_err().contains("too high"));
+    for other in ["null", "0", "true", r#""E""#] {
+        assert!(rank("int", other, 0).unwrap_err().contains(r#""actual" or "estimated""#), "{other}");
+    }
+}
+
+#[test]
 fn names_become_keys_only_on_request() {
     let (fields, payload) = ("value = 'v'\nkey = 'k'\n", r#"{"v": 1, "k": "NMI7"}"#);
     assert!(one(fields, "int", payload).unwrap_err().contains("hash_keys"));
@@ -153,10 +169,10 @@ fn null_withdraws_only_a_reading() {
 
 #[test]
 fn the_hash_stays_the_same_and_has_only_what_shapes_a_reading() {
-    let keys = ["each", "value", "key", "time", "until", "revision"].map(|key| format!("{key} = 'a'"));
+    let keys = ["each", "value", "key", "time", "until", "revision", "quality"].map(|key| format!("{key} = 'a'"));
     let others = ["", "hash_keys = true", "interval_ms = 1", "time_zone = 'Europe/Oslo'", "time_zone = 'UTC'"];
     let hashes = keys.iter().map(String::as_str).chain(others).map(|fields| route(fields).hash());
-    assert_eq!(hashes.collect::<std::collections::BTreeSet<_>>().len(), 11);
+    assert_eq!(hashes.collect::<std::collections::BTreeSet<_>>().len(), 12);
     assert_eq!(route("at_least_once = true").hash(), route("").hash());
     assert_eq!(
         (route("time = 't'").hash(), meter_hash("a", 7)),

@@ -39,17 +39,19 @@ fn is_same_reading(one: &Update, other: &Update) -> bool {
 
 /// Its payload is the reading alone, since a record's list may have thousands of them.
 fn entry((rank, row, update): &Rival, routes: &[Route]) -> Entry {
-    let &Update { key, at_ms, until_ms, revision, .. } = update;
+    let &Update { key, at_ms, until_ms, .. } = update;
+    let (revision, quality) = (update.revision_number(), update.quality());
     let (source, value) = (&row.source, update.value.as_ref());
     let payload = json!({
         "source": source, "key": key, "value": value.map(Value::as_json), "at_ms": at_ms, "until_ms": until_ms,
-        "revision": revision
+        "revision": revision, "quality": quality
     });
     let mut words = vec![source.clone(), value.map_or("null".into(), Value::to_string), format!("--key={key}")];
     for (flag, ms) in [("at", at_ms), ("until", until_ms)] {
         let time = ms.and_then(|ms| Timestamp::from_millisecond(ms as i64).ok());
         words.extend(time.map(|time| format!("--{flag}={time}")));
     }
+    words.extend((!quality.is_actual()).then(|| "--estimated".into()));
     let (given, flags) = words.split_at(2);
     let cause = format!(
         "another partition has another value for this reading. If this one is right, run `wavefront write {} {} \
