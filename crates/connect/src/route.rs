@@ -156,7 +156,15 @@ impl Route {
 
     fn fields(&self) -> [(&str, &Option<String>); 7] {
         let Self { each, value, key, time, until, revision, quality, .. } = self;
-        [("each", each), ("value", value), ("key", key), ("time", time), ("until", until), ("revision", revision), ("quality", quality)]
+        [
+            ("each", each),
+            ("value", value),
+            ("key", key),
+            ("time", time),
+            ("until", until),
+            ("revision", revision),
+            ("quality", quality),
+        ]
     }
 
     /// Gives each reading of the message, or why it cannot be used. `route` is this table's place in the file.
@@ -220,7 +228,8 @@ impl Route {
 
     /// As an update has it, with the quality.
     fn revision(&self, scope: &Scope) -> Result<u64> {
-        let number = |json: &Json| natural(json).and_then(|it| check_revision(it).map(|()| it).map_err(anyhow::Error::msg));
+        let number =
+            |json: &Json| natural(json).and_then(|it| check_revision(it).map(|()| it).map_err(anyhow::Error::msg));
         let quality = |json: &Json| Quality::deserialize(json).ok().context("it is not \"actual\" or \"estimated\"");
         let number = self.revision.as_ref().map_or(Ok(0), |field| scope.parse(field, number))?;
         let quality = self.quality.as_ref().map_or(Ok(Quality::Actual), |field| scope.parse(field, quality))?;

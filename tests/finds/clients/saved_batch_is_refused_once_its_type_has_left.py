@@ -1,7 +1,8 @@
 """A batch with a value of a program's own type is saved, and its source is removed. The node restarts with a program that lacks the type.
 
-The batch's repeat is owed its receipt, and is called invalid. PROGRAM must be driver.rs, built, with `wavefront` beside it.
---control keeps the program.
+The batch's repeat cannot be compared without the type. It is owed `already_saved`, and was called invalid.
+PROGRAM must be driver.rs, built, with `wavefront` beside it.
+--control keeps the program, and is owed the receipt.
 """
 
 from pathlib import Path
@@ -22,7 +23,8 @@ def main():
         lib.PROGRAM = PROGRAM if CONTROL else Path(PROGRAM).with_name("wavefront")
         cluster.start(0)
         cluster.wait_ready()
-        return first, send()
+        status, answer = send()
+        return (first, (status, answer)) if CONTROL else ((409, "already_saved"), (status, answer.get("error")))
 
 
 run(main)

@@ -25,6 +25,8 @@ pub const BATCH_READINGS_MAX: usize = 1_000_000;
 const MISFIT: u64 = 1 << 63;
 /// Stands in a misfit's entry in place of a route, before further digests that the batch may have been saved with.
 const OTHER_DIGESTS: u64 = u64::MAX;
+/// The same, if it may also have been saved with a digest that this program cannot work out. Since version 6.
+const SOME_DIGESTS: u64 = u64::MAX - 1;
 /// Comes before a note. No run begins so, since none is empty.
 const NOTED: [u8; 2] = [0, 0];
 
@@ -76,8 +78,17 @@ pub struct Entry<'a> {
 impl Entry<'_> {
     /// Whether this is the batch that was saved with that digest.
     pub fn repeats(&self, saved: u64) -> bool {
-        let others = || runs(self.runs).next().filter(|run| run.route == OTHER_DIGESTS);
-        self.digest == saved || others().is_some_and(|run| run.updates.as_chunks().0.contains(&saved.to_le_bytes()))
+        let has_it = |run: Run| run.updates.as_chunks().0.contains(&saved.to_le_bytes());
+        self.digest == saved || self.other_digests().is_some_and(has_it)
+    }
+
+    /// Whether it may be a saved batch although it [repeats](Self::repeats) none.
+    pub fn is_incomparable(&self) -> bool {
+        self.other_digests().is_some_and(|run| run.route == SOME_DIGESTS)
+    }
+
+    fn other_digests(&self) -> Option<Run<'_>> {
+        runs(self.runs).next().filter(|run| matches!(run.route, OTHER_DIGESTS | SOME_DIGESTS))
     }
 }
 
@@ -125,7 +136,8 @@ impl Program {
     pub fn misfit(&self, writer: &str, seq: u64, updates: &[(&str, Update)]) -> Batch {
         let (as_sent, others) = digest::of_misfit(&self.graph, updates);
         let mut runs = Vec::new();
-        put_varint(&mut runs, OTHER_DIGESTS);
+        let has_lost_type = updates.iter().any(|(name, it)| it.value.is_some() && self.graph.has_lost_type_of(name));
+        put_varint(&mut runs, if has_lost_type { SOME_DIGESTS } else { OTHER_DIGESTS });
         put_bytes(&mut runs, &others.into_iter().flat_map(u64::to_le_bytes).collect::<Vec<_>>());
         Batch::new(self.epoch | MISFIT, writer.as_bytes(), seq, as_sent, &runs)
     }
@@ -163,7 +175,7 @@ impl Batch {
         }
         let entry = entries(&self.entry).next().expect("a batch is an entry");
         let mut runs = entry.runs.to_vec();
-        if let Some(others) = self::runs(entry.runs).next().filter(|run| run.route == OTHER_DIGESTS) {
+        if let Some(others) = entry.other_digests() {
             for digest in runs[entry.runs.len() - others.updates.len()..].as_chunks_mut().0 {
                 *digest = (u64::from_le_bytes(*digest) ^ process).to_le_bytes();
             }

@@ -120,6 +120,9 @@ impl DedupTable {
         match self.admit(entry, Receipt { wave: 0, time_ms: 0, index: 0 }, false) {
             Verdict::Repeat(receipt) => Answer::Saved(receipt),
             Verdict::Refused(Refusal::AlreadySaved) => Answer::Refused(Refusal::AlreadySaved),
+            Verdict::Refused(Refusal::SequenceReused) if entry.is_incomparable() => {
+                Answer::Refused(Refusal::AlreadySaved)
+            }
             _ => Answer::Refused(refusal),
         }
     }
@@ -399,6 +402,39 @@ mod tests {
                 Verdict::Refused(Refusal::Invalid(_)) => assert!(born_ms < 19_000),
                 _ => panic!("the writer of {born_ms} ms got another verdict"),
             }
+        }
+    }
+
+    #[test]
+    fn a_saved_batch_is_not_called_invalid_once_its_type_has_left_the_program() {
+        use crate::program::{Genesis, batch::entries};
+        use serde_json::json;
+        use wavefront_graph::{Custom, Graph, Kinds, SignalId, Update, Value};
+
+        #[derive(Default, serde::Serialize, serde::Deserialize)]
+        struct Price {
+            per_wh: f64,
+        }
+
+        impl Custom for Price {
+            const NAME: &str = "price";
+        }
+
+        let spec = json!({"sources": [{"name": "p", "type": "price"}, {"name": "other"}]});
+        let graph =
+            Graph::new(&serde_json::from_value(spec).unwrap(), &Kinds::standard().value_type::<Price>()).unwrap();
+        let edited = graph.edited(&serde_json::from_value(json!({"remove": ["p"]})).unwrap()).unwrap().graph;
+        let later = Genesis::new(Graph::decode(&edited.encode(), &Kinds::standard()).unwrap(), 1).unwrap().program;
+        let named = |name| [(name, Update::new(SignalId(0), 0, Value::from_json(&json!({"per_wh": 3}))))];
+        let saved = Genesis::new(graph, 1).unwrap().program.batch_by_name("w", 1, &named("p")).unwrap();
+        let mut table = DedupTable::new(8);
+        table.admit(&entries(&saved.entry).next().unwrap(), Receipt { wave: 1, time_ms: 1, index: 0 }, true);
+
+        let invalid = Refusal::Invalid(String::new());
+        for (name, seq, told) in [("p", 1, &Refusal::AlreadySaved), ("p", 2, &invalid), ("typo", 1, &invalid)] {
+            let again = later.misfit("w", seq, &named(name));
+            let answer = table.recall(&entries(&again.entry).next().unwrap(), invalid.clone());
+            assert!(matches!(answer, Answer::Refused(it) if it == *told), "{name} {seq}");
         }
     }
 }

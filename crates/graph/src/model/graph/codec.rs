@@ -3,6 +3,7 @@
 use super::assemble::Assembly;
 use super::births::Births;
 use super::dates::{Annals, Dates, FormerLevels, Handovers, Marks, Unwired};
+use super::departed::Departed;
 use super::lineage::Lineage;
 use super::packed::{NameReader, read_inputs};
 use super::remembering::Remembering;
@@ -51,6 +52,7 @@ pub struct Extras {
     lineage: Lineage,
     remembering: Remembering,
     births: Births,
+    departed: Departed,
     annals: Arc<Annals>,
     settlement: Option<Settlement>,
     past: Traces,
@@ -87,6 +89,7 @@ enum Extra {
     Marks(Marks),
     /// Follows the dates.
     FormerLevels(FormerLevels),
+    Departed(Departed),
 }
 
 impl Default for Extras {
@@ -103,6 +106,7 @@ impl Extras {
             lineage: Lineage::UNSTATED,
             remembering: Vec::new(),
             births: Vec::new(),
+            departed: Departed::new(),
             annals: Arc::default(),
             settlement: None,
             past: Traces::default(),
@@ -150,6 +154,7 @@ impl Extras {
             prices,
             remembering,
             (!self.births.is_empty()).then(|| Extra::Births(self.births.clone())),
+            (!self.departed.is_empty()).then(|| Extra::Departed(self.departed.clone())),
             untraced,
             stopped,
             upgraded,
@@ -185,6 +190,7 @@ impl Extras {
                 Extra::TypedByAmounts(setups) => extras.typed_by_amounts = setups,
                 Extra::UpgradedTo(rule_set) => extras.lineage.upgraded_to = Some(rule_set),
                 Extra::Births(births) => extras.births = births,
+                Extra::Departed(departed) => extras.departed = departed,
                 Extra::MadeBy(hash) => extras.lineage.made_by = Some(hash),
                 Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),
             }
@@ -210,6 +216,7 @@ impl FoldedGraph {
             dates: Dates::new(self.extras.annals, self.extras.settlement),
             remembering: self.extras.remembering,
             births: self.extras.births,
+            departed: self.extras.departed,
             spaces: self.extras.spaces,
             past: self.extras.past,
             ..graph
@@ -265,6 +272,7 @@ impl Graph {
                 settlement: self.settlement().cloned(),
                 remembering: self.remembering.clone(),
                 births: self.births.clone(),
+                departed: self.departed.clone(),
                 past: self.past.clone(),
                 typed_by_amounts: self.typed_by_amounts(),
             },
@@ -342,7 +350,8 @@ impl Graph {
         }
         let (remembering, dates) = (extras.remembering, Dates::new(extras.annals, extras.settlement));
         let graph =
-            Graph { remembering, births: extras.births, dates, ..assembly.finish()? }.with_lineage(extras.lineage);
+            Graph { remembering, births: extras.births, departed: extras.departed, dates, ..assembly.finish()? }
+                .with_lineage(extras.lineage);
         let fits = graph.spaces == extras.spaces && graph.dates.annals.fits(&graph);
         if fits { Ok(graph.with_traces(extras.past)) } else { Err(damaged()) }
     }

@@ -361,6 +361,7 @@ impl<'a> Draft<'a> {
         let graph = graph.with_remembering_after(old, &namesakes).with_births_after(old, &namesakes, &plan);
         graph.check_untraced(old, &plan)?;
         graph.check_retired_prices()?;
+        let graph = graph.with_departed_after(old);
         let is_listed = |id: SignalId| namesakes[id.index()].is_none_or(|was| self.entries.contains_key(&was.0));
         graph.check_keyed_prices(&unset)?;
         graph

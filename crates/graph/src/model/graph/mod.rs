@@ -8,6 +8,7 @@ pub mod codec;
 mod concerns;
 pub(crate) mod dates;
 mod demands;
+mod departed;
 mod diff;
 mod directory;
 pub mod edited;
@@ -66,6 +67,7 @@ pub struct Graph {
     pub(crate) past: Traces,
     remembering: remembering::Remembering,
     births: births::Births,
+    departed: departed::Departed,
     spaces: Spaces,
     source_setups: Vec<SourceSetup>,
     has_only_int_sources: bool,
@@ -130,6 +132,7 @@ impl Graph {
             past: Traces::default(),
             remembering: Vec::new(),
             births: Vec::new(),
+            departed: Default::default(),
             spaces: Spaces::default(),
             source_setups,
             has_only_int_sources,

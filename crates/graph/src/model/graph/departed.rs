@@ -1,0 +1,33 @@
+//! Remembers the sources of users' types that edits have removed or given another type.
+//!
+//! A resent batch is known by its values in the form that their types gave them. Once such a type has left the program,
+//! nothing can give that form again, and only this record tells such a batch from one that never fitted.
+
+use crate::{Graph, RuleSet};
+use std::collections::{BTreeMap, BTreeSet};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// By the name of each type, the hashes of its sources' names.
+pub(super) type Departed = BTreeMap<String, BTreeSet<u64>>;
+
+impl Graph {
+    /// Whether a source of this name has had a type that this program lacks.
+    #[doc(hidden)]
+    pub fn has_lost_type_of(&self, source: &str) -> bool {
+        let is_lost = |name: &str| !self.kinds.type_names().any(|known| known == name);
+        self.departed.iter().any(|(name, sources)| sources.contains(&xxh3_64(source.as_bytes())) && is_lost(name))
+    }
+
+    pub(super) fn with_departed_after(self, old: &Graph) -> Self {
+        let mut departed = old.departed.clone();
+        let may_have_any =
+            self.rule_set() >= RuleSet::Six && old.source_setups.iter().any(|it| it.value_type.is_custom());
+        for source in old.ids().take(if may_have_any { old.source_count() } else { 0 }) {
+            let (name, value_type) = (old.name(source), old.value_type(source));
+            if value_type.is_custom() && !self.source(name).is_ok_and(|it| self.value_type(it) == value_type) {
+                departed.entry(value_type.name().into()).or_default().insert(xxh3_64(name.as_bytes()));
+            }
+        }
+        Self { departed, ..self }
+    }
+}
