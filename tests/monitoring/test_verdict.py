@@ -4,6 +4,8 @@ import os
 import re
 import signal
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from playwright.sync_api import Page, expect
@@ -24,6 +26,33 @@ def test_outputs_stall_while_waves_are_saved(page: Page, tmp_path: Path) -> None
         expect(page.locator("#verdict")).to_have_text("Outputs stalled")
         expect(page).to_have_title(re.compile("stalled"))
         expect(page.locator("#age .bad")).to_have_text(re.compile(r"\d\.\d"))
+        expect(page.locator("#verdict")).to_have_text("Healthy")
+
+
+def test_no_node_is_healthy_while_another_refuses_most_writes(page: Page, tmp_path: Path) -> None:
+    # Each batch takes a while to run, so the leader makes the next ones wait.
+    graph = SLOW | {"reactors": [{"name": "slow", "kind": "digest", "inputs": ["in"], "params": {"rounds": 2 * 10**8}}]}
+    settings = ["--set", "queue_bytes=1", "--set", "reactor_timeout_ms=600000"]
+    with cluster(tmp_path, 3, graph, *settings) as [leader, busy, idle]:
+        page.goto(idle.url)
+        expect(page.locator("#verdict")).to_have_text("Healthy")
+        is_over = threading.Event()
+
+        def flood(writer: int) -> None:
+            seq = 1
+            while not is_over.is_set():
+                updates = [{"source": "in", "value": 2**60 + 100 * seq + writer}] * 2000
+                seq += busy.call("/v1/write", {"writer": f"w{writer}", "seq": seq, "updates": updates})[0] == 200
+
+        with ThreadPoolExecutor(32) as pool:
+            try:
+                pool.map(flood, range(32))
+                problem = f"The cluster is behind: {busy.name} has just refused"
+                expect(page.locator("#trouble")).to_contain_text(problem)
+                assert page.locator("#verdict").inner_text() != "Healthy"
+                eventually(lambda: problem in leader.call("/v1/status")[1])
+            finally:
+                is_over.set()
         expect(page.locator("#verdict")).to_have_text("Healthy")
 
 

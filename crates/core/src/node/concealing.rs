@@ -53,11 +53,12 @@ mod tests {
             sinks_at_risk: both().collect(),
             sinks_without_history: both().collect(),
             refusal_of_writes: Some(Refusal::SinkBehind("secret".into())),
+            notices: vec!["The cluster is behind".into()],
             ..Status::default()
         };
         let whole = problems::judge(whole, true);
         let shown = whole.clone().naming_only(|name| name == "own", |name| name == "own");
-        assert_eq!((shown.health, shown.problems.len(), shown.quarantined.len()), (whole.health, 4, 2));
+        assert_eq!((shown.health, shown.problems.len(), shown.quarantined.len()), (whole.health, 5, 2));
         let [whole, shown] = [whole, shown].map(|it| serde_json::to_string(&it).unwrap());
         assert!(!shown.contains("secret") && !shown.contains("777") && shown.contains("555"), "{shown}");
         assert_eq!(shown.matches("own").count(), whole.matches("own").count());

@@ -16,7 +16,8 @@ pub fn judge(mut status: Status, is_in_touch: bool) -> Status {
         _ => None,
     });
     let refusal = refusal.map(|cause: String| format!("All writes are refused, as {cause}"));
-    status.problems = stoppage.into_iter().chain(refusal).chain(flaws(&status)).collect();
+    let notices = status.notices.iter().cloned();
+    status.problems = stoppage.into_iter().chain(refusal).chain(flaws(&status)).chain(notices).collect();
     status.health = match status.ready {
         _ if !is_in_touch => Health::CutOff,
         false => Health::Stalled,

@@ -158,6 +158,7 @@ impl Node {
             ready: waiting_for.is_none(),
             waiting_for,
             refusal_of_writes: self.refusal_of_writes(),
+            notices: Vec::from_iter(self.gateway.turnouts.problem(now.mono_us, self.store.roster().map(|it| &**it))),
             stall: self.store.roster().and_then(|roster| self.election.stall(&self.cx, roster)),
             saved_wave: marks.saved,
             output_wave: self.follower.output.map_or(0, |(wave, ..)| wave),

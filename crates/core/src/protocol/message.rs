@@ -25,6 +25,7 @@ use crate::program::regions::Regions;
 use crate::program::{Apply, Code, PackedProgram};
 use crate::types::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::types::tie::Invitation;
+use crate::types::turnout::OverloadMessage;
 use crate::types::{Micros, NodeId, Now, Profile, Receipt, Refusal, Release, Term, Version, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -121,6 +122,8 @@ pub enum Message {
 
     /// Since version 6.
     Repair(RepairMessage),
+    /// Since version 6.
+    Overload(OverloadMessage),
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]

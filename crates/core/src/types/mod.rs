@@ -17,6 +17,7 @@ mod status;
 mod term;
 pub mod tie;
 pub mod timeout;
+pub mod turnout;
 mod version;
 pub mod window;
 

@@ -22,6 +22,9 @@ pub struct Status {
     /// Why all writes are refused, which `problems` tells.
     #[serde(skip)]
     pub refusal_of_writes: Option<super::Refusal>,
+    /// Those of `problems` that no other field shows. They name no signal or sink.
+    #[serde(skip)]
+    pub notices: Vec<String>,
     /// Who answered, if this node's last bid to lead found too few that count.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stall: Option<Stall>,

@@ -37,7 +37,9 @@ pub fn warn_in(status: &mut Status) {
             Some(0) => "expires within a day".into(),
             Some(days) => format!("expires within {} days", days + 1),
         };
-        status.problems.push(format!("A certificate in {file} on {} {when}: renew it", status.name));
+        let notice = format!("A certificate in {file} on {} {when}: renew it", status.name);
+        status.problems.push(notice.clone());
+        status.notices.push(notice);
         if status.health == Health::Healthy {
             status.health = Health::Degraded;
         }

@@ -45,7 +45,6 @@ pub async fn metrics(State(handle): State<Handle>, Extension(caller): Extension<
 pub async fn status(handle: &Handle) -> Result<Status, ApiError> {
     let late = |_| unavailable(format!("this node's thread has not answered in {} s", STATUS_TIMEOUT.as_secs()));
     let mut status = tokio::time::timeout(STATUS_TIMEOUT, handle.status()).await.map_err(late)??;
-    metrics::warn_in(&mut status);
     crate::access::expiry::warn_in(&mut status);
     Ok(status)
 }

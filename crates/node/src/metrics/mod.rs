@@ -2,11 +2,9 @@
 
 mod report;
 mod tap;
-mod turnout;
 
 pub use report::{CONTENT_TYPE, report};
 pub use tap::{Tap, count_refusal, overloaded, too_many_readers};
-pub use turnout::warn_in;
 
 use prometheus::core::Collector;
 use prometheus::{Counter, Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, Opts, Registry};

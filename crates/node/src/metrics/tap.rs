@@ -1,7 +1,6 @@
 //! Measures the node by its inputs and outputs, with the times that the driver has read anyway.
 
 use super::METERS;
-use super::turnout::Turnout;
 use rustc_hash::FxHashMap;
 use wavefront_core::{DiskOp, FileOp, Input, Micros, Output, Refusal, Reply, Request, RequestId};
 
@@ -10,7 +9,6 @@ pub struct Tap {
     /// When each open write came.
     writes: FxHashMap<RequestId, Micros>,
     append_us: Micros,
-    turnout: Turnout,
 }
 
 impl Tap {
@@ -44,11 +42,7 @@ impl Tap {
     }
 
     fn on_reply(&mut self, id: RequestId, reply: &Reply, now_us: Micros) {
-        let since_us = self.writes.remove(&id);
-        if since_us.is_some() {
-            self.turnout.note(reply, now_us);
-        }
-        match (since_us, reply) {
+        match (self.writes.remove(&id), reply) {
             (_, Reply::Refused(refusal)) => count_refusal(refusal),
             (Some(since_us), Reply::Written(outcomes)) => {
                 let refusals = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());

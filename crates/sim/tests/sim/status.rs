@@ -46,3 +46,25 @@ fn a_node_that_hears_the_leader_but_is_not_heard_is_cut_off() {
     assert_eq!(muted.waiting_for.as_deref(), Some("the leader to hear this node"));
     assert!(statuses(scenario, 0, 8.0).iter().all(|status| status.health == Health::Healthy));
 }
+
+#[test]
+fn no_node_is_healthy_while_one_refuses_most_batches() {
+    // With one writer, the other nodes see no write at all. The larger cluster has relays.
+    for nodes in [3, 16] {
+        let scenario = format!(
+            r#"
+            nodes = {nodes}
+            seconds = 10
+            graph.reactors = 5
+            settings = {{ queue_bytes = 1, relay_from_nodes = 8 }}
+            clients = {{ at_leader = 0, visits_per_s = 0 }}
+            traffic = {{ updates_per_s = 40000, batch = 1000, writers = 1 }}
+            fault = [{{ at = 0.6, do = "disk-stall", nodes = "all", for = 1.8 }}]"#
+        );
+        let warned = |until| {
+            let is_warned = |it: &&Status| it.problems.iter().any(|it| it.starts_with("The cluster is behind"));
+            statuses(&scenario, 0, until).iter().filter(is_warned).count()
+        };
+        assert_eq!([0.5, 3.9, 9.0].map(warned), [0, nodes, 0]);
+    }
+}

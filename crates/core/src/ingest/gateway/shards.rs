@@ -68,7 +68,7 @@ impl Shards {
         old.into_iter().flat_map(|line| line.queue.abandon()).collect()
     }
 
-    /// Returns the bytes that it took.
+    /// Returns the bytes that it took, and how many batches it refused.
     pub fn write(
         &mut self,
         cx: &mut Context,
@@ -76,7 +76,7 @@ impl Shards {
         client: Client,
         epoch: u64,
         entries: &[u8],
-    ) -> usize {
+    ) -> (usize, usize) {
         let (mut answers, mut missing, mut bytes) = (vec![], 0, 0);
         for entry in batch::entries(entries) {
             let shard = sharding::shard_of(entry.writer, self.lines.len());
@@ -99,11 +99,12 @@ impl Shards {
             line.add(cx, (client.0, answers.len() - 1), (epoch, lane), entry.whole.into());
             (missing, bytes) = (missing + 1, bytes + entry.whole.len());
         }
+        let refused = answers.len() - missing;
         match missing {
             0 => super::reply(cx, client, answers.into_iter()),
             _ => _ = self.requests.insert(client.0, Request { client, answers, missing }),
         }
-        bytes
+        (bytes, refused)
     }
 
     pub fn remove(&mut self, cx: &Context, ticket: u64, copies: Copies, answers: &[Answer]) -> Option<Pending> {
