@@ -184,6 +184,22 @@ impl Amounts {
         self.heads.is_empty() && self.pieces.is_empty() && self.doubts.is_empty() && self.numerators.is_empty()
     }
 
+    /// How many amounts and doubts it has.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.ints.len() + self.pieces.len() + self.doubts.len()
+    }
+
+    /// Its amounts one by one, those of the runs first.
+    pub fn each(&self) -> impl Iterator<Item = Piece> {
+        self.runs().flat_map(Run::pieces).chain(self.pieces.iter().cloned())
+    }
+
+    pub fn add_to<N: Number>(&self, sum: &mut N::Sum) {
+        self.runs().for_each(|run| run.add_to::<N>(sum));
+        self.pieces.iter().for_each(|piece| piece.add_to::<N>(sum));
+    }
+
     /// Of all its runs together.
     pub fn step_count(&self) -> usize {
         self.ints.len()

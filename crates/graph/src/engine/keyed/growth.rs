@@ -4,6 +4,7 @@ use super::groups::Routing;
 use super::metering::{Puller, Sought};
 use super::{Amounts, PartView};
 use crate::SignalId;
+use crate::engine::metering::batches::Batches;
 use crate::engine::metering::prices::Version;
 use crate::engine::rows::Sheet;
 use std::ops::Range;
@@ -41,7 +42,7 @@ impl<'a> Tabulator<'a> {
             let times = from_ms..held.end.min(to_ms);
             from_ms = times.end;
             if let Some(group) = group.filter(|&group| sheet.query.key.is_none_or(|wanted| wanted == group)) {
-                let pull = |sought: &Sought, out: &mut Amounts| {
+                let pull = |sought: &Sought, out: &mut Batches| {
                     self.puller.pull_inputs(self.id, Version::Present, sought, out)
                 };
                 self.write(key, group, times, sheet, pull);
@@ -55,10 +56,11 @@ impl<'a> Tabulator<'a> {
         row_key: u64,
         times: Range<u64>,
         sheet: &mut Sheet,
-        pull: impl Fn(&Sought, &mut Amounts) -> crate::storage::store::Lost,
+        pull: impl Fn(&Sought, &mut Batches) -> crate::storage::store::Lost,
     ) {
         let (mut amounts, bounds) = (Amounts::default(), sheet.bounds());
-        let lost = pull(&Sought { part: self.part, key, times, bounds: Some(&bounds) }, &mut amounts);
+        let sought = Sought { part: self.part, key, times, bounds: Some(&bounds) };
+        let lost = sought.gather(&mut amounts, |out| pull(&sought, out));
         sheet.add_amounts(row_key, &amounts);
         sheet.lose(row_key, lost);
     }

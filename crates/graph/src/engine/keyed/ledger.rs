@@ -2,7 +2,8 @@
 //!
 //! It belongs to the signal, like a source's series: every engine that holds the part keeps the same.
 
-use super::{Amounts, KeyMap, News, Run, Shape};
+use super::{KeyMap, News, Run, Shape};
+use crate::engine::metering::batches::Batches;
 use crate::engine::plain::{Facts, pieces, widen};
 use crate::storage::store::{Lost, Series};
 use crate::types::piece::{Arrival, Original, Phase, Piece, Scalar};
@@ -113,12 +114,24 @@ impl Ledger {
     }
 
     /// Adds the key's amounts that touch these times, uncut.
-    pub fn pull(&self, key: u64, times: Range<u64>, out: &mut Amounts) -> Lost {
+    pub fn pull(&self, key: u64, times: Range<u64>, out: &mut Batches) -> Lost {
+        self.each_kept(key, times, |piece, is_doubt| {
+            if is_doubt { &mut out.doubts } else { &mut out.pieces }.push(piece);
+            out.spill();
+        })
+    }
+
+    /// Visits those of a plain signal, which passes on no doubts.
+    pub fn each_plain(&self, times: Range<u64>, each: &mut dyn FnMut(Piece)) -> Lost {
+        self.each_kept(0, times, |piece, is_doubt| _ = (!is_doubt).then(|| each(piece)))
+    }
+
+    /// Gives each with whether it is a doubt.
+    fn each_kept(&self, key: u64, times: Range<u64>, mut each: impl FnMut(Piece, bool)) -> Lost {
         let last = slot(times.end.saturating_add(self.length_ms_max), u16::MAX);
         for ((_, slot), entries) in self.amounts.range((key, slot(times.start.saturating_add(1), 0))..=(key, last)) {
             for (piece, is_doubt, count) in entries.iter().map(|entry| entry.piece(slot)) {
-                let list = if is_doubt { &mut out.doubts } else { &mut out.pieces };
-                list.extend(std::iter::repeat_n(piece.of_key(key), count as usize));
+                std::iter::repeat_n(piece.of_key(key), count as usize).for_each(|piece| each(piece, is_doubt));
             }
         }
         Lost { dated: self.lost.clone(), undated: None }

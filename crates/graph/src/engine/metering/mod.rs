@@ -1,5 +1,6 @@
 //! Dated amounts: where they come from, what they cost, and which period they belong to.
 
+pub(crate) mod batches;
 pub(crate) mod invoices;
 pub(crate) mod lapsed;
 pub(crate) mod long_spans;

@@ -5,7 +5,6 @@ use super::pieces;
 use super::taps::{Supply, all_taps};
 use crate::model::live::Board;
 use crate::storage::store::Lost;
-use crate::types::amounts::Amounts;
 use crate::types::piece::{Phase, Piece};
 use crate::{Change, SignalId, Value};
 use std::ops::Range;
@@ -91,10 +90,7 @@ impl Facts<'_> {
         each: &mut dyn FnMut(Piece),
     ) -> Option<Lost> {
         if let Some(ledger) = self.ledger(id).filter(|_| supply == Supply::Own) {
-            let mut kept = Amounts::default();
-            let lost = ledger.pull(0, times, &mut kept);
-            kept.pieces.into_iter().for_each(each);
-            return Some(lost);
+            return Some(ledger.each_plain(times, each));
         }
         let slot = self.held.slot(id);
         match slot.and_then(|slot| self.held.facts.get(&slot)?.quotient.as_ref()) {

@@ -121,13 +121,10 @@ impl Facts<'_> {
         let (graph, all) = (self.graph(), Lost { dated: Some(0..u64::MAX), undated: None });
         let Some(slot) = self.held.slot(id) else { return all };
         if graph.gathers(id) {
-            let mut kept = Amounts::default();
-            let lost = self.ledger(id).map_or(all, |ledger| ledger.pull(0, times, &mut kept));
             // A plain signal passes on no doubts, so any of its times may lack an amount.
             let is_unknown = crate::Error::unknown_in(self.value(id)).is_some();
             unknown.borrow_mut().extend(is_unknown.then_some((0..u64::MAX, DOUBTED)));
-            kept.pieces.into_iter().for_each(each);
-            return lost;
+            return self.ledger(id).map_or(all, |ledger| ledger.each_plain(times, each));
         }
         if supply != Supply::Own || !self.is_standard(id) {
             return self.each_kept(slot, supply, times, each).map_or(all, |lost| self.with_unkept(slot, lost));

@@ -1,6 +1,7 @@
 //! Signals with `per`.
 
 mod bills;
+mod busy;
 mod drawn_edits;
 mod each_key;
 mod edited;

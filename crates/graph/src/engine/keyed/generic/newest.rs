@@ -1,7 +1,7 @@
 //! The newest increment of one key of a running total, for the kinds that go by when their meters last reported.
 
+use crate::engine::keyed::PartView;
 use crate::engine::keyed::metering::{Puller, Sought};
-use crate::engine::keyed::{Amounts, PartView, Run};
 use crate::types::piece::Piece;
 use crate::{Data, ExactSum, Number, SignalId, Value};
 
@@ -19,18 +19,16 @@ pub(super) fn newest_increment(
         None if piece.until_ms == piece.at_ms + 1 && !piece.is_rise => piece.at_ms.saturating_add_signed(now.behind_ms),
         None => piece.until_ms.saturating_add_signed(now.behind_ms),
     };
-    let pull = |from_ms| {
-        let mut amounts = Amounts::default();
-        puller.pull(id, &Sought { part, key, times: from_ms..u64::MAX, bounds: None }, &mut amounts);
-        Vec::from_iter(amounts.runs().flat_map(Run::pieces).chain(amounts.pieces.iter().cloned()))
+    let since = |from_ms| Sought { part, key, times: from_ms..u64::MAX, bounds: None };
+    let newest = |from_ms| {
+        let (mut last, order) = (None::<Piece>, |it: &Piece| (taken_ms(it), it.at_ms, it.via));
+        puller.each_amount(id, &since(from_ms), &mut |it| last = last.take().into_iter().chain([it]).max_by_key(order));
+        last
     };
-    let newest = |pieces: Vec<Piece>| pieces.into_iter().max_by_key(|it| (taken_ms(it), it.at_ms, it.via));
-    let last = newest(pull(since_ms.min(now.clock_ms()).saturating_sub(1))).or_else(|| newest(pull(0)))?;
+    let last = newest(since_ms.min(now.clock_ms()).saturating_sub(1)).or_else(|| newest(0))?;
     // The pull may have cut it.
-    let mut parts = pull(last.at_ms);
-    parts.retain(|it| {
-        (it.at_ms, it.until_ms, it.via, it.arrival) == (last.at_ms, last.until_ms, last.via, last.arrival)
-    });
+    let (mut parts, origin) = (Vec::new(), |it: &Piece| (it.at_ms, it.until_ms, it.via, it.arrival));
+    puller.each_amount(id, &since(last.at_ms), &mut |it| parts.extend((origin(&it) == origin(&last)).then_some(it)));
     // An input that is listed twice gives two increments.
     parts.sort_by_key(|it| it.from_ms);
     parts.dedup_by_key(|it| it.from_ms);

@@ -4,7 +4,7 @@ use super::news::{Item, Topic};
 use super::state::Heard;
 use super::wiring::{Keying, Wiring};
 use crate::engine::keyed::metering::{Puller, Sought};
-use crate::engine::keyed::{Amounts, PartView, Run, SourcePart};
+use crate::engine::keyed::{PartView, Run, SourcePart};
 use crate::engine::metering::prices::{KeyedFacts, KeyedSource};
 use crate::engine::plain::taps::Supply;
 use crate::engine::plain::{Facts, Supplies, pieces};
@@ -145,10 +145,8 @@ impl<'a> Supplies<'a> for KeySupplies<'a> {
             return facts.each_restated(facts.slot(id), supply, from_ms, each);
         }
         let (Some(key), Supply::Own) = (self.view.key, supply) else { return };
-        let (sought, mut amounts) =
-            (Sought { part: self.view.part, key, times: from_ms..u64::MAX, bounds: None }, Amounts::default());
-        self.puller.pull(id, &sought, &mut amounts);
-        amounts.runs().flat_map(Run::pieces).chain(amounts.pieces.iter().cloned()).for_each(each);
+        let sought = Sought { part: self.view.part, key, times: from_ms..u64::MAX, bounds: None };
+        self.puller.each_amount(id, &sought, each);
     }
 
     fn each_reading(self, slot: u32, from_ms: u64, each: &mut dyn FnMut(Change<Value>)) {

@@ -5,6 +5,7 @@ use super::routing::{Routes, Routing};
 use super::strays::Strays;
 use crate::engine::keyed::metering::{Grain, Intake, KeyNews, Sought, common, doubt_in, doubts_of};
 use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, PartView, Run};
+use crate::engine::metering::batches::Batches;
 use crate::engine::metering::prices::Version;
 use crate::standard::NO_GROUP;
 use crate::storage::store::Lost;
@@ -159,7 +160,7 @@ impl<N: Number> Booker<'_, N> {
     /// Brings the amounts before this time from the former wiring to the present one, where those differ.
     fn rewire(&mut self, until_ms: u64, amounts: &mut Amounts) {
         for wiring in [Version::Former, Version::Present] {
-            let restate = |sought: &Sought, out: &mut Amounts| self.grouping.intake.restate(wiring, sought, out);
+            let restate = |sought: &Sought, out: &mut Batches| self.grouping.intake.restate(wiring, sought, out);
             let lost = self.pull_by(until_ms..until_ms, amounts, restate);
             if wiring == Version::Former {
                 amounts.undo();
@@ -189,14 +190,14 @@ impl<N: Number> Booker<'_, N> {
         &self,
         times: Range<u64>,
         amounts: &mut Amounts,
-        pull: impl Fn(&Sought, &mut Amounts) -> Lost,
+        pull: impl Fn(&Sought, &mut Batches) -> Lost,
     ) -> Amounts {
         let (Grouping { grain, .. }, &Self { part, key, .. }) = (self.grouping, self);
         let bounds = |at_ms| common(grain.stretch(at_ms), common(self.former.at(at_ms).1, self.present.at(at_ms).1));
         let sought = Sought { part, key, times, bounds: if grain.is_each { None } else { Some(&bounds) } };
         amounts.clear();
         let mut lost = Amounts::default();
-        lost.doubts.extend(doubts_of(&pull(&sought, amounts), part.wave));
+        lost.doubts.extend(doubts_of(&sought.gather(amounts, |out| pull(&sought, out)), part.wave));
         lost
     }
 

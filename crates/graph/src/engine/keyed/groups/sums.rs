@@ -4,6 +4,7 @@ use super::books::{clear_from, state_again};
 use super::grouping::restated_ms;
 use super::report::{Share, joined, moved_groups};
 use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Ledger, Operator, Output, PartView, Reach, Run, Shape};
+use crate::engine::metering::batches::Batches;
 use crate::engine::plain::Facts;
 use crate::types::piece::{Original, Phase, Piece, Scalar};
 use crate::{Error, ExactSum, IntSum, Number, Result, RuleSet, Table, Value};
@@ -64,7 +65,7 @@ impl<N: Number> Groups<N> {
         let (mut amounts, mut doubts) = (share.amounts.into_pieces(rename), share.doubts.into_pieces(rename));
         if let Some((from_ms, ledger)) = restated_ms(graph, id, facts.is_edit_wave()).zip(ledger) {
             let mut kept = Amounts::default();
-            let lost = ledger.pull(group, from_ms..u64::MAX, &mut kept).dated;
+            let lost = ledger.pull(group, from_ms..u64::MAX, &mut Batches::whole(&mut kept)).dated;
             let from_ms = lost.map_or(from_ms, |lost| lost.end.max(from_ms));
             clear_from::<N>(from_ms, &kept.pieces, &mut amounts);
             clear_from::<i64>(from_ms, &kept.doubts, &mut doubts);
@@ -112,7 +113,7 @@ impl<N: Number> Groups<N> {
         if let Some((from_ms, ledger)) = restates.then(|| graph.restates_from(id)).flatten().zip(ledger) {
             let (times, mut kept) = (from_ms..graph.regathered_from(id).unwrap_or(u64::MAX), Amounts::default());
             if !times.is_empty() {
-                let lost = ledger.pull(0, times.clone(), &mut kept).dated;
+                let lost = ledger.pull(0, times.clone(), &mut Batches::whole(&mut kept)).dated;
                 state_again(times.clone(), &kept.pieces, &mut amounts);
                 amounts.extend(lost.and_then(|it| Piece::unknown(it).in_phase(Phase::Restated).wired_in(times)));
             }

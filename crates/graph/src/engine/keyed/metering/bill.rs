@@ -8,8 +8,8 @@ use super::intake::{first_error, value_of};
 use super::mapping::Standing;
 use super::plans::Plans;
 use super::pull::{ALWAYS, join};
-use super::waiting::{Waiting, kept_waiting};
-use super::{Bounds, Grain, Intake, Sought, Teller};
+use super::waiting::{Waiting, Waits, kept_waiting};
+use super::{Grain, Intake, Sought, Teller};
 use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
 use crate::engine::metering::pile::Pile;
 use crate::engine::metering::prices::{Barred, Price, Schedule, UnitCost, Version, barred, parts};
@@ -111,21 +111,24 @@ impl UsualCosts<'_> {
     }
 
     /// As [`Setup::reprice`], for a key whose mappings the wave has left alone.
-    fn anew(&mut self, setup: &Setup, sought: &Sought, amounts: &mut Amounts) -> Option<&[(u64, i64)]> {
-        let (Intake { id, puller, .. }, wave) = (&setup.intake, self.wave);
+    fn anew(&mut self, setup: &Setup, sought: &Sought, room: &mut Amounts) -> Option<&[(u64, i64)]> {
+        let wave = self.wave;
         (!setup.can_doubt && !wave.facts.is_edit_wave()).then_some(())?;
         let plan = self.plans.of_key(wave, self.mapping.as_ref(), sought.key, sought.times.start)?;
         self.sums.clear();
         for times in
             plan.moved(wave).iter().map(|it| common(it.clone(), sought.times.clone())).filter(|it| !it.is_empty())
         {
-            amounts.clear();
-            let lost = puller.pull_inputs(*id, Version::Present, &Sought { times, ..*sought }, amounts);
-            (lost == Lost::default() && amounts.pieces.is_empty()).then_some(())?;
-            for run in amounts.runs() {
+            let mut add = |run: Run| {
                 let changes = plan.column(wave, run, true)?;
                 self.sums.extend(self.summing.of(run, |steps| run.steps(steps.clone()).weighed(&changes[steps]))?);
-            }
+                Some(())
+            };
+            let mut is_usual = true;
+            let lost = setup.intake.in_batches(&Sought { times, ..*sought }, room, |amounts| {
+                is_usual = is_usual && amounts.pieces.is_empty() && amounts.runs().all(|run| add(run).is_some());
+            });
+            (is_usual && lost == Lost::default()).then_some(())?;
         }
         Some(&self.sums)
     }
@@ -207,22 +210,25 @@ impl Setup {
         sought: &Sought,
         early: Option<&Early>,
         charging: &mut Charging<N>,
-        amounts: &mut Amounts,
+        room: &mut Amounts,
     ) -> (Lost, Option<Range<u64>>) {
         let (price, mut lost, mut awaited) = (charging.price, Lost::default(), None);
+        charging.teller.sum_undated(price.facts.graph());
         for times in price.moved().iter().map(|it| common(it.clone(), sought.times.clone())).filter(|it| !it.is_empty())
         {
-            let pull_from = |from_ms: u64, amounts: &mut Amounts| {
-                amounts.clear();
-                let sought = Sought { times: from_ms.min(times.end)..times.end, ..*sought };
-                self.intake.puller.pull_inputs(self.intake.id, Version::Present, &sought, amounts)
-            };
-            let mut gone = pull_from(times.start, amounts);
-            if let Some(early) = early.filter(|it| gone != Lost::default() && times.start < it.until_ms) {
-                gone = pull_from(early.until_ms, amounts);
-                amounts.pieces.extend(early.pieces_in(&times));
-            }
-            charging.charge_anew(amounts);
+            let since = |from_ms: u64| Sought { times: from_ms.min(times.end)..times.end, ..*sought };
+            let mut has_lost = || self.intake.in_batches(&since(times.start), room, |_| {}) != Lost::default();
+            let early = early.filter(|it| times.start < it.until_ms && has_lost());
+            let kept = since(early.map_or(times.start, |it| it.until_ms));
+            let gone = kept.in_batches(
+                room,
+                |amounts| charging.charge_anew(amounts),
+                |out| {
+                    let gone = self.intake.puller.pull_inputs(self.intake.id, Version::Present, &kept, out);
+                    out.pieces.extend(early.into_iter().flat_map(|early| early.pieces_in(&times)));
+                    gone
+                },
+            );
             if price.has_bars() {
                 charging.unpriced.holding.note_pull(times, &gone);
             }
@@ -245,29 +251,17 @@ impl Setup {
     }
 }
 
-/// Notes the amounts that have begun or ceased to wait, and charges the `expired` ones. Gives their times if it cannot.
-fn follow_waiting<N: Number>(
+/// Keeps the sums of the amounts that wait, and charges the `expired` ones. Gives their times if it cannot.
+fn keep_waiting<'a, N: Number>(
     all: &mut KeyMap<Waiting>,
-    awaited: &DoubtSums,
     expired: Option<Range<u64>>,
-    bounds: Bounds,
-    charging: &mut Charging<N>,
-    kept: impl Fn(Range<u64>) -> Option<Vec<[Piece; 2]>>,
+    charging: &mut Charging<'a, N>,
+    kept: impl Fn(Range<u64>, Waits<'a>) -> Option<Waits<'a>>,
 ) -> Option<Range<u64>> {
-    let (key, news) = (charging.teller.key(), std::mem::take(&mut charging.unpriced.waiting));
-    if news.is_empty() && expired.is_none() && all.get(key).is_none() {
-        return None;
-    }
-    let (mut own, doubt) = (all.remove(key).unwrap_or_default(), awaited.of(key));
-    let has_one_time = news.iter().all(|[amount, _]| amount.wired_times() == amount.window());
-    let adds_up = N::IS_EXACT && has_one_time && charging.price.facts.graph().rule_set() >= RuleSet::Five;
-    // Sums that have missed an amount are of no use.
-    let Some(bounds) = bounds.filter(|_| adds_up && own.doubt() == doubt) else { return expired };
-    news.iter().for_each(|pieces| own.add(pieces, bounds));
-    own.part(bounds, kept);
-    let lost = expired.filter(|times| !own.charge(times, bounds, charging));
-    if !own.is_empty() {
-        all.insert(key, own);
+    let Some(mut waits) = charging.waits.take().map(|waits| waits.part(kept)) else { return expired };
+    let lost = expired.filter(|times| !waits.charge(times, charging));
+    if !waits.sums.is_empty() {
+        all.insert(charging.teller.key(), waits.sums);
     }
     lost
 }
@@ -366,8 +360,6 @@ impl<N: Number> Operator for KeyedBill<N> {
         let remaining = intake.skim(part, |run| charge(run).is_some());
         intake.each_key(part, remaining, shown, more, |mut news| {
             let (key, account) = (news.key, accounts.all.entry(news.key));
-            intake.rewire(part, None, &mut news);
-            account.reach(news.amounts.times(), &mut accounts.until_ms);
             untold.clear();
             let told = if grain.is_wanted { &mut *out.amounts } else { &mut untold };
             let is_only_moved =
@@ -384,16 +376,25 @@ impl<N: Number> Operator for KeyedBill<N> {
             } else {
                 grain.with_bounds(wave, key, |bounds| {
                     let mut charging = costs.charging(&wave, key, Teller::<N>::new(key, bounds, told));
-                    charging.charge(news.amounts, Version::Former);
+                    let outlasts = wave.graph().rule_set() >= RuleSet::Five;
+                    // Sums that have missed an amount are of no use.
+                    let sums = Some(accounts.waiting.sums.remove(key).unwrap_or_default())
+                        .filter(|sums| outlasts && N::IS_EXACT && sums.doubt() == accounts.awaited.of(key));
+                    charging.waits = sums.zip(bounds).map(|(sums, bounds)| Waits { sums, bounds });
+                    let (had_early, mut has_first) = (early.of(key).is_some(), false);
+                    intake.rewire_in_batches(part, &mut news, |amounts| {
+                        account.reach(amounts.times(), &mut accounts.until_ms);
+                        has_first |= !amounts.is_empty() && amounts.times().start <= account.times.start;
+                        charging.charge(amounts, Version::Former);
+                        early.add(key, amounts);
+                        accounts.doubts.add(key, &amounts.doubts);
+                    });
                     let is_remapped = || !account.times.is_empty() && remapped.binary_search(&key).is_ok();
                     let (sought, mut expired) =
                         (Sought { part, key, times: account.times.clone(), bounds: None }, None);
-                    let has_first = || !news.amounts.is_empty() && news.amounts.times().start <= sought.times.start;
-                    if wave.graph().rule_set() < RuleSet::Five || news.lost != Lost::default() {
+                    if !outlasts || news.lost != Lost::default() {
                         early.remove(key);
-                    } else if early.of(key).is_some() {
-                        early.add(key, news.amounts);
-                    } else if has_room && !sought.times.is_empty() && (has_first() || is_remapped()) {
+                    } else if !had_early && has_room && !sought.times.is_empty() && (has_first || is_remapped()) {
                         early.begin(intake, &sought, charging.price);
                     }
                     if account.times.end > self.moved_ms || is_remapped() {
@@ -407,15 +408,9 @@ impl<N: Number> Operator for KeyedBill<N> {
                     if !charging.unpriced.holding.is_empty() {
                         accounts.unknown.entry(key).or_default().settle_held(&mut charging);
                     }
-                    let kept = |times| kept_waiting(intake, costs, &Sought { part, key, times, bounds: None });
-                    let lost = follow_waiting(
-                        &mut accounts.waiting.sums,
-                        &accounts.awaited,
-                        expired,
-                        bounds,
-                        &mut charging,
-                        kept,
-                    );
+                    let kept =
+                        |times, waits| kept_waiting(intake, costs, &Sought { part, key, times, bounds: None }, waits);
+                    let lost = keep_waiting(&mut accounts.waiting.sums, expired, &mut charging, kept);
                     widen(&mut news.lost.dated, lost, &ALWAYS);
                     let Unpriced { awaited, priceless, .. } = std::mem::take(&mut charging.unpriced);
                     if !priceless.is_empty() || news.lost != Lost::default() || accounts.unknown.contains_key(&key) {
@@ -424,7 +419,6 @@ impl<N: Number> Operator for KeyedBill<N> {
                         accounts.unknown.extend(unknown.doubted.is_some().then_some((key, unknown)));
                     }
                     accounts.awaited.add_sum(key, awaited);
-                    accounts.doubts.add(key, &news.amounts.doubts);
                     account.owed.add_sum(&charging.teller.finish());
                 });
             }

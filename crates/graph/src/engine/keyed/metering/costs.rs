@@ -2,6 +2,7 @@
 
 use super::Teller;
 use super::doubts::doubt_about;
+use super::waiting::Waits;
 use crate::engine::keyed::{Amounts, KeyedWave, Run};
 use crate::engine::metering::prices::{Holding, IRREGULAR, Price, Schedule, UnitCost, Version, is_nothing, parts};
 use crate::types::piece::{Original, Piece, Scalar};
@@ -24,8 +25,6 @@ pub(super) struct Costs {
 pub(super) struct Unpriced {
     /// The doubts of the amounts that wait for one.
     pub awaited: IntSum,
-    /// Those amounts, each with its doubt.
-    pub waiting: Vec<[Piece; 2]>,
     /// The amounts whose price is forgotten.
     pub priceless: Vec<Piece>,
     pub holding: Holding,
@@ -37,6 +36,8 @@ pub(super) struct Charging<'a, N: Number> {
     pub price: Price<'a>,
     pub teller: Teller<'a, N>,
     pub unpriced: Unpriced,
+    /// Takes the amounts that begin or cease to wait for a price, until one comes that it cannot take.
+    pub waits: Option<Waits<'a>>,
 }
 
 impl Costs {
@@ -54,7 +55,7 @@ impl Costs {
 
     pub fn charging<'a, N: Number>(&'a self, wave: &'a KeyedWave, key: u64, teller: Teller<'a, N>) -> Charging<'a, N> {
         let price = Price::new(wave.facts.for_reactor(self.bill), &self.schedule).of_key(wave, key);
-        Charging { costs: self, price, teller, unpriced: Unpriced::default() }
+        Charging { costs: self, price, teller, unpriced: Unpriced::default(), waits: None }
     }
 }
 
@@ -106,14 +107,13 @@ impl<N: Number> Charging<'_, N> {
                 return irregular(this, piece);
             };
             prices(this, run, of_spans);
-            let parts = |steps| Vec::from_iter(piece.clip(run.steps(steps).times()));
-            this.take_run(run, &of_spans[0], &parts, &irregular);
+            this.take_run(run, &of_spans[0], |steps| piece.clip(run.steps(steps).times()).into_iter(), &irregular);
             let ends = [0..run.start_ms, run.times().end..u64::MAX].map(|times| piece.clip(times));
             ends.iter().flatten().for_each(|end| irregular(this, end));
         };
         for run in amounts.runs() {
             prices(self, run, of_runs);
-            self.take_run(run, &of_runs[0], &|steps| run.steps(steps).pieces().collect(), &mut take_piece);
+            self.take_run(run, &of_runs[0], |steps| run.steps(steps).pieces(), &mut take_piece);
         }
         amounts.pieces.iter().for_each(|piece| take_piece(self, piece));
     }
@@ -123,22 +123,22 @@ impl<N: Number> Charging<'_, N> {
     }
 
     /// `pieces` gives what some of its steps are cut from.
-    fn take_run(
+    fn take_run<I: Iterator<Item = Piece>>(
         &mut self,
         run: Run,
         prices: &[i64],
-        pieces: &dyn Fn(Range<usize>) -> Vec<Piece>,
+        pieces: impl Fn(Range<usize>) -> I,
         mut irregular: impl FnMut(&mut Self, &Piece),
     ) {
         if !prices.contains(&IRREGULAR) {
-            return self.teller.priced_run(run, prices, |step| pieces(step..step + 1).pop());
+            return self.teller.priced_run(run, prices, |step| pieces(step..step + 1).next());
         }
         let mut first = 0;
         for alike in prices.chunk_by(|one, next| (*one == IRREGULAR) == (*next == IRREGULAR)) {
             let steps = first..first + alike.len();
             match alike[0] {
-                IRREGULAR => pieces(steps).iter().for_each(|piece| irregular(self, piece)),
-                _ => self.teller.priced_run(run.steps(steps), alike, |it| pieces(first + it..first + it + 1).pop()),
+                IRREGULAR => pieces(steps).for_each(|piece| irregular(self, &piece)),
+                _ => self.teller.priced_run(run.steps(steps), alike, |it| pieces(first + it..first + it + 1).next()),
             }
             first += alike.len();
         }
@@ -176,7 +176,8 @@ impl<N: Number> Charging<'_, N> {
             (UnitCost::Barred, _) => return self.unpriced.holding.add(part, version == Version::Former),
             (UnitCost::Awaited, _) => {
                 let doubt = doubt_about(part.clone());
-                self.unpriced.waiting.push([part, doubt.clone()]);
+                self.waits.take_if(|_| part.wired_times() != part.window());
+                self.waits.iter_mut().for_each(|waits| waits.add(&part, &doubt));
                 doubt.add_to::<i64>(&mut self.unpriced.awaited);
                 return self.teller.doubt(&doubt);
             }

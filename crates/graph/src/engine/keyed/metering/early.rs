@@ -28,7 +28,7 @@ impl Early {
     fn add(&mut self, amounts: &Amounts) {
         let runs = amounts.runs().filter(|run| run.start_ms < self.until_ms).flat_map(|run| run.pieces());
         let all = runs.chain(amounts.pieces.iter().cloned()).filter_map(|piece| piece.wired_in(0..self.until_ms));
-        self.pieces.extend(all.map(|piece| piece.in_phase(Phase::Now)).take(PIECES_MAX + 1));
+        self.pieces.extend(all.map(|piece| piece.in_phase(Phase::Now)).take(PIECES_MAX + 1 - self.pieces.len()));
     }
 
     /// Whether none had a price before this wave.
@@ -79,8 +79,7 @@ impl EarlyAmounts {
         let Some(until_ms) = price.borrows_until_ms(sought.times.start) else { return };
         let (mut early, mut amounts) = (Early { until_ms, pieces: Vec::new() }, Amounts::default());
         let sought = Sought { times: sought.times.start..until_ms, ..*sought };
-        if intake.puller.pull_inputs(intake.id, Version::Present, &sought, &mut amounts) == Lost::default() {
-            early.add(&amounts);
+        if intake.in_batches(&sought, &mut amounts, |amounts| early.add(amounts)) == Lost::default() {
             self.insert(sought.key, early);
         }
     }

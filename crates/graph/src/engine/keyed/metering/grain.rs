@@ -7,7 +7,7 @@ use crate::engine::metering::periods::Calendar;
 use crate::engine::metering::pile::quarter_hour_of;
 use crate::engine::metering::prices::Version;
 use crate::engine::plain::Edges;
-use crate::types::piece::Piece;
+use crate::types::piece::{Arrival, Piece};
 use crate::types::traits::Purpose;
 use crate::{Data, ExactSum, Feed, Graph, IntSum, Number, RuleSet, SignalId, Sort};
 use itertools::Itertools;
@@ -221,6 +221,15 @@ pub(crate) fn common(one: Range<u64>, other: Range<u64>) -> Range<u64> {
     one.start.max(other.start)..one.end.min(other.end)
 }
 
+/// How a [`Teller`] that has bounds tells undated amounts.
+#[derive(Clone, Copy, PartialEq)]
+enum Undated {
+    Each,
+    ByWave,
+    /// No reader can tell one that lies at its wave's time from a dated one. The others go by wave.
+    AsDated,
+}
+
 /// Tells one key's amounts. Those that follow each other between two bounds become one sum, which lies at the time of the first.
 pub(crate) struct Teller<'a, N: Number> {
     key: u64,
@@ -228,6 +237,9 @@ pub(crate) struct Teller<'a, N: Number> {
     out: &'a mut Amounts,
     stretch: Range<u64>,
     first_ms: u64,
+    /// Of the sum, if that is of one wave's undated amounts.
+    arrival: Option<Arrival>,
+    undated: Undated,
     sum: N::Sum,
     doubt: IntSum,
     total: N::Sum,
@@ -236,7 +248,19 @@ pub(crate) struct Teller<'a, N: Number> {
 impl<'a, N: Number> Teller<'a, N> {
     pub fn new(key: u64, bounds: Bounds<'a>, out: &'a mut Amounts) -> Self {
         let (sum, doubt, total) = Default::default();
-        Self { key, bounds, out, stretch: 0..0, first_ms: 0, sum, doubt, total }
+        Self { key, bounds, out, stretch: 0..0, first_ms: 0, arrival: None, undated: Undated::Each, sum, doubt, total }
+    }
+
+    /// From now on it sums undated amounts too. Those of a key's past may be of any number of waves.
+    pub fn sum_undated(&mut self, graph: &Graph) {
+        if self.bounds.is_some() && graph.rule_set() >= RuleSet::Six {
+            self.undated = if graph.has_one_time() { Undated::AsDated } else { Undated::ByWave };
+        }
+    }
+
+    /// Whether the piece must stay as it is.
+    fn leaves_alone(&self, piece: &Piece) -> bool {
+        self.bounds.is_none() || (piece.arrival.is_some() && (self.undated == Undated::Each || !piece.is_point()))
     }
 
     pub fn key(&self) -> u64 {
@@ -296,7 +320,7 @@ impl<'a, N: Number> Teller<'a, N> {
 
     pub fn piece(&mut self, piece: &Piece) {
         crate::types::work::step();
-        if self.bounds.is_none() || piece.arrival.is_some() {
+        if self.leaves_alone(piece) {
             piece.add_to::<N>(&mut self.total);
             return self.out.pieces.push(piece.clone());
         }
@@ -304,13 +328,21 @@ impl<'a, N: Number> Teller<'a, N> {
     }
 
     pub fn doubt(&mut self, doubt: &Piece) {
-        if self.bounds.is_none() || doubt.arrival.is_some() {
+        if self.leaves_alone(doubt) {
             return self.out.doubts.push(doubt.clone().of_key(self.key));
         }
         self.each_part(doubt, |teller, part| part.add_to::<i64>(&mut teller.doubt));
     }
 
     fn each_part(&mut self, piece: &Piece, add: impl Fn(&mut Self, Piece)) {
+        let is_like_dated = || self.undated == Undated::AsDated && piece.window() == piece.wired_times();
+        if piece.arrival.is_some() && !is_like_dated() {
+            if (self.arrival, self.first_ms) != (piece.arrival, piece.at_ms) {
+                self.flush();
+                (self.stretch, self.first_ms, self.arrival) = (0..0, piece.at_ms, piece.arrival);
+            }
+            return add(self, piece.clone());
+        }
         let mut from_ms = piece.from_ms;
         while from_ms < piece.to_ms {
             self.move_to(from_ms);
@@ -323,15 +355,16 @@ impl<'a, N: Number> Teller<'a, N> {
     fn move_to(&mut self, time_ms: u64) {
         if let Some(bounds) = self.bounds.filter(|_| !self.stretch.contains(&time_ms)) {
             self.flush();
-            (self.stretch, self.first_ms) = (bounds(time_ms), time_ms);
+            (self.stretch, self.first_ms, self.arrival) = (bounds(time_ms), time_ms, None);
         }
     }
 
     fn flush(&mut self) {
         let (key, start_ms, sum) = (self.key, self.first_ms, std::mem::take(&mut self.sum));
-        let place = || Piece::point(start_ms, 0).of_key(key);
+        let arrival = self.arrival;
+        let place = || Piece { key, arrival, ..Piece::point(start_ms, 0) };
         self.total.add_sum(&sum);
-        match as_int::<N>(&sum) {
+        match as_int::<N>(&sum).filter(|_| arrival.is_none()) {
             Some(int) => self.out.push_sum(key, start_ms, int),
             None => Piece::of_sum::<N>(&place(), &sum, |piece| self.out.pieces.push(piece)),
         }

@@ -4,6 +4,7 @@ use super::pull::{ALWAYS, join};
 use super::wiring::{Lead, Wiring};
 use super::{Bounds, Puller, Sought};
 use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, News, PartView, Run};
+use crate::engine::metering::batches::Batches;
 use crate::engine::metering::prices::Version;
 use crate::engine::plain::taps::Supply;
 use crate::engine::plain::{pieces, widen};
@@ -93,10 +94,14 @@ impl Intake {
     /// Adds what the present wiring lets through in the times.
     pub fn pull(&self, sought: &Sought, out: &mut Amounts) -> Lost {
         let mut lost = Lost::default();
-        for lead in self.wiring.leads(Version::Present) {
-            join(&mut lost, self.puller.pull_lead(lead, sought, out));
-        }
+        let leads = self.wiring.leads(Version::Present).iter();
+        sought.gather(out, |out| leads.for_each(|lead| join(&mut lost, self.puller.pull_lead(lead, sought, out))));
         lost
+    }
+
+    /// Gives `take` all that the reactor counts in the times, a batch at a time.
+    pub fn in_batches(&self, sought: &Sought, room: &mut Amounts, take: impl FnMut(&mut Amounts)) -> Lost {
+        sought.in_batches(room, take, |out| self.puller.pull_inputs(self.id, Version::Present, sought, out))
     }
 
     fn leads(&self, wave: KeyedWave) -> &[Lead] {
@@ -242,7 +247,9 @@ impl Intake {
             if has_plain && known.get(key).is_none() {
                 let sought = Sought { part, key, times: ALWAYS, bounds: None };
                 let leads = leads.iter().filter(|lead| !lead.is_keyed);
-                leads.for_each(|lead| join(&mut lost, self.puller.pull_lead(lead, &sought, amounts)));
+                leads.for_each(|lead| {
+                    join(&mut lost, self.puller.pull_lead(lead, &sought, &mut Batches::whole(amounts)))
+                });
             } else {
                 amounts.pieces.extend(plain.pieces.iter().map(|piece| piece.clone().of_key(key)));
             }
@@ -252,7 +259,7 @@ impl Intake {
 
     /// In an edit's wave, adds what the former or the present wiring lets through, from where the two differ and at
     /// least from the start of the times on, until their end.
-    pub fn restate(&self, version: Version, sought: &Sought, out: &mut Amounts) -> Lost {
+    pub fn restate(&self, version: Version, sought: &Sought, out: &mut Batches) -> Lost {
         let mut lost = Lost::default();
         for lead in self.wiring.leads(version).iter().take_while(|_| sought.part.wave.facts.is_edit_wave()) {
             let [times, needed] = [&self.wiring.changed, &self.wiring.recounted].map(|all| {
@@ -268,14 +275,27 @@ impl Intake {
 
     /// Brings a key's news from the former wiring to the present one.
     pub fn rewire(&self, part: PartView, bounds: Bounds, KeyNews { key, amounts, lost }: &mut KeyNews) {
-        if part.wave.facts.is_edit_wave() && !self.wiring.changed.is_empty() {
-            let (sought, mut former) =
-                (Sought { part, key: *key, times: u64::MAX..u64::MAX, bounds }, Amounts::default());
-            join(lost, self.restate(Version::Former, &sought, &mut former));
-            former.undo();
-            amounts.extend(&former);
-            join(lost, self.restate(Version::Present, &sought, amounts));
+        let sought = Sought { part, key: *key, times: u64::MAX..u64::MAX, bounds };
+        join(lost, sought.gather(amounts, |out| self.pull_rewired(&sought, out)));
+    }
+
+    /// The same for a reactor that needs each amount. It gives `take` all the news, and leaves none.
+    pub fn rewire_in_batches(&self, part: PartView, news: &mut KeyNews, take: impl FnMut(&mut Amounts)) {
+        let sought = Sought { part, key: news.key, times: u64::MAX..u64::MAX, bounds: None };
+        join(&mut news.lost, sought.in_batches(news.amounts, take, |out| self.pull_rewired(&sought, out)));
+    }
+
+    fn pull_rewired(&self, sought: &Sought, out: &mut Batches) -> Lost {
+        if !sought.part.wave.facts.is_edit_wave() || self.wiring.changed.is_empty() {
+            return Lost::default();
         }
+        let undo = |former: &mut Amounts, out: &mut Amounts| {
+            former.undo();
+            out.extend(former);
+        };
+        let mut lost = out.through(undo, |former| self.restate(Version::Former, sought, former));
+        join(&mut lost, self.restate(Version::Present, sought, out));
+        lost
     }
 
     /// Fails if one of its present meters shows an error for the key.

@@ -3,8 +3,8 @@
 use super::doubts::doubts_of;
 use super::intake::{KeyNews, first_error, value_before, value_of};
 use super::pull::join;
-use super::{Grain, Intake, Sought, Teller};
-use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
+use super::{Bounds, Grain, Intake, Sought, Teller};
+use crate::engine::keyed::{KeyMap, KeyedWave, Operator, Output, PartView, Reach};
 use crate::engine::metering::prices::Version;
 use crate::engine::metering::quotient::{placed, replace};
 use crate::engine::plain::pieces::{condense, join_all};
@@ -78,11 +78,10 @@ impl<N: Number> Operator for KeyedLinear<N> {
                             *numerator = sum_of_forebear(intake, part, key, &news);
                         }
                         let before = *numerator;
-                        news.amounts.runs().for_each(|run| run.add_to::<i64>(numerator));
-                        news.amounts.pieces.iter().for_each(|piece| piece.add_to::<i64>(numerator));
+                        news.amounts.add_to::<i64>(numerator);
                         if *divides {
                             out.amounts.numerators.push((key, *numerator));
-                            divide(intake, part, [before, *numerator], &mut news);
+                            divide(intake, part, bounds, [before, *numerator], &mut news);
                         }
                     }
                     if grain.is_wanted {
@@ -102,26 +101,43 @@ impl<N: Number> Operator for KeyedLinear<N> {
 }
 
 /// Turns the growth of a key's numerator into that of its quotient. Each amount can change the rounding of all later ones.
-fn divide(intake: &Intake, part: PartView, [before, after]: [IntSum; 2], KeyNews { key, amounts, lost }: &mut KeyNews) {
+fn divide(
+    intake: &Intake,
+    part: PartView,
+    bounds: Bounds,
+    [before, after]: [IntSum; 2],
+    KeyNews { key, amounts, lost }: &mut KeyNews,
+) {
     let (Intake { id, puller, .. }, is_edit) = (intake, part.wave.facts.is_edit_wave());
-    let growth = Vec::from_iter(amounts.runs().flat_map(Run::pieces).chain(amounts.pieces.iter().cloned().map(placed)));
+    let growth = Vec::from_iter(amounts.each().map(placed));
     let divisions = puller.divisions(part.wave, *id);
     let edited_ms = is_edit.then(|| divisions[0].differs_from(&divisions[1])).flatten();
     let firsts = growth.iter().map(|piece| piece.from_ms.min(piece.wired_times().start));
     let Some(first_ms) = firsts.chain(edited_ms).min() else { return };
-    let sought = Sought { part, key: *key, times: first_ms..u64::MAX, bounds: None };
-    let (terms, expired) = puller.terms(*id, &sought, &mut Amounts::default());
+    let sought = Sought { part, key: *key, times: first_ms..u64::MAX, bounds };
+    let doubts = std::mem::take(&mut amounts.doubts);
+    amounts.clear();
+    amounts.doubts = doubts;
+    let expired = sought.gather(amounts, |out| {
+        let (version, mut ungrown) = (if is_edit { Version::Former } else { Version::Present }, after);
+        ungrown.remove_sum(&before);
+        puller.terms(*id, &sought, &mut Vec::new(), &mut |slice| {
+            let grown = Vec::from_iter(growth.iter().filter_map(|piece| piece.clip(slice.times.clone())));
+            grown.iter().for_each(|piece| ungrown.remove_sum(&piece.sum::<i64>()));
+            let [mut before, after] = [before, after].map(|numerator| slice.numerator(numerator));
+            before.add_sum(&ungrown);
+            let former =
+                condense(slice.terms.iter().cloned().chain(grown.into_iter().map(Piece::undone)).collect(), true);
+            let old = puller.divided(*id, version, &sought, former, before);
+            replace(old.collect(), puller.divided(*id, Version::Present, &sought, slice.terms, after), &mut out.pieces);
+            out.spill();
+        })
+    });
     // Before its first divisor nothing rounds, so no amount of then depends on another.
     let graph = part.wave.graph();
     let rounds_from_ms = || graph.undivided_until_ms(*id).min(edited_ms.unwrap_or(u64::MAX));
     let matters = |times: &Range<u64>| graph.rule_set() < RuleSet::Five || rounds_from_ms() < times.end;
     join(lost, Lost { dated: expired.dated.filter(matters), undated: expired.undated.filter(matters) });
-    let former = condense(terms.iter().cloned().chain(growth.into_iter().map(Piece::undone)).collect(), true);
-    let old = puller.divided(*id, if is_edit { Version::Former } else { Version::Present }, &sought, former, before);
-    let doubts = std::mem::take(&mut amounts.doubts);
-    amounts.clear();
-    amounts.doubts = doubts;
-    replace(old.collect(), puller.divided(*id, Version::Present, &sought, terms, after), &mut amounts.pieces);
 }
 
 /// All that a key had had before this wave, by the wirings that it takes over.
@@ -130,9 +146,8 @@ fn sum_of_forebear(intake: &Intake, part: PartView, key: u64, news: &KeyNews) ->
     part.wave.graph().sum_of_forebear(intake.id, value).unwrap_or_else(|| {
         let (mut amounts, mut sum) = (news.amounts.clone(), IntSum::default());
         amounts.undo();
-        intake.pull(&Sought { part, key, times: 0..u64::MAX, bounds: None }, &mut amounts);
-        amounts.runs().for_each(|run| run.add_to::<i64>(&mut sum));
-        amounts.pieces.iter().for_each(|piece| piece.add_to::<i64>(&mut sum));
+        let sought = Sought { part, key, times: 0..u64::MAX, bounds: None };
+        intake.in_batches(&sought, &mut amounts, |amounts| amounts.add_to::<i64>(&mut sum));
         sum
     })
 }

@@ -220,7 +220,7 @@ impl<N: Number, K: PeriodKind<N>> ByPeriods<N, K> {
             let bounds = if has_old_bounds { None } else { Some(&bounds as &dyn Fn(_) -> _) };
             let sought = Sought { part, key: news.key, times: from_ms.unwrap_or(u64::MAX)..u64::MAX, bounds };
             let mut restated = Amounts::default();
-            join(&mut news.lost, intake.restate(Version::Former, &sought, &mut restated));
+            join(&mut news.lost, sought.gather(&mut restated, |out| intake.restate(Version::Former, &sought, out)));
             restated.undo();
             news.amounts.extend(&restated);
             add(news.amounts, Phase::Former, former, periods, doubts)?;
@@ -231,7 +231,7 @@ impl<N: Number, K: PeriodKind<N>> ByPeriods<N, K> {
             }
             from_ms.into_iter().try_for_each(|from_ms| periods.start_anew(from_ms, calendar))?;
             news.amounts.clear();
-            join(&mut news.lost, intake.restate(Version::Present, &sought, news.amounts));
+            join(&mut news.lost, sought.gather(news.amounts, |out| intake.restate(Version::Present, &sought, out)));
         }
         news.amounts.doubts.extend(doubts_of(&news.lost, part.wave));
         add(news.amounts, Phase::Now, calendar, periods, doubts)?;

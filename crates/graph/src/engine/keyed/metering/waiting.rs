@@ -1,6 +1,6 @@
 //! The sums of one key's ints that wait for a price. They outlast the readings, which may expire before it comes.
 
-use super::costs::{Charging, Costs, Unpriced};
+use super::costs::{Charging, Costs};
 use super::grain::common;
 use super::{Intake, Sought, Teller};
 use crate::engine::keyed::Amounts;
@@ -15,6 +15,12 @@ use std::ops::Range;
 /// Rising, and none overlaps another.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Waiting(Vec<Lot>);
+
+/// One key's sums while a wave changes them. The amounts between two bounds become one.
+pub(super) struct Waits<'a> {
+    pub sums: Waiting,
+    pub bounds: &'a dyn Fn(u64) -> Range<u64>,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Lot {
@@ -34,68 +40,71 @@ impl Waiting {
         self.0.iter().for_each(|lot| sum.add_sum(&lot.doubt));
         sum
     }
+}
 
-    /// Adds an amount with its doubt, or takes them back. Those between two `bounds` become one sum.
-    pub fn add(&mut self, [amount, doubt]: &[Piece; 2], bounds: &dyn Fn(u64) -> Range<u64>) {
-        let mut from_ms = amount.from_ms;
+impl<'a> Waits<'a> {
+    /// Adds an amount with its doubt, or takes them back.
+    pub fn add(&mut self, amount: &Piece, doubt: &Piece) {
+        let (Self { sums: Waiting(lots), bounds }, mut from_ms) = (self, amount.from_ms);
         while from_ms < amount.to_ms {
             let stretch = bounds(from_ms);
             let [quantity, doubt] =
                 [amount, doubt].map(|it| it.clip(stretch.clone()).map(|it| it.sum::<i64>()).unwrap_or_default());
             let mut lot = Lot { times: common(stretch.clone(), amount.window()), quantity, doubt };
-            let first = self.0.partition_point(|it| it.times.end <= stretch.start);
-            for other in self.0.drain(first..self.0.partition_point(|it| it.times.start < stretch.end)) {
+            let first = lots.partition_point(|it| it.times.end <= stretch.start);
+            for other in lots.drain(first..lots.partition_point(|it| it.times.start < stretch.end)) {
                 lot.times = lot.times.start.min(other.times.start)..lot.times.end.max(other.times.end);
                 lot.quantity.add_sum(&other.quantity);
                 lot.doubt.add_sum(&other.doubt);
             }
             if lot.doubt != IntSum::default() {
-                self.0.insert(first, lot);
+                lots.insert(first, lot);
             }
             from_ms = stretch.end;
         }
     }
 
     /// Parts the sums that an edit or a late mapping has put a bound into, while the amounts after that are kept.
-    /// `kept` gives those that wait in some times.
-    pub fn part(&mut self, bounds: &dyn Fn(u64) -> Range<u64>, kept: impl Fn(Range<u64>) -> Option<Vec<[Piece; 2]>>) {
-        let mut parted = Vec::new();
-        for lot in &mut self.0 {
-            let cut_ms = bounds(lot.times.start).end;
-            let Some(later) = (cut_ms < lot.times.end).then(|| kept(cut_ms..lot.times.end)).flatten() else { continue };
-            for [amount, doubt] in &later {
-                lot.quantity.remove_sum(&amount.sum::<i64>());
-                lot.doubt.remove_sum(&doubt.sum::<i64>());
+    /// `kept` adds those that wait in some times.
+    pub fn part(mut self, kept: impl Fn(Range<u64>, Self) -> Option<Self>) -> Self {
+        let (bounds, mut parted) = (self.bounds, Vec::new());
+        for lot in &mut self.sums.0 {
+            let times = bounds(lot.times.start).end..lot.times.end;
+            let later = || kept(times.clone(), Self { sums: Waiting::default(), bounds });
+            let Some(later) = (!times.is_empty()).then(later).flatten() else { continue };
+            for Lot { quantity, doubt, .. } in &later.sums.0 {
+                lot.quantity.remove_sum(quantity);
+                lot.doubt.remove_sum(doubt);
             }
-            lot.times.end = cut_ms;
-            parted.extend(later);
+            lot.times.end = times.start;
+            parted.push(times);
         }
-        self.0.retain(|lot| lot.doubt != IntSum::default());
-        parted.iter().for_each(|pieces| self.add(pieces, bounds));
+        self.sums.0.retain(|lot| lot.doubt != IntSum::default());
+        parted.into_iter().fold(self, |all, times| kept(times, all).expect("they have just been found"))
     }
 
     /// Once the kept amounts have been priced anew, charges what is left in the `lost` times that now have a price.
     /// Tells whether that was all of those times.
-    pub fn charge<N: Number>(
-        &mut self,
-        lost: &Range<u64>,
-        bounds: &dyn Fn(u64) -> Range<u64>,
-        charging: &mut Charging<N>,
-    ) -> bool {
-        self.0.retain(|lot| lot.charge(common(lot.times.clone(), lost.clone()), bounds, charging).is_none());
-        self.0.iter().all(|lot| common(lot.times.clone(), lost.clone()).is_empty())
+    pub fn charge<N: Number>(&mut self, lost: &Range<u64>, charging: &mut Charging<N>) -> bool {
+        let Self { sums: Waiting(lots), bounds } = self;
+        lots.retain(|lot| lot.charge(common(lot.times.clone(), lost.clone()), bounds, charging).is_none());
+        lots.iter().all(|lot| common(lot.times.clone(), lost.clone()).is_empty())
     }
 }
 
-/// A bill's amounts that wait in the times, each with its doubt. `None` unless each is kept with its one time.
-pub(super) fn kept_waiting(intake: &Intake, costs: &Costs, sought: &Sought) -> Option<Vec<[Piece; 2]>> {
-    let (&Sought { part, key, .. }, [mut amounts, mut untold]) = (sought, <[Amounts; 2]>::default());
-    (intake.puller.pull_inputs(intake.id, Version::Present, sought, &mut amounts) == Lost::default()).then_some(())?;
-    let mut charging = costs.charging(&part.wave, key, Teller::<i64>::new(key, None, &mut untold));
-    charging.charge(&amounts, Version::Present);
-    let Unpriced { waiting, priceless, .. } = charging.unpriced;
-    let has_one_time = waiting.iter().all(|[amount, _]| amount.wired_times() == amount.window());
-    (has_one_time && priceless.is_empty()).then_some(waiting)
+/// Adds a bill's amounts that wait in the times. `None` unless each is kept with its one time.
+pub(super) fn kept_waiting<'a>(intake: &Intake, costs: &Costs, sought: &Sought, waits: Waits<'a>) -> Option<Waits<'a>> {
+    let (&Sought { part, key, .. }, Waits { sums, bounds }) = (sought, waits);
+    let mut sums = Some(sums);
+    let take = |amounts: &mut Amounts| {
+        let mut untold = Amounts::default();
+        let mut charging = costs.charging(&part.wave, key, Teller::<i64>::new(key, None, &mut untold));
+        charging.waits = sums.take().map(|sums| Waits { sums, bounds });
+        charging.charge(amounts, Version::Present);
+        sums = charging.waits.filter(|_| charging.unpriced.priceless.is_empty()).map(|waits| waits.sums);
+    };
+    let lost = intake.in_batches(sought, &mut Amounts::default(), take);
+    sums.filter(|_| lost == Lost::default()).map(|sums| Waits { sums, bounds })
 }
 
 impl Lot {

@@ -13,6 +13,7 @@ mod size;
 mod tests;
 mod walk;
 
+use crate::engine::metering::batches::Batches;
 use crate::storage::store::{Lost, Sample, Series};
 use crate::types::amounts::{Amounts, Run};
 use crate::types::piece::{Arrival, Piece};
@@ -173,11 +174,16 @@ impl Tracks {
     }
 
     /// Adds the key's amounts that touch these times, uncut, and maybe some more.
-    pub fn pull(&self, of: Tracking, series: &Series, key: u64, times: std::ops::Range<u64>, out: &mut Amounts) {
+    pub fn pull(&self, of: Tracking, series: &Series, key: u64, times: std::ops::Range<u64>, out: &mut Batches) {
         if matches!(of, Tracking::Mean { .. } | Tracking::Held { .. }) {
-            series.kept_of(key, times.clone(), &mut |kept| match kept {
-                Ok(run) => out.pieces.extend((0..run.ints.len()).filter_map(|step| power::mean(of, &run.sample(step)))),
-                Err(sample) => out.pieces.extend(power::mean(of, &sample)),
+            series.kept_of(key, times.clone(), &mut |kept| {
+                match kept {
+                    Ok(run) => {
+                        out.pieces.extend((0..run.ints.len()).filter_map(|step| power::mean(of, &run.sample(step))))
+                    }
+                    Err(sample) => out.pieces.extend(power::mean(of, &sample)),
+                }
+                out.spill();
             });
         }
         if_ordered!(self.notes(of), |marks| marks.pull(series, key, times, out));
@@ -231,7 +237,7 @@ impl Tracks {
             series.kept(times.clone(), &mut |sample| power::mean(of, &sample).into_iter().for_each(&mut give));
         }
         if_ordered!(self.notes(of), |marks| {
-            series.keys().flat_map(|key| marks.amounts(series, key, times.clone())).for_each(give);
+            series.keys().for_each(|key| marks.amounts(series, key, times.clone(), &mut give));
         });
         Self::lost_of(of, series)
     }

@@ -239,7 +239,7 @@ fn columns_give_the_amounts_that_single_samples_give() {
             assert_eq!(standing(pieces(&appended).iter().chain(tracks.pieces(of))), standing(right), "seed {seed}");
             let start_ms = NOW - random.random_range(850 * step_ms..1000 * step_ms);
             let (times, mut pulled) = (start_ms..start_ms + random.random_range(1..99 * step_ms), Amounts::default());
-            tracks.pull(of, &book.series, 7, times.clone(), &mut pulled);
+            tracks.pull(of, &book.series, 7, times.clone(), &mut Batches::whole(&mut pulled));
             let within = |all: &[Piece]| standing(&Vec::from_iter(all.iter().filter_map(|it| it.clip(times.clone()))));
             assert_eq!(within(&pieces(&pulled)), within(right), "seed {seed}, {of:?}");
         }

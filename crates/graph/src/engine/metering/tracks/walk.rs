@@ -5,6 +5,7 @@
 //! the two are equal.
 
 use super::rule::{Gain, Made, Rule, Steady, Tip};
+use crate::engine::metering::batches::Batches;
 use crate::storage::row_map::RowMap;
 use crate::storage::store::{KnownBy, Sample, Series, Stretch, samples};
 use crate::types::amounts::{Amounts, Run, Shape};
@@ -12,6 +13,7 @@ use crate::types::piece::{Arrival, Piece};
 use crate::{Change, Table, Value};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 use std::ops::Range;
 
 /// Orders a key's samples. Those with one stamp are a *group*, and only the end of a group is marked.
@@ -29,6 +31,8 @@ pub(super) fn last_before(series: &Series, key: u64, until: u64) -> Option<Sampl
 
 /// A change is followed through so many further samples one by one.
 const SINGLE_STEPS: usize = 3;
+/// No step takes back a piece that has had so many after it.
+const REVOCABLE_MAX: usize = 64;
 
 /// Takes back what one step has made and gives what another has, unless they are the same.
 fn give_difference(was: &mut Made, is: &mut Made, out: &mut dyn FnMut(Piece)) {
@@ -239,9 +243,12 @@ impl<R: Rule> Landmarks<R> {
     }
 
     /// As [`amounts`](Self::amounts), by columns where it can. Some may be taken back again.
-    pub fn pull(&self, series: &Series, key: u64, times: Range<u64>, out: &mut Amounts) {
+    pub fn pull(&self, series: &Series, key: u64, times: Range<u64>, out: &mut Batches) {
         if series.has_undated_of(key) {
-            return out.pieces.extend(self.amounts(series, key, times));
+            return self.amounts(series, key, times, &mut |piece| {
+                out.pieces.push(piece);
+                out.spill();
+            });
         }
         let from_ms = series.whole_from_ms(key).max(times.start);
         let mut state = self.state_before(series, key, from_ms.saturating_mul(2));
@@ -263,6 +270,7 @@ impl<R: Rule> Landmarks<R> {
                 samples(stretch.data()).for_each(|sample| step(&mut state, sample, &mut made));
                 out.pieces.extend(made.pieces);
             }
+            out.spill();
         }
     }
 
@@ -304,12 +312,12 @@ impl<R: Rule> Landmarks<R> {
         state.final_ms().min(floor.at_ms()).saturating_sub(self.lag_ms)
     }
 
-    /// The key's amounts that stand in these times, and maybe some more.
-    pub fn amounts(&self, series: &Series, key: u64, times: Range<u64>) -> Vec<Piece> {
+    /// Visits the key's amounts that stand in these times, and maybe some more.
+    pub fn amounts(&self, series: &Series, key: u64, times: Range<u64>, each: &mut dyn FnMut(Piece)) {
         let from = series.floor(key).map_or(0, |floor| stamp(&floor) + 1).max(times.start.saturating_mul(2));
         let mut samples = since(series, key, from).peekable();
         let mut state = samples.peek().map(|_| self.state_before(series, key, from)).unwrap_or_default();
-        let (mut made, mut standing) = (Made::default(), Vec::new());
+        let (mut made, mut standing) = (Made::default(), VecDeque::new());
         for sample in samples {
             // After the clocks were set back, an undated sample may have an earlier date.
             if sample.time_ms.saturating_sub(self.lag_ms).min(state.open_from_ms()) >= times.end {
@@ -318,13 +326,14 @@ impl<R: Rule> Landmarks<R> {
             state.step(&self.params, &sample, &mut made);
             for piece in made.pieces.drain(..) {
                 if !piece.is_taken_back {
-                    standing.push(piece);
+                    standing.push_back(piece);
                 } else if let Some(place) = standing.iter().rposition(|it| it.clone().undone() == piece) {
                     standing.remove(place);
                 }
             }
+            standing.drain(..standing.len().saturating_sub(REVOCABLE_MAX)).for_each(&mut *each);
         }
-        standing
+        standing.into_iter().for_each(each);
     }
 
     /// Given a key's last sample. `None` if that has expired, and with it the one before.
