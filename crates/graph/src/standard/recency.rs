@@ -3,6 +3,9 @@
 use crate::Wave;
 use crate::types::piece::Piece;
 
+/// The error of one that was made longer.
+pub(super) const LACKING: &str = "unknown, until the updates that it had dropped before its `ms` changed have expired";
+
 /// The date of an amount as one update.
 pub(super) fn update_ms(piece: &Piece) -> u64 {
     if piece.is_rise { piece.until_ms } else { piece.at_ms }

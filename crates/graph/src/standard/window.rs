@@ -1,6 +1,6 @@
 //! A sum over a sliding stretch of time.
 
-use super::recency::{Recency, update_ms};
+use super::recency::{LACKING, Recency, update_ms};
 use crate::types::piece::Piece;
 use crate::{Error, ExactSum, Number, Reactor, Result, RuleSet, Sort, Tally, TimeSeries, Traits, View, Wave};
 use serde::de::DeserializeOwned;
@@ -17,9 +17,9 @@ pub struct Window<N: Number = i64, P = WindowParams> {
     total: N::Sum,
     /// The sum of the undated updates of each time in the window.
     undated: TimeSeries<N::Sum>,
-    /// The same for readings. Those that are older than one that has left stay out if the window is made longer.
+    /// The same for readings. Those that are older than one that has left stay out.
     dated: TimeSeries<N::Sum>,
-    /// The `ms` by which the last of those left. If it is younger than that now, the clocks have been set back.
+    /// The `ms` by which the last of those left, or a newer one. If it is younger than that now, the clocks have been set back.
     left_by_ms: u64,
     /// A reading from before this time may have left before the clocks were set back.
     doubted_ms: u64,
@@ -27,14 +27,18 @@ pub struct Window<N: Number = i64, P = WindowParams> {
     unknown_ms: Option<u64>,
     #[serde(skip_serializing_if = "Stepping::is_unknown", deserialize_with = "crate::types::append::take_if_any")]
     stepping: Stepping,
+    /// The latest time of the dated updates that a new `ms` needs, and that could not be read again.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "crate::types::append::take_if_any")]
+    lacking_ms: Option<u64>,
     #[serde(skip)]
     params: PhantomData<fn(P)>,
 }
 
 impl<N: Number, P> Default for Window<N, P> {
     fn default() -> Self {
-        let (total, undated, dated, left_by_ms, doubted_ms, unknown_ms, stepping, params) = Default::default();
-        Self { total, undated, dated, left_by_ms, doubted_ms, unknown_ms, stepping, params }
+        let (total, undated, dated, left_by_ms, doubted_ms, unknown_ms, stepping, lacking_ms, params) =
+            Default::default();
+        Self { total, undated, dated, left_by_ms, doubted_ms, unknown_ms, stepping, lacking_ms, params }
     }
 }
 
@@ -131,8 +135,16 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
             self.stepping.follow(extent.step_ms(), wave.time_ms());
         }
         let sum = inputs.take::<N>(|piece| self.take(piece, extent, recency));
-        let Self { total, undated, dated, left_by_ms, unknown_ms, .. } = self;
+        let tells_lacks = wave.rule_set() >= RuleSet::Six;
+        if tells_lacks && inputs.follows_an_edit() && ![0, extent.ms()].contains(&self.left_by_ms) {
+            self.follow_length(&inputs, extent, recency);
+        }
+        let Self { total, undated, dated, left_by_ms, unknown_ms, lacking_ms, .. } = self;
         unknown_ms.take_if(|at_ms| *at_ms < recency.dated_from_ms());
+        lacking_ms.take_if(|at_ms| *at_ms < recency.dated_from_ms());
+        // Wave time never falls, so only a longer `ms` reaches an undated update that has left.
+        let left_ms = undated.forgotten_before().checked_sub(1);
+        let undated_lacking_ms = left_ms.filter(|&at_ms| tells_lacks && at_ms >= recency.undated_from_ms());
         if sum != N::Sum::default() {
             undated.update(end_of_step(wave.time_ms(), extent.step_ms()), |earlier| earlier.add_sum(&sum));
             total.add_sum(&sum);
@@ -147,8 +159,12 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
             }
             series.oldest()
         });
-        recency.wake(undated_ms, dated_ms, wave);
+        let first = |times_ms: [Option<u64>; 2]| times_ms.into_iter().flatten().min();
+        recency.wake(first([undated_ms, undated_lacking_ms]), first([dated_ms, *lacking_ms]), wave);
         inputs.check()?;
+        if undated_lacking_ms.or(*lacking_ms).is_some() {
+            return Err(Error::new(LACKING));
+        }
         if unknown_ms.is_some() { Err(Error::new(DOUBTED)) } else { total.get() }
     }
 
@@ -186,6 +202,29 @@ impl<N: Number, P: Extent> Window<N, P> {
         if piece.is_taken_back && is_doubted {
             self.unknown_ms = self.unknown_ms.max(Some(at_ms));
         }
+    }
+
+    /// Takes all its readings anew, if a new `ms` reaches any that has left.
+    fn follow_length(&mut self, inputs: &View<Tally<N>>, extent: &P, recency: Recency) {
+        let (from_ms, left_ms) = (recency.dated_from_ms(), self.revocable_from_ms());
+        self.left_by_ms = extent.ms();
+        if left_ms <= from_ms {
+            return;
+        }
+        let steps_ms = self.stepping.former.iter().map(|&(step_ms, _)| step_ms).chain([extent.step_ms()]);
+        let first_ms = steps_ms.map(|step_ms| from_ms - from_ms % step_ms).min().unwrap_or(from_ms);
+        let mut dated = TimeSeries::<N::Sum>::default();
+        let mut take = |piece: Piece| {
+            let at_ms = self.stepping.place(&piece, extent.step_ms());
+            (at_ms >= from_ms).then(|| dated.update(at_ms, |sum| piece.add_to::<N>(sum)));
+        };
+        if !inputs.recall(first_ms, &mut take) {
+            return self.lacking_ms = self.lacking_ms.max(Some(left_ms - 1));
+        }
+        self.dated.range(..).for_each(|(_, sum)| self.total.remove_sum(&sum));
+        dated.range(..).for_each(|(_, sum)| self.total.add_sum(&sum));
+        dated.note_forgotten(from_ms);
+        (self.dated, self.doubted_ms, self.unknown_ms, self.lacking_ms) = (dated, 0, None, None);
     }
 
     /// Only when a reading comes, so that it does not matter in which other waves it runs.

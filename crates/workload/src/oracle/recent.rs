@@ -7,7 +7,7 @@ use super::rules::definition::Rule;
 use super::rules::time::{Moment, NEVER};
 use ethnum::I256;
 use serde_json::Value as Json;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use wavefront_graph::{RuleSet, SignalId};
 
 /// The kinds that show a function of their inputs' values.
@@ -25,6 +25,10 @@ pub struct Recent {
     axes: [Axis; 2],
     /// Until then by the clocks, a `peak` may lack updates that had expired.
     open_until_ms: u64,
+    /// The `ms` before the edit whose first wave is yet to be judged.
+    former_ms: Option<u64>,
+    /// It has run by the rules of version 5.
+    is_unrecorded: bool,
     clock_ms: u64,
     /// What lay before this had expired when the clocks last fell. Until it has again, a `window` may say that it is unknown.
     fell_from_ms: u64,
@@ -47,9 +51,13 @@ struct Axis {
     by_value: BTreeMap<(I256, u64), (Number, i64)>,
     /// What lay before the first had expired in the last wave, and what lay before the second in some wave.
     from_ms: (u64, u64),
-    /// What the second of those was when the window was last made longer.
+    /// What the second of those was when version 5 last made the window longer.
     lengthened_ms: u64,
-    /// The sums that have expired, by time. They never come back.
+    /// The times of all its updates so far.
+    times_ms: BTreeSet<u64>,
+    /// The latest of those that had expired when `ms` last changed, unless the reactor must have read them again.
+    lacking_ms: Option<u64>,
+    /// The sums that have expired, by time. Only a new `ms` brings them back.
     gone: BTreeMap<u64, Number>,
 }
 
@@ -101,23 +109,54 @@ impl Recent {
         };
         let (ms, step_ms) = (params["ms"].as_u64().unwrap_or(NEVER), params["step_ms"].as_u64().unwrap_or(1));
         let (former_steps, dated_until_ms, axes, clock_ms, fell_from_ms, open_until_ms, jumps) = Default::default();
-        Self { kind, ms, step_ms, former_steps, dated_until_ms, axes, clock_ms, fell_from_ms, open_until_ms, jumps }
+        Self {
+            kind,
+            ms,
+            step_ms,
+            former_steps,
+            dated_until_ms,
+            axes,
+            clock_ms,
+            fell_from_ms,
+            open_until_ms,
+            jumps,
+            former_ms: None,
+            is_unrecorded: false,
+        }
     }
 
     pub fn inherit(&mut self, mut earlier: Self, now: Moment) {
         if self.step_ms != earlier.step_ms {
             earlier.former_steps.push((earlier.step_ms, [now.time_ms, earlier.dated_until_ms]));
         }
-        if self.ms > earlier.ms {
-            match self.kind {
-                Summary::Sum => earlier.axes.iter_mut().for_each(|axis| axis.lengthened_ms = axis.from_ms.1),
-                _ => {
-                    earlier.open_until_ms =
-                        earlier.open_until_ms.max(now.time_ms.max(now.date_ms).saturating_add(self.ms))
-                }
+        let former_ms = earlier.former_ms.or(Some(earlier.ms));
+        *self = Self { kind: self.kind, ms: self.ms, step_ms: self.step_ms, former_ms, ..earlier };
+    }
+
+    /// With a new `ms` it is right, or it names what it lacks. Version 5 may lack that silently.
+    fn follow_length(&mut self, view: &View, former_ms: u64) {
+        let (is_sum, is_silent) = (matches!(self.kind, Summary::Sum), view.graph.rule_set() < RuleSet::Six);
+        if self.ms == former_ms || (self.ms < former_ms && (is_silent || !is_sum)) {
+            return;
+        }
+        let listings = &view.books().facts.definitions[view.id.index()].listings;
+        let is_source = |input| view.inputs().contains(&input) && view.graph.is_source(input);
+        let keeps_readings = listings.iter().all(|it| is_source(it.input)) && view.doubt.kept_from_ms == 0;
+        for (axis, is_read_again) in self.axes.iter_mut().zip([false, keeps_readings && !is_silent]) {
+            // A `peak` that has run by version 5 has no record of what expired.
+            let left_ms = match self.is_unrecorded && !is_sum {
+                true => axis.from_ms.1.checked_sub(1),
+                false => axis.times_ms.range(..axis.from_ms.1).next_back().copied(),
+            };
+            axis.lacking_ms = axis.lacking_ms.max(left_ms).filter(|_| !is_read_again);
+            match is_silent {
+                true => axis.lengthened_ms = if is_sum { axis.from_ms.1 } else { 0 },
+                false => (axis.gone, axis.lengthened_ms) = Default::default(),
             }
         }
-        *self = Self { kind: self.kind, ms: self.ms, step_ms: self.step_ms, ..earlier };
+        if is_silent && !is_sum {
+            self.open_until_ms = self.open_until_ms.max(view.now.time_ms.max(view.now.date_ms).saturating_add(self.ms));
+        }
     }
 
     /// An update expires with the last millisecond of its step.
@@ -126,7 +165,7 @@ impl Recent {
         (ms / step_ms + 1) * step_ms - 1
     }
 
-    /// A window that was made longer may lack the oldest of what its former length left out.
+    /// A window that version 5 made longer may lack the oldest of what its former length left out.
     fn sum(&self, shown: Option<Number>) -> Number {
         let [undated, dated] = &self.axes;
         let mut all = undated.totals().flat_map(|one| dated.totals().map(move |other| one + other));
@@ -134,6 +173,8 @@ impl Recent {
     }
 
     pub fn judge(&mut self, view: &View, scope: Scope) -> Verdict {
+        self.is_unrecorded |= view.graph.rule_set() < RuleSet::Six;
+        self.former_ms.take().into_iter().for_each(|former_ms| self.follow_length(view, former_ms));
         let from_ms = [view.now.time_ms, view.now.date_ms].map(|ms| (ms + 1).saturating_sub(self.ms));
         if std::mem::replace(&mut self.clock_ms, view.now.date_ms) > view.now.date_ms {
             self.fell_from_ms = self.axes[1].from_ms.1;
@@ -174,7 +215,11 @@ impl Recent {
         }
         self.axes.iter_mut().for_each(Axis::expire);
         let is_doubted = view.witnessed.is_some_and(|shown| says(shown, "before the clocks were set back"));
+        let may_lack = self.axes.iter().any(|axis| axis.lacking_ms.is_some_and(|ms| ms >= axis.from_ms.0));
         match self.kind {
+            _ if may_lack && view.witnessed.is_some_and(|shown| says(shown, "before its `ms` changed")) => {
+                Verdict::Open
+            }
             Summary::Sum if is_doubted && from_ms[1] < self.fell_from_ms => Verdict::Open,
             _ if view.now.date_ms.min(view.now.time_ms) < self.open_until_ms => Verdict::Open,
             Summary::Count => Verdict::Comes(self.axes[0].total + self.axes[1].total),
@@ -208,6 +253,9 @@ impl Axis {
     #[inline]
     fn take(&mut self, kind: &Summary, ms: u64, value: Number, is_gone: bool) {
         let signed = |number: Number| if is_gone { -number } else { number };
+        if !matches!(kind, Summary::Count) {
+            self.times_ms.insert(ms);
+        }
         match kind {
             Summary::Count => self.total += signed(Number::ONE),
             _ if value.is_none() => {}

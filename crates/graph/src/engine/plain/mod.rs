@@ -19,6 +19,7 @@ mod outputs;
 mod passing;
 pub(crate) mod pieces;
 mod quarters;
+mod recall;
 mod rows;
 mod save;
 mod start;

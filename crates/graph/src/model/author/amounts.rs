@@ -39,6 +39,11 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         self.facts().pull(self.facts().reactor(), times, each)
     }
 
+    /// See [`Facts::recall`].
+    pub(crate) fn recall(&self, from_ms: u64, each: &mut dyn FnMut(Piece)) -> bool {
+        self.facts().recall(self.wires.names.key(), from_ms, each)
+    }
+
     /// This wave's samples that came after their tracks had forgotten their time.
     pub(crate) fn left_out(&self) -> impl Iterator<Item = &'a Change<Value>> + use<'a, T, R> {
         self.wires.board.intake.left_out.iter()

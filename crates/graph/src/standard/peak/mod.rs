@@ -3,13 +3,16 @@
 pub(crate) mod candidates;
 pub(crate) mod revisable;
 
-use super::recency::{Recency, update_ms};
+use super::recency::{LACKING, Recency, update_ms};
 use crate::types::piece::Piece;
-use crate::{Error, ExactSum, Number, Reactor, Result, Sort, Traits, Updates, View, Wave};
-use candidates::Candidates;
+use crate::{Error, ExactSum, Number, Reactor, Result, RuleSet, Sort, Traits, Updates, View, Wave};
+use candidates::{Bound, Candidates, widen};
 use revisable::{Revisable, rank};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+
+/// What version 5 says in place of [`LACKING`].
+const FORGOTTEN: &str = "unknown, until the updates that it forgot while it had no ms have expired";
 
 /// `peak`: the greatest update of any input, so far or in the last `ms`.
 #[derive(Default, Serialize, Deserialize)]
@@ -25,6 +28,9 @@ pub struct Peak<N: Number = i64> {
     pub(crate) clock_ms: u64,
     /// By date, how many pieces tell of an update that fits no value.
     pub(crate) too_wide: BTreeMap<u64, i64>,
+    /// Of the undated and of the dated updates that it has let go, in case it gets a longer `ms`. Version 5 kept none.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "crate::types::append::take_if_any")]
+    pub(crate) expired: Option<[Bound<N>; 2]>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -46,17 +52,25 @@ impl<N: Number> Reactor for Peak<N> {
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<N> {
         let &PeakParams { ms, empty } = wave.params();
         let recency = Recency::new(ms.unwrap_or(u64::MAX), wave);
+        if self.expired.is_none() && wave.rule_set() >= RuleSet::Six {
+            self.expired = Some(self.unrecorded(wave.time_ms()));
+        }
+        let is_longer = self.former_ms().is_some_and(|former_ms| ms.is_none_or(|ms| former_ms < ms));
         if std::mem::replace(&mut self.clock_ms, recency.date_ms) > recency.date_ms {
             self.too_wide = self.too_wide.split_off(&self.revisable.ranked_ms);
-            self.revisable.drop_expired();
+            let dropped = self.revisable.drop_expired();
+            self.note_expired([None, dropped]);
         }
         self.revisable.count_from(recency.dated_from_ms(), ms.is_some());
         self.revisable_undated.iter_mut().for_each(|it| it.count_from(recency.undated_from_ms(), ms.is_some()));
         self.take(inputs.pieces(), recency, ms.is_some());
+        if is_longer {
+            self.lengthen(&inputs, recency, ms.is_some());
+        }
         // Nothing was dropped after now, though an upgrade may not know when it was.
         self.undated.dropped.iter_mut().for_each(|(at_ms, _)| *at_ms = wave.time_ms().min(*at_ms));
-        self.undated.expire(recency.undated_from_ms());
-        self.dated.expire(recency.dated_from_ms());
+        let expired = [self.undated.expire(recency.undated_from_ms()), self.dated.expire(recency.dated_from_ms())];
+        self.note_expired(expired);
         if ms.is_none() {
             [&mut self.undated, &mut self.dated].into_iter().for_each(Candidates::drop_spares);
         }
@@ -78,7 +92,7 @@ impl<N: Number> Reactor for Peak<N> {
             return Err(Error::overflow());
         }
         if self.undated.dropped.iter().chain(&self.dated.dropped).any(is_higher) {
-            return Err(Error::new("unknown, until the updates that it forgot while it had no ms have expired"));
+            return Err(Error::new(if wave.rule_set() >= RuleSet::Six { LACKING } else { FORGOTTEN }));
         }
         Ok(peak.map_or(empty, |(_, peak)| peak))
     }
@@ -98,6 +112,36 @@ impl<N: Number> Reactor for Peak<N> {
 }
 
 impl<N: Number> Peak<N> {
+    /// That of its last run, if anything could expire by it.
+    fn former_ms(&self) -> Option<u64> {
+        (self.clock_ms + 1).checked_sub(self.revisable.ranked_ms).filter(|_| self.revisable.ranked_ms > 0)
+    }
+
+    /// Under earlier versions, any update that was old enough may have expired.
+    fn unrecorded(&self, time_ms: u64) -> [Bound<N>; 2] {
+        [time_ms, self.clock_ms].map(|now_ms| Some((now_ms.checked_sub(self.former_ms()?)?, N::GREATEST)))
+    }
+
+    fn note_expired(&mut self, more: [Bound<N>; 2]) {
+        for (all, more) in self.expired.iter_mut().flatten().zip(more) {
+            more.into_iter().for_each(|more| widen(all, more));
+        }
+    }
+
+    /// Takes all its readings anew, if the new `ms` reaches any that has expired. What it cannot get back is dropped.
+    fn lengthen(&mut self, inputs: &View<Updates<N>>, recency: Recency, do_expire: bool) {
+        let (Some([undated, dated]), from_ms) = (&mut self.expired, recency.dated_from_ms()) else { return };
+        undated.iter().for_each(|&bound| widen(&mut self.undated.dropped, bound));
+        let Some(bound @ (_, greatest)) = dated.filter(|&(at_ms, _)| at_ms >= from_ms) else { return };
+        let mut anew = Self { revisable: Revisable { ranked_ms: from_ms, ..Revisable::default() }, ..Self::default() };
+        if inputs.recall(from_ms, &mut |piece| anew.take(&[piece], recency, do_expire)) {
+            *dated = from_ms.checked_sub(1).map(|at_ms| (at_ms, greatest));
+            (self.dated, self.revisable) = (anew.dated, anew.revisable);
+        } else {
+            widen(&mut self.dated.dropped, bound);
+        }
+    }
+
     fn take(&mut self, pieces: &[Piece], recency: Recency, do_expire: bool) {
         let mut finals = BTreeMap::<u64, u64>::new();
         // What a wave takes back may be among what it adds.

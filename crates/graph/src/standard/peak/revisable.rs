@@ -1,6 +1,6 @@
 //! The updates that may still be taken back, in order of their height.
 
-use super::candidates::Candidates;
+use super::candidates::{Bound, Candidates};
 use crate::{Number, Table, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -59,10 +59,12 @@ impl<N: Number> Revisable<N> {
     }
 
     /// For when the clocks have fallen, which brings nothing back.
-    pub fn drop_expired(&mut self) {
+    pub fn drop_expired(&mut self) -> Bound<N> {
+        let mut expired = Candidates::default();
         for meter in Vec::from_iter(self.meters.keys().copied()) {
-            self.settle(meter, self.ranked_ms, &mut Candidates::default());
+            self.settle(meter, self.ranked_ms, &mut expired);
         }
+        expired.expire(u64::MAX)
     }
 
     /// Ends a run, and gives the highest with its date.

@@ -12,6 +12,7 @@ mod jumps;
 mod kinds;
 mod lapsed;
 mod late;
+mod lengthened;
 mod regrouped;
 mod regular;
 pub mod replaced;
