@@ -1183,7 +1183,7 @@ components:
                     key: {$ref: "#/components/schemas/Count"}
                     at_ms: {$ref: "#/components/schemas/Count"}
                     value: {}
-                    cause: {enum: [too_far_ahead, forgotten, conflict, overlap, corrected]}
+                    cause: {enum: [too_far_ahead, forgotten, conflict, overlap, corrected, doubted]}
 
     Explanation:
       type: object

@@ -91,6 +91,7 @@ impl From<graph::Cause> for Cause {
             graph::Cause::TooFarAhead => Self::TooFarAhead,
             graph::Cause::Corrected => Self::Corrected,
             graph::Cause::Conflict => Self::Conflict,
+            graph::Cause::Doubted => Self::Doubted,
             graph::Cause::Overlap | graph::Cause::OverlapUntil(_) => Self::Overlap,
         }
     }
@@ -103,6 +104,7 @@ impl From<&SetAsideReading> for graph::Aside {
             Cause::TooFarAhead => graph::Cause::TooFarAhead,
             Cause::Corrected => graph::Cause::Corrected,
             Cause::Conflict => graph::Cause::Conflict,
+            Cause::Doubted => graph::Cause::Doubted,
             Cause::Overlap => reading.until_ms.map_or(graph::Cause::Overlap, graph::Cause::OverlapUntil),
         };
         Self { wave, key, at_ms, value: (&reading.value.clone().unwrap_or_default()).into(), cause }

@@ -48,6 +48,10 @@ impl<N: Number> TrackedTotal<N> {
             self.aside.push(aside, LISTED_MAX);
             self.unknown_ms.get_or_insert(at_ms);
         }
+        for last in inputs.unconfirmed() {
+            let (key, at_ms, value) = (last.key, last.at_ms(), last.value.clone());
+            self.aside.push_once(Aside { wave: wave.number(), key, at_ms, value, cause: Cause::Doubted }, LISTED_MAX);
+        }
         self.unknown_ms.take_if(|_| wave.params().leaves_out_forgotten());
         self.unknown_ms.map_or_else(|| inputs.check(), |at_ms| Err(Error::left_out(at_ms)))?;
         self.total.get()

@@ -39,6 +39,8 @@ pub enum Cause {
     /// How version 5 stores an overlap: with the reading's end, by which an import tells it from the one that has won.
     #[doc(hidden)]
     OverlapUntil(u64),
+    /// It is a dial's last before its removal, and is implausible. No reading can follow to settle that.
+    Doubted,
 }
 
 impl Cause {
@@ -63,6 +65,13 @@ impl SetAside {
         }
         readings.sort_by_key(|reading| reading.wave);
         Self { count, readings: readings.drain(readings.len().saturating_sub(Self::LISTED_MAX)..).cloned().collect() }
+    }
+
+    /// The same for a reading that may be found again, unless it is listed.
+    pub(crate) fn push_once(&mut self, aside: Aside, room: usize) {
+        if !self.readings.iter().any(|it| Aside { wave: aside.wave, ..it.clone() } == aside) {
+            self.push(aside, room);
+        }
     }
 
     /// Counts it, and lists it in place of the oldest once there are `room`.

@@ -43,6 +43,7 @@ fn table(SetAsideReport { wave, signals }: &SetAsideReport) -> Result<String> {
             let cause = match cause {
                 Cause::TooFarAhead => "further ahead than the source takes",
                 Cause::Forgotten => "older than what is remembered",
+                Cause::Doubted => "doubted: it is implausible, and the last before its meter was taken out",
                 Cause::Corrected => "a correction has replaced it",
                 Cause::Conflict => "conflict: it may be a repeat as well as news",
                 Cause::Overlap | Cause::OverlapUntil(_) => "overlap: another interval counts in its place",

@@ -214,6 +214,7 @@ fn describe(row: &Row, signal: &str, cause: Cause) -> String {
         (Cause::TooFarAhead, _) => format!("further ahead than {signal:?} takes; see its `ahead_ms`"),
         (Cause::Forgotten, _) => format!("older than what {signal:?} remembers"),
         (Cause::Overlap | Cause::OverlapUntil(_), _) => format!("overlap in {signal:?}"),
+        (Cause::Doubted, _) => format!("doubted by {signal:?}, and the last before its meter was taken out"),
         (Cause::Conflict, RowKind::Event) => "conflict: another import has an equal event".into(),
         (Cause::Conflict | Cause::Corrected, _) => "conflict: its value may be one that was corrected since".into(),
     };

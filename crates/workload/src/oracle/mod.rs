@@ -20,6 +20,7 @@ mod rules;
 mod sources;
 mod successions;
 mod tallies;
+mod unconfirmed;
 mod witness;
 
 pub use change::advised_ms;
@@ -54,6 +55,7 @@ pub struct Oracle {
     keys: KeyJudge,
     invoices: invoices::Invoices,
     latches: latches::Latches,
+    unconfirmed: unconfirmed::Unconfirmed,
     merged: Vec<Merged>,
     /// One bit for each signal: whether it is a reactor that is worked out in every wave, and whether an input has news.
     timed: Vec<u64>,
@@ -229,6 +231,7 @@ impl Oracle {
             keys: KeyJudge::new(&graph),
             invoices: Default::default(),
             latches: Default::default(),
+            unconfirmed: Default::default(),
             merged,
             timed,
             news,
@@ -402,7 +405,8 @@ impl Oracle {
             self.keys.judge(scene);
         }
         if let (Some(scene), Some(witness), None) = (self.state.any_scene(), &self.witness, &self.keys.fault) {
-            self.keys.fault = self.invoices.judge(scene, &self.keys, witness).and(self.latches.judge(scene)).err();
+            let judged = self.invoices.judge(scene, &self.keys, witness).and(self.latches.judge(scene));
+            self.keys.fault = judged.and(self.unconfirmed.judge(scene, witness)).err();
         }
         match &mut self.state.memory {
             Memory::Tallies(tallies) => {

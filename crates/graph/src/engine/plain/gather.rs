@@ -5,6 +5,7 @@ use super::facts::Facts;
 use super::taps::{Feeding, Form, Supply, Tap, taps_of};
 use super::{Amends, Supplies};
 use crate::model::live::{Tallied, as_int};
+use crate::storage::store::Sample;
 use crate::types::piece::{Phase, Piece};
 use crate::{Change, Error, SignalId, Value};
 use std::ops::Range;
@@ -18,6 +19,8 @@ pub(crate) struct Intake {
     pub origins: Vec<(SignalId, usize)>,
     /// The samples that came after their tracks had forgotten their time.
     pub left_out: Vec<Change<Value>>,
+    /// The dials' last readings that do not count.
+    pub unconfirmed: Vec<Sample>,
     /// The slots of its hidden edges that have news.
     pub hidden: Vec<u32>,
     pub fault: Option<Error>,
@@ -32,6 +35,7 @@ impl Intake {
         self.pieces.clear();
         self.origins.clear();
         self.left_out.clear();
+        self.unconfirmed.clear();
         self.hidden.clear();
     }
 }
@@ -85,6 +89,7 @@ impl<'s, S: Supplies<'s>> Gatherer<'_, S> {
                 let holds = |tap: &Tap, it: &Change<Value>| it.at_ms.is_some_and(|at_ms| tap.dated.contains(&at_ms));
                 let is_first = |it: &&Change<Value>| taps.iter().position(|tap| holds(tap, it)) == Some(nth);
                 self.intake.left_out.extend(tracks.left_out(of).iter().filter(is_first).cloned());
+                self.note_unconfirmed(id, tap, None);
             }
         }
         self.note_origin(slot);
@@ -103,10 +108,21 @@ impl<'s, S: Supplies<'s>> Gatherer<'_, S> {
             });
         }
         for tap in present {
+            self.note_unconfirmed(supplies.id(slot), tap, Some(from_ms));
             supplies
                 .each_restated(slot, tap.supply, from_ms, &mut |piece| self.take_earlier(tap, &piece, Phase::Restated));
         }
         self.note_origin(slot);
+    }
+
+    fn note_unconfirmed(&mut self, id: SignalId, tap: &Tap, recounted_ms: Option<u64>) {
+        let facts = self.supplies.facts();
+        if let (Supply::Track(of), Some(tracks)) = (tap.supply, facts.tracks(id))
+            && let Some(series) = facts.held.series(facts.slot(id))
+        {
+            let all = tracks.unconfirmed(of, series, recounted_ms, facts.graph().rule_set());
+            self.intake.unconfirmed.extend(all.into_iter().filter(|last| tap.holds(last)));
+        }
     }
 
     fn take_earlier(&mut self, tap: &Tap, piece: &Piece, phase: Phase) {
@@ -185,7 +201,10 @@ impl Circuit {
                 Some(feeding) => self.gather_edge(slot, feeding, &mut gatherer),
             }
             let has = (gatherer.intake.pieces.len(), gatherer.intake.tallied.count, amends.len());
-            let has_news = feeding.is_none() || had != has || !gatherer.intake.left_out.is_empty();
+            let has_news = feeding.is_none()
+                || had != has
+                || !gatherer.intake.left_out.is_empty()
+                || !gatherer.intake.unconfirmed.is_empty();
             must_run |= edge < hidden_edge || has_news;
             gatherer.intake.hidden.extend((edge >= hidden_edge && has_news).then_some(slot));
         }

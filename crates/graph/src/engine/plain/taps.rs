@@ -1,5 +1,6 @@
 //! The dated wiring of an input, in the form in which the engine applies it to amounts.
 
+use crate::storage::store::Sample;
 use crate::types::piece::{Piece, Scalar};
 use crate::{Data, Feed, Graph, SignalId, Tracking, Wire};
 use std::ops::Range;
@@ -85,6 +86,11 @@ impl Tap {
         let date_ms = if piece.is_rise { piece.until_ms - 1 } else { piece.at_ms };
         (piece.window().contains(&date_ms) && self.dated.contains(&date_ms) && !piece.is_unknown())
             .then(|| self.weighed(Piece { from_ms: piece.at_ms, to_ms: piece.until_ms, ..piece.clone() }))
+    }
+
+    /// Whether it holds at the sample's time.
+    pub fn holds(&self, sample: &Sample) -> bool {
+        if sample.arrival.is_some() { &self.undated } else { &self.dated }.contains(&sample.time_ms)
     }
 
     fn weighed(&self, mut piece: Piece) -> Piece {

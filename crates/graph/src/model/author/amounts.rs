@@ -3,7 +3,7 @@
 use super::ports::reads::Reads;
 use crate::engine::plain::Facts;
 use crate::model::live::{Tallied, Wires};
-use crate::storage::store::Lost;
+use crate::storage::store::{Lost, Sample};
 use crate::types::piece::{Arrival, Piece};
 use crate::{Change, Data, InputView, InputsView, Number, Result, SignalId, Value, Wave};
 use std::ops::Range;
@@ -47,6 +47,11 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
     /// This wave's samples that came after their tracks had forgotten their time.
     pub(crate) fn left_out(&self) -> impl Iterator<Item = &'a Change<Value>> + use<'a, T, R> {
         self.wires.board.intake.left_out.iter()
+    }
+
+    /// The dials' last readings that do not count. One may come in several waves.
+    pub(crate) fn unconfirmed(&self) -> &'a [Sample] {
+        &self.wires.board.intake.unconfirmed
     }
 
     #[inline]

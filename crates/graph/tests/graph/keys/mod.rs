@@ -20,4 +20,5 @@ pub mod rig;
 mod rows;
 mod stopped;
 mod twins;
+mod unconfirmed;
 mod users;

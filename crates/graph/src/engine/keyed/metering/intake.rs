@@ -8,7 +8,7 @@ use crate::engine::metering::batches::Batches;
 use crate::engine::metering::prices::Version;
 use crate::engine::plain::taps::Supply;
 use crate::engine::plain::{pieces, widen};
-use crate::storage::store::Lost;
+use crate::storage::store::{Lost, Sample};
 use crate::types::piece::Piece;
 use crate::{Change, Error, Result, SignalId, Sort, Value};
 use itertools::Itertools;
@@ -305,6 +305,19 @@ impl Intake {
             false => part.has_errors(id).then(|| part.values(id).get(key))?,
         };
         first_error(self.fallible.iter().filter_map(value))
+    }
+
+    /// The dials' last readings that do not count. One may come in several waves.
+    pub(super) fn unconfirmed(&self, part: PartView) -> Vec<Sample> {
+        let (mut found, rule_set) = (Vec::new(), part.wave.graph().rule_set());
+        for &Lead { input, ref tap, .. } in self.wiring.leads(Version::Present).iter().filter(|lead| lead.is_keyed) {
+            let Supply::Track(of) = tap.supply else { continue };
+            let Some(source) = part.source(input) else { continue };
+            let changed = self.wiring.changed.iter().find(|it| it.0 == input && part.wave.facts.is_edit_wave());
+            let all = source.tracks().unconfirmed(of, source.series(), changed.map(|it| it.1), rule_set);
+            found.extend(all.into_iter().filter(|last| tap.holds(last)));
+        }
+        found
     }
 
     /// The samples that came after their tracks had forgotten their time.

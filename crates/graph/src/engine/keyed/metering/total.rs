@@ -62,6 +62,10 @@ impl<N: Number> Operator for KeyedTotal<N> {
                 left_out.insert(change.key, Piece::point(at_ms, 1));
             }
         }
+        for last in intake.unconfirmed(part) {
+            let (wave, key, at_ms) = (wave.facts.arrival().wave, last.key, last.at_ms());
+            aside.push_once(Aside { wave, key, at_ms, value: last.value, cause: Cause::Doubted }, LISTED_MAX);
+        }
         let has_errors = intake.has_plain_values(wave, true);
         let more = Vec::from_iter(shown.keys_if(has_errors).chain(left_out.keys().copied()));
         let mut untold = Amounts::default();

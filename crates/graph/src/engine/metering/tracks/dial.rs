@@ -55,7 +55,7 @@ pub(super) struct Confirmed {
 }
 
 impl NoMeter {
-    fn code(&self) -> Option<i64> {
+    pub fn code(&self) -> Option<i64> {
         match *self {
             Self::None => None,
             Self::Confirming(code) | Self::ConfirmingOnly(code, _) => Some(code),

@@ -2,7 +2,7 @@
 
 use super::dial::{Dial, NoMeter};
 use super::rule::{Made, Rule, is_no_meter};
-use super::walk::{Landmarks, last_before, stamp};
+use super::walk::{Landmarks, last_before, since, stamp};
 use crate::Number;
 use crate::storage::store::{Sample, Series};
 use itertools::Itertools;
@@ -29,6 +29,24 @@ impl<N: Number> Landmarks<Dial<N>> {
             }
         }
         self.params.no_meter = NoMeter::ConfirmingOnly(code, confirmed);
+    }
+
+    /// The last readings that do not count, of the meters that were taken out at this time or later.
+    pub fn unconfirmed(&self, series: &Series, key: u64, from_ms: u64, each: &mut dyn FnMut(Sample)) {
+        let Some(code) = self.params.no_meter.code() else { return };
+        // The undated samples of one wave share a mark, which need not show a removal among them.
+        for (at, _) in self.since(key, from_ms).filter(|(at, dial)| dial.is_blank() || at & 1 == 1) {
+            let (mut dial, mut last) = (self.state_before(series, key, at), last_before(series, key, at));
+            for sample in since(series, key, at).take_while(|sample| stamp(sample) == at) {
+                let ends = is_no_meter(Some(code), &sample.value)
+                    && !self.params.no_meter.confirms(dial.doubt_before(key, at));
+                last.filter(|last| ends && dial.doubted_from_ms(&self.params, last).is_some())
+                    .into_iter()
+                    .for_each(&mut *each);
+                dial.step(&self.params, &sample, &mut Made::default());
+                last = Some(sample);
+            }
+        }
     }
 
     /// Those that end at this time or later. Each ends when its meter is taken out, or never.

@@ -26,6 +26,7 @@ use power::Hold;
 pub(crate) use rule::{Gain, is_no_meter};
 use serde::{Deserialize, Serialize};
 pub(crate) use size::Size;
+use std::collections::BTreeMap;
 use walk::{Entry, Landmarks};
 
 /// All tracks of one signal.
@@ -36,11 +37,14 @@ pub(crate) struct Tracks(Vec<Track>);
 struct Track {
     of: Tracking,
     notes: Notes,
-    /// These two are of the open wave.
+    /// These three are of the open wave.
     #[serde(skip)]
     pieces: Vec<Piece>,
     #[serde(skip)]
     left_out: Vec<Change<Value>>,
+    /// The keys of which it may have changed a dial's last reading, each from a time.
+    #[serde(skip)]
+    ended: BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -102,7 +106,7 @@ impl Tracks {
             };
             if_ordered!(&mut notes, |marks| marks.survey(series));
             self.0.reserve_exact(1);
-            self.0.insert(place, Track { of, notes, pieces: Vec::new(), left_out: Vec::new() });
+            self.0.insert(place, Track { of, notes, pieces: Vec::new(), left_out: Vec::new(), ended: BTreeMap::new() });
         }
         if self.0.len() > count {
             self.note_added(series, series.keys(), |newest, key, of| newest.added(key, of).is_none());
@@ -129,6 +133,9 @@ impl Tracks {
         for (track, (_, out)) in self.0.iter_mut().zip(out) {
             if let Notes::IntDial(marks) = &mut track.notes {
                 marks.add_run(series, run, is_newest, out);
+                if marks.params.no_meter.code().is_some_and(|code| !is_newest || run.ints.contains(&code)) {
+                    track.note_ended(run.key, run.start_ms);
+                }
                 continue;
             }
             let changes = Vec::from_iter(run.changes());
@@ -199,7 +206,7 @@ impl Tracks {
     }
 
     pub fn end_wave(&mut self) {
-        self.0.iter_mut().for_each(|track| (track.pieces, track.left_out) = Default::default());
+        self.0.iter_mut().for_each(|track| (track.pieces, track.left_out, track.ended) = Default::default());
     }
 
     fn track(&self, of: Tracking) -> Option<&Track> {
@@ -218,6 +225,32 @@ impl Tracks {
     /// The open wave's changes that cannot be put in order, since the series has forgotten what came after them.
     pub fn left_out(&self, of: Tracking) -> &[Change<Value>] {
         self.track(of).map_or(&[], |track| &track.left_out)
+    }
+
+    /// The dials' last readings that do not count, as far as the open wave may have made them so. Those are all from
+    /// the time on from which an edit has its reader count anew. Version 5 tells none.
+    pub fn unconfirmed(
+        &self,
+        of: Tracking,
+        series: &Series,
+        recounted_ms: Option<u64>,
+        rule_set: RuleSet,
+    ) -> Vec<Sample> {
+        let (Some(track), Tracking::Dial { no_meter: Some(_), .. }, true) =
+            (self.track(of), of, rule_set >= RuleSet::Six)
+        else {
+            return Vec::new();
+        };
+        let recounted = recounted_ms.into_iter().flat_map(|from_ms| series.keys().map(move |key| (key, from_ms)));
+        let mut found = Vec::new();
+        for (key, from_ms) in track.ended.iter().map(|(&key, &from_ms)| (key, from_ms)).chain(recounted) {
+            match &track.notes {
+                Notes::IntDial(marks) => marks.unconfirmed(series, key, from_ms, &mut |last| found.push(last)),
+                Notes::FloatDial(marks) => marks.unconfirmed(series, key, from_ms, &mut |last| found.push(last)),
+                _ => {}
+            }
+        }
+        found
     }
 
     /// Visits the amounts that stand and touch these times, uncut. Tells the times of those that it can no longer make.
@@ -277,8 +310,15 @@ impl Tracks {
 }
 
 impl Track {
+    fn note_ended(&mut self, key: u64, from_ms: u64) {
+        self.ended.entry(key).and_modify(|first_ms| *first_ms = from_ms.min(*first_ms)).or_insert(from_ms);
+    }
+
     fn follow(&mut self, series: &Series, changes: &[Change<Value>], entries: &[Entry], arrival: Arrival) {
-        let Self { of, notes, pieces, left_out } = self;
+        if let Tracking::Dial { no_meter: Some(_), .. } = self.of {
+            entries.iter().for_each(|Entry { sample, .. }| self.note_ended(sample.key, sample.time_ms));
+        }
+        let Self { of, notes, pieces, left_out, .. } = self;
         for Entry { sample, is_removed } in entries {
             pieces.extend(power::mean(*of, sample).map(|piece| if *is_removed { piece.undone() } else { piece }));
         }

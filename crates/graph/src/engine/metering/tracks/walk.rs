@@ -21,7 +21,7 @@ pub(super) fn stamp(sample: &Sample) -> u64 {
     sample.time_ms << 1 | u64::from(sample.arrival.is_some())
 }
 
-fn since(series: &Series, key: u64, from: u64) -> impl Iterator<Item = Sample> {
+pub(super) fn since(series: &Series, key: u64, from: u64) -> impl Iterator<Item = Sample> {
     series.since(key, from >> 1).skip_while(move |sample| stamp(sample) < from)
 }
 
