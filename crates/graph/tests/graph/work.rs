@@ -57,6 +57,20 @@ fn a_dial_takes_its_readings_in_any_order() {
 }
 
 #[test]
+fn a_busy_key_repeats_its_price_with_each_amount() {
+    let signals =
+        [source("price", "last"), source("use", "sum"), reactor("bill", "bill", &["price", "use"], json!({}))];
+    let [small, large] = [100, 1000].map(|count| {
+        let mut rig = rig(&signals, (Some("meter"), RuleSet::NEWEST));
+        (0..count).for_each(|_| _ = rig.write("price", 7, 2, None).write("use", 7, 3, None));
+        let steps = wave(&mut rig);
+        assert_eq!(shown(&rig, "bill"), 6 * count);
+        steps
+    });
+    assert!(large < 30 * small, "{small} and {large} steps");
+}
+
+#[test]
 fn a_row_of_prices_is_withdrawn() {
     check_growth(100, 15, |count, way| {
         let bill = reactor("bill", "bill", &["spot", "volume"], Json::Null);

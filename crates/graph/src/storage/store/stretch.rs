@@ -122,6 +122,13 @@ impl Stretch {
         if rows.len() == self.len() { Some(self) } else { self.part(rows) }
     }
 
+    /// Whether all its data do. Of a column's last time, no datum counts as that.
+    #[inline]
+    fn lies_after(&self, other: &Self) -> bool {
+        let order = (self.first.key, self.first.time_ms).cmp(&(other.first.key, other.last_ms()));
+        order.is_gt() || (order.is_eq() && other.len() == 1 && self.first.place() > other.first.place())
+    }
+
     /// Takes the next one if the two make a stretch, and else gives it back.
     fn join(&mut self, next: Self) -> Option<Self> {
         let step_ms = next.first.time_ms.saturating_sub(self.last_ms());
@@ -153,6 +160,7 @@ fn insert(list: &mut Vec<Stretch>, new: Stretch) {
     let place = new.first.place();
     let is_before = |it: &Stretch| it.first.key < place.key || it.count_before(place, false) == it.len();
     let index = list.partition_point(is_before);
+    (index..list.len()).for_each(|_| crate::types::work::step());
     match list.get(index).map(|old| (old, old.count_before(place, true))) {
         Some((old, passed @ 1..)) => {
             let parts = [old.part(0..old.count_before(place, false)), Some(new), old.part(passed..old.len())];
@@ -177,8 +185,19 @@ pub(super) fn touching<'a>(list: &'a [Stretch], &Extent { first, last, .. }: &Ex
 /// Makes one rising list of several that follow each other. A later one's datum hides an earlier one's at its place.
 pub(super) fn merge(mut layers: Vec<Stretch>) -> Vec<Stretch> {
     layers.sort_by_key(|stretch| stretch.first.key);
-    let mut merged = Vec::<Stretch>::with_capacity(layers.len());
-    layers.into_iter().for_each(|next| overlay(&mut merged, next));
+    // What lies after the next one waits in reverse, so a row of them that belongs far in front moves the rest only once.
+    let (mut merged, mut later) = (Vec::<Stretch>::with_capacity(layers.len()), Vec::<Stretch>::new());
+    for next in layers {
+        while let Some(earlier) = later.pop_if(|it| !it.lies_after(&next)) {
+            merged.push(earlier);
+        }
+        while let Some(after) = merged.pop_if(|it| it.lies_after(&next)) {
+            crate::types::work::step();
+            later.push(after);
+        }
+        overlay(&mut merged, next);
+    }
+    merged.extend(later.into_iter().rev());
     merged
 }
 
@@ -224,4 +243,37 @@ pub(super) fn by_day(list: Vec<Stretch>, day_ms: u64) -> Vec<Stretch> {
         }
     }
     cut
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::store::KnownBy;
+    use rand::{Rng, SeedableRng};
+
+    #[test]
+    fn a_merge_cuts_and_joins_as_putting_in_each_layer_does() {
+        let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1);
+        for known_by in [KnownBy::Span, KnownBy::Content].repeat(500) {
+            let mut draw = |_| {
+                let (key, time_ms) = (random.random_range(0..2), random.random_range(0..40));
+                let like = Datum { key, time_ms, count: 1, known_by, value: Some(Value::Int(0)), ..Datum::default() };
+                let ints = Vec::from_iter((0..random.random_range(1..4)).map(|_| random.random_range(0..3)));
+                Stretch::new(like, random.random_range(1..3), ints)
+            };
+            let (mut layers, mut one_by_one) = (Vec::from_iter((0..30).map(&mut draw)), Vec::new());
+            let merged = merge(layers.clone());
+            layers.sort_by_key(|layer| layer.first.key);
+            layers.into_iter().for_each(|layer| overlay(&mut one_by_one, layer));
+            assert_eq!(merged, one_by_one);
+        }
+    }
+
+    #[test]
+    #[cfg(debug_assertions)]
+    fn runs_that_came_newest_first_merge_in_linear_time() {
+        let event = |time_ms: u64| Datum { time_ms, tag: time_ms, ..Datum::default() }.into();
+        let layers = Vec::from_iter((0..50).rev().flat_map(|run| run * 100..run * 100 + 100).map(event));
+        assert!(crate::work::steps_of(|| assert_eq!(merge(layers).len(), 5000)) < 4 * 5000);
+    }
 }

@@ -151,6 +151,13 @@ fn edits_restate_bills_totals_and_periods() {
 }
 
 #[test]
+fn an_edit_adds_an_invoice_that_goes_by_quarter_hours() {
+    let lines = json!([{"name": "use", "of": "used", "price": 1, "when": [{"from": "06:00", "to": "22:00"}]}]);
+    let invoice = keyed("invoice", "invoice", &["used"], json!({"zone": "UTC", "period": "month", "lines": lines}));
+    check(&[used()], &ALL[1..2], |case| case.edit(json!({"reactors": [invoice]})));
+}
+
+#[test]
 fn a_key_moves_to_another_group() {
     let group = per("group", reactor("group", "group_sum", &["group_of", "use"], json!({})));
     check(&[per("meter", source("group_of", "last")), group], &ALL[1..], |case| {

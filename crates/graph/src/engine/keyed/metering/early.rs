@@ -10,6 +10,7 @@ use std::ops::Range;
 
 /// For all keys of a part together, since a price may never come.
 const PIECES_MAX: usize = 8192;
+const DAY_MS: u64 = 86_400_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct EarlyAmounts {
@@ -78,6 +79,17 @@ impl EarlyAmounts {
     pub fn begin(&mut self, intake: &Intake, sought: &Sought, price: Price) {
         let Some(until_ms) = price.borrows_until_ms(sought.times.start) else { return };
         let (mut early, mut amounts) = (Early { until_ms, pieces: Vec::new() }, Amounts::default());
+        // A busy key has too many in its first days already, and may ask again in every wave.
+        let lengths_ms = std::iter::successors(Some(DAY_MS), |length_ms| length_ms.checked_mul(4));
+        let ends_ms = lengths_ms.map(|length_ms| sought.times.start.saturating_add(length_ms));
+        let has_too_many = |end_ms| {
+            let (sought, mut count) = (Sought { times: sought.times.start..end_ms, ..*sought }, 0);
+            intake.in_batches(&sought, &mut amounts, |amounts| count += amounts.each().count());
+            count > PIECES_MAX
+        };
+        if ends_ms.take_while(|&end_ms| end_ms < until_ms.min(sought.times.end)).any(has_too_many) {
+            return;
+        }
         let sought = Sought { times: sought.times.start..until_ms, ..*sought };
         if intake.in_batches(&sought, &mut amounts, |amounts| early.add(amounts)) == Lost::default() {
             self.insert(sought.key, early);

@@ -9,6 +9,7 @@ use super::{Intake, Sought, value_of};
 use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Site};
 use crate::engine::metering::invoices::{Book, Changed, Input, Past, Readings, SpellList, Terms};
 use crate::engine::metering::periods::PackedStatements;
+use crate::engine::metering::pile::quarter_hour_of;
 use crate::engine::plain::widen;
 use crate::engine::rows::Asked;
 use crate::standard::Invoice;
@@ -83,8 +84,10 @@ struct KeyPast<'a, N> {
 
 impl<N> KeyPast<'_, N> {
     fn with_sought<T>(&self, input: &Input, times: Range<u64>, work: impl FnOnce(&Sought) -> T) -> T {
-        let bounds = |time_ms| period_of(&self.terms.calendar, time_ms);
-        let needs_each = input.is_fine || self.terms.calendar.zone_updates() > 0;
+        let is_fine = input.is_fine || self.terms.calendar.zone_updates() > 0;
+        let bounds =
+            |time_ms| if is_fine { quarter_hour_of(time_ms) } else { period_of(&self.terms.calendar, time_ms) };
+        let needs_each = is_fine && self.terms.rule_set < RuleSet::Six;
         work(&Sought { part: self.part, key: self.key, times, bounds: if needs_each { None } else { Some(&bounds) } })
     }
 }

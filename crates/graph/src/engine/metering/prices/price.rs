@@ -5,7 +5,7 @@ use super::formula::{Barred, Formula, Occasion, Operand, Unworked, barred};
 use super::keyed::{KeyedFacts, is_unmapped};
 use super::remains::Leaf;
 use super::schedule::{Basis, Schedule};
-use super::source::{KeyTerm, KeyTerms, SourceTerm, Undone, with_next};
+use super::source::{KeyTerms, LastKeyTerms, SourceTerm, Undone, with_next};
 use super::{BarMark, Quote, Record, Stamp, When};
 use crate::engine::plain::Facts;
 use crate::past::history::InheritedPrice;
@@ -72,8 +72,9 @@ pub(super) struct Worked {
     barred: Option<Barred>,
     /// By source and part.
     undone: BTreeMap<(SignalId, u32), Arc<Undone>>,
-    /// By plain source, and by whether it is before the wave.
+    /// By plain or by keyed source, and by whether it is before the wave.
     terms: BTreeMap<(SignalId, bool), KeyTerms>,
+    key_terms: BTreeMap<(SignalId, bool), LastKeyTerms>,
     /// By basis, by whether it is before the wave, by whether it is for one moment only, and by the time asked.
     quotes: BTreeMap<(Asked, bool, bool, u64), Quote>,
     /// By schedule: the last run of errors that was gone through, and what follows it.
@@ -146,10 +147,13 @@ impl<'a> Price<'a> {
     pub(super) fn source_as_of(&self, source: &SourceTerm, stamp: Stamp, is_before: bool) -> Quote {
         let (series, undone) = (self.series(source.id), is_before.then(|| self.undone(source.id)));
         let undone = undone.as_deref().unwrap_or(Undone::NOTHING);
+        let mut worked = self.worked();
         match self.key_of(source.id) {
-            Some((_, key)) => source.as_of(series, [key], |key| KeyTerm::at(series, undone, key, stamp)),
+            Some((_, key)) => {
+                let terms = worked.key_terms.entry((source.id, is_before)).or_default();
+                source.as_of(series, [key], |key| terms.at(series, undone, key, stamp))
+            }
             None => {
-                let mut worked = self.worked();
                 let terms = worked.terms.entry((source.id, is_before)).or_default();
                 source.as_of(series, series.keys(), |key| terms.at(series, undone, key, stamp))
             }

@@ -120,7 +120,7 @@ pub(super) struct KeyTerm {
 }
 
 impl KeyTerm {
-    pub fn at(series: &Series, undone: &Undone, key: u64, stamp: Stamp) -> Self {
+    fn at(series: &Series, undone: &Undone, key: u64, stamp: Stamp) -> Self {
         let own = undone.standing(series, key, stamp);
         let since = own.as_ref().map_or(Stamp::default(), |((since, _), _)| *since);
         let changed = undone.next_after(key, stamp);
@@ -133,6 +133,25 @@ impl KeyTerm {
 /// By key and the stamp that was asked for. A source's value changes with each of its keys, and the others stay.
 #[derive(Default)]
 pub(super) struct KeyTerms(BTreeMap<(u64, Stamp), KeyTerm>);
+
+/// The same for the key of a keyed source that was last asked for. A wave goes key by key.
+#[derive(Default)]
+pub(super) struct LastKeyTerms {
+    /// The address of its series, since a blank reactor asks an empty one.
+    asked: (usize, u64),
+    terms: KeyTerms,
+}
+
+impl LastKeyTerms {
+    pub fn at(&mut self, series: &Series, undone: &Undone, key: u64, stamp: Stamp) -> KeyTerm {
+        const TERMS_MAX: usize = 1024;
+        let asked = (std::ptr::from_ref(series).addr(), key);
+        if std::mem::replace(&mut self.asked, asked) != asked || self.terms.0.len() >= TERMS_MAX {
+            self.terms.0.clear();
+        }
+        self.terms.at(series, undone, key, stamp)
+    }
+}
 
 impl KeyTerms {
     pub fn at(&mut self, series: &Series, undone: &Undone, key: u64, stamp: Stamp) -> KeyTerm {
