@@ -23,6 +23,8 @@ enum Meter {
     /// Each in a wave of its own.
     Trickling,
     Floats,
+    /// The rises of a dial, which are the only amounts that a bill takes through other totals.
+    Dial,
 }
 
 struct Case {
@@ -36,7 +38,8 @@ impl Case {
         let (reactors, mut sources): (Vec<_>, Vec<_>) =
             signals.iter().cloned().partition(|it| it.get("kind").is_some());
         let number = if meter == Meter::Floats { "float" } else { "int" };
-        sources.push(json!({"name": "use", "per": "meter", "merge": "sum", "type": number}));
+        let merge = if meter == Meter::Dial { "last" } else { "sum" };
+        sources.push(json!({"name": "use", "per": "meter", "merge": merge, "type": number}));
         sources.push(json!({"name": "spot", "starts_empty": true}));
         let space = json!({"expected": 9, "retain_days": 100, "parts": 1});
         let spec = json!({"keys": {"meter": space, "group": space}, "sources": sources, "reactors": reactors});
@@ -46,6 +49,7 @@ impl Case {
             let (at_ms, int) = (START + nth * (DAY / EACH_DAY) + 250, 1 + (nth * nth % 11) as i64);
             match meter {
                 Meter::OffGrid => rig.write("use", 7, int, Some(at_ms)),
+                Meter::Dial => rig.write("use", 7, 20 * nth as i64 + int, Some(at_ms)),
                 Meter::Undated | Meter::Trickling => rig.write("use", 7, int, None),
                 Meter::Floats => rig.write("use", 7, int as f64 / 7.0, Some(at_ms)),
             };
@@ -116,6 +120,10 @@ fn used() -> Json {
     keyed("used", "total", &["use"], json!({}))
 }
 
+fn register() -> Json {
+    keyed("used", "register", &["use"], json!({}))
+}
+
 fn bill(input: &str) -> Json {
     keyed("bill", "bill", &["spot", input], json!({}))
 }
@@ -170,7 +178,7 @@ fn a_key_moves_to_another_group() {
 fn a_group_is_billed() {
     let group = per("group", reactor("group", "group_sum", &["group_of", "used"], json!({})));
     let mapping = json!({"name": "group_of", "per": "meter", "initial": 3});
-    check(&[mapping, used(), group, per("group", bill("group")), all("bill")], &ALL[..1], |case| {
+    check(&[mapping, register(), group, per("group", bill("group")), all("bill")], &[Meter::Dial], |case| {
         case.price(21, START);
         case.price(22, START);
         case.read_days("bill", 3);
@@ -180,7 +188,7 @@ fn a_group_is_billed() {
 #[test]
 fn a_total_that_divides_is_billed() {
     let third = keyed("third", "linear", &["used"], json!({"weights": [1], "divisor": 3}));
-    check(&[used(), third, bill("third"), all("bill")], &ALL[..2], |case| {
+    check(&[register(), third, bill("third"), all("bill")], &[Meter::Dial], |case| {
         case.price(21, START);
         case.price(22, START + DAY / 3);
         case.read_days("bill", 7);

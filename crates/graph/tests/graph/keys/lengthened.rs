@@ -11,7 +11,7 @@ const HOUR: u64 = 3_600_000;
 fn meters(input: &str, rule_set: RuleSet) -> [Meter; 2] {
     let signals = [
         source("m", "last"),
-        reactor("total", "total", &["m"], json!({})),
+        reactor("used", "register", &["m"], json!({})),
         reactor("it", "window", &[input], json!({"ms": HOUR})),
         reactor("peak", "peak", &[input], json!({"ms": HOUR})),
     ];
@@ -54,15 +54,13 @@ fn kept_readings_come_back_and_can_be_corrected() {
 
 #[test]
 fn what_cannot_be_read_again_is_an_error_until_it_has_expired() {
-    for (input, is_dated) in [("m", false), ("total", true)] {
+    for (input, values) in [("m", [0, 100, 1, 2]), ("used", [0, 100, 101, 103])] {
         for mut meter in meters(input, RuleSet::NEWEST) {
-            for value in [100, 1] {
-                meter.rig.write("m", 7, value, is_dated.then_some(meter.now_ms));
-                shown_after(&mut meter, 0);
-                assert_eq!(shown_after(&mut meter, 1), json!([0, 0]));
+            for (value, hours) in values.into_iter().zip([1, 1, 1, 0]) {
+                meter.rig.write("m", 7, value, (input == "used").then_some(meter.now_ms));
+                meter.settle();
+                assert_eq!(shown_after(&mut meter, hours), json!([2 - 2 * hours, 2 - 2 * hours]));
             }
-            meter.rig.write("m", 7, 2, None);
-            shown_after(&mut meter, 0);
             lengthen(&mut meter, 3);
             assert_eq!(shown_after(&mut meter, 0), json!([null, null]), "{input}");
             assert_eq!(shown_after(&mut meter, 2), json!([2, 2]), "{input}");

@@ -381,6 +381,9 @@ impl<N: Number> Operator for KeyedBill<N> {
                     let sums = Some(accounts.waiting.sums.remove(key).unwrap_or_default())
                         .filter(|sums| outlasts && N::IS_EXACT && sums.doubt() == accounts.awaited.of(key));
                     charging.waits = sums.zip(bounds).map(|(sums, bounds)| Waits { sums, bounds });
+                    if wave.facts.is_edit_wave() {
+                        charging.teller.sum_undated(wave.graph());
+                    }
                     let (had_early, mut has_first) = (early.of(key).is_some(), false);
                     intake.rewire_in_batches(part, &mut news, |amounts| {
                         account.reach(amounts.times(), &mut accounts.until_ms);
