@@ -90,6 +90,7 @@ enum Extra {
     /// Follows the dates.
     FormerLevels(FormerLevels),
     Departed(Departed),
+    JoinsFloatsEarly,
 }
 
 impl Default for Extras {
@@ -121,7 +122,7 @@ impl Extras {
 
     pub fn append_to(&self, out: &mut Vec<u8>) {
         let zones = (!self.zones.is_empty()).then(|| Extra::Zones(self.zones.clone()));
-        let Lineage { rule_set, edits, stopped_ms, upgraded_to, made_by } = self.lineage;
+        let Lineage { rule_set, edits, stopped_ms, upgraded_to, made_by, joins_floats_early } = self.lineage;
         let lineage = (self.lineage != Lineage::UNSTATED).then_some(Extra::Lineage(rule_set, edits));
         let tenures = (!self.past.tenures.is_empty()).then(|| Extra::Tenures(self.past.tenures.clone()));
         let formers = (!self.past.formers.is_empty()).then(|| Extra::Formers(self.past.formers.clone()));
@@ -159,6 +160,7 @@ impl Extras {
             stopped,
             upgraded,
             made_by.map(Extra::MadeBy),
+            joins_floats_early.then_some(Extra::JoinsFloatsEarly),
             lineage,
         ];
         for extra in all.iter().flatten() {
@@ -191,6 +193,7 @@ impl Extras {
                 Extra::UpgradedTo(rule_set) => extras.lineage.upgraded_to = Some(rule_set),
                 Extra::Births(births) => extras.births = births,
                 Extra::Departed(departed) => extras.departed = departed,
+                Extra::JoinsFloatsEarly => extras.lineage.joins_floats_early = true,
                 Extra::MadeBy(hash) => extras.lineage.made_by = Some(hash),
                 Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),
             }

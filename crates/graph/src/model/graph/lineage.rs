@@ -14,12 +14,20 @@ pub(crate) struct Lineage {
     pub upgraded_to: Option<RuleSet>,
     /// A hash of the packed edit that led to it. Version 4 recorded none.
     pub made_by: Option<u64>,
+    /// Version 5 has joined its floats along few paths, and what it has added must be taken back in the same way.
+    pub joins_floats_early: bool,
 }
 
 impl Lineage {
     /// Of a graph that is stored without one.
-    pub const UNSTATED: Self =
-        Self { rule_set: RuleSet::Two, edits: 0, stopped_ms: None, upgraded_to: None, made_by: None };
+    pub const UNSTATED: Self = Self {
+        rule_set: RuleSet::Two,
+        edits: 0,
+        stopped_ms: None,
+        upgraded_to: None,
+        made_by: None,
+        joins_floats_early: false,
+    };
 }
 
 impl Graph {
@@ -32,7 +40,8 @@ impl Graph {
     /// The same signals, computed by these rules.
     #[doc(hidden)]
     pub fn under(self, rule_set: RuleSet) -> Self {
-        let (before, lineage) = (self.rule_set(), Lineage { rule_set, ..self.lineage });
+        let (before, mut lineage) = (self.rule_set(), Lineage { rule_set, ..self.lineage });
+        lineage.joins_floats_early |= before == RuleSet::Five && rule_set > before && self.joins_floats();
         let leaves_four = before == RuleSet::Four && rule_set > RuleSet::Four;
         let comes_to_six = !before.is_past() && before < RuleSet::Six && rule_set >= RuleSet::Six;
         let graph = if leaves_four && comes_to_six { self.marking_the_readers_of_sums() } else { self };

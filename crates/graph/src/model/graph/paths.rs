@@ -8,8 +8,9 @@ use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Up to so many paths stay apart, since floats then add up the same in any order.
+/// Up to so many paths of ints stay apart.
 const APART_MAX: u32 = 4;
+/// Floats stay apart up to this, since only then do they add up the same in any order.
 const UNJOINED_MAX: u32 = 32;
 
 #[derive(Default)]
@@ -51,6 +52,11 @@ impl Graph {
         self.rule_set() >= RuleSet::Five && self.paths().feeding.contains(&id)
     }
 
+    /// Whether any sum of floats joins paths.
+    pub(super) fn joins_floats(&self) -> bool {
+        self.find_paths().joining.iter().any(|&id| self.setup(id).takes_floats())
+    }
+
     /// Refuses too many paths that cannot be joined, unless the `old` graph had them.
     pub(super) fn check_paths(&self, old: Option<&Graph>) -> Result<(), GraphError> {
         let had = |id| {
@@ -80,6 +86,7 @@ impl Graph {
         let (mut paths, mut origins) = (Paths::default(), FxHashMap::<SignalId, [Origin; 2]>::default());
         let mut ids = self.ids().skip(self.source_count());
         let counted = std::cell::LazyCell::new(|| self.read_one_by_one());
+        let spares_floats = self.rule_set() >= RuleSet::Six && !self.lineage.joins_floats_early;
         self.each_reactor(|setup, inputs| {
             let id = ids.next().expect("each has one");
             if self.setups[setup].kind.traits.sort != Sort::Relaying || !self.is_total(id) || self.gathers(id) {
@@ -88,7 +95,8 @@ impl Graph {
             let of = |nth: usize| together(inputs.iter().map(|it| origins.get(it).map_or((*it, 1), |own| own[nth])));
             let (Some((undivided, meets)), Some((mut unjoined, _))) = (of(0), of(1)) else { return };
             if meets && undivided.1 > APART_MAX && !counted.contains(&id) {
-                paths.joining.insert(id);
+                let is_spared = spares_floats && self.setups[setup].takes_floats() && undivided.1 <= UNJOINED_MAX;
+                paths.joining.extend((!is_spared).then_some(id));
                 unjoined.1 = inputs.iter().filter_map(|it| origins.get(it)).map(|own| own[1].1).fold(1, u32::max);
             }
             paths.overrun.extend((unjoined.1 > UNJOINED_MAX).then_some((id, unjoined.0)));
