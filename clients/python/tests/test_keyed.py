@@ -81,7 +81,8 @@ def test_only_the_alarms_are_followed_and_an_invoice_has_lines(start: Callable[.
             alarms = Keyed().apply(next(sink).values["on"])
             writer.write([Update("on", False, key=7), Update("on", True, key=8), Update("on", False, key=9)])
             assert alarms.apply(next(sink).values["on"]).values == {8: True}
-        statement = Statement(day_ms, day_ms + 86_400_000, 15, 0, 15, False, {"use": {"quantity": 5, "amount": 15}})
+        lines = {"use": {"quantity": 5, "amount": 15}}
+        statement = Statement(day_ms, day_ms + 86_400_000, 15, 0, 15, False, lines, missing_ms=0, estimated_ms=0)
         assert client.series("daily", day_ms, day_ms + 1, key=7).rows == [statement]
 
 
