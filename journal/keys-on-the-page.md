@@ -15,3 +15,8 @@ Only the last was built. With 200,000 keys on three nodes of a busy machine, it 
 The page pauses ten times as long as an answer took, so no panel keeps a node at it for more than a tenth of the time.
 
 The series and the statements needed no route of their own, since `/v1/series` has both. All of the page's other reads now name one key.
+
+## Keyed alarms
+The page counted each keyed alarm's keys by that scan, and then rested. So "All clear" stayed for up to 4.6 s beside an alarm, and half of those that lasted 3 s never showed.
+Resting less would only have moved the limit to more keys. The page now subscribes with `only=true,error`, which brings every wave's changes, and the scan gives only the total.
+An alarm that has cleared stays in its row for 5 s. The node still goes through each changed key for each open page, and the browser holds the keys that are in alarm. Neither was measured with millions.
