@@ -5,8 +5,8 @@
 
 use super::needs::{Kept, Need, Needed, date};
 use super::{Era, Judgement, Settlement, UNLISTED};
-use crate::engine::metering::QUARTER_HOUR_MS;
 use crate::limits::DUE_LEAD_MS;
+use crate::types::calendar::QUARTER_HOUR_MS;
 use crate::{Graph, SignalId, Sort, WaveTime};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,7 +31,9 @@ pub(super) enum Hindering {
 /// What to do about an edit that cannot hold from the clocks.
 pub(super) fn advice(time: WaveTime) -> String {
     let later = date((time.time_ms + ADVICE_LEAD_MS).next_multiple_of(60_000));
-    format!("the clocks have been set back, so date it {later} or later, and remove no signal before that date")
+    format!(
+        "the clocks have been set back, so date it {later} or later, and remove or replace no signal before that date"
+    )
 }
 
 impl Graph {
