@@ -1,7 +1,7 @@
 //! What the leader logs of a verdict, so that a wrong one can be traced to the node, its link or its root.
 
-use super::peers::Peer;
 use crate::context::Context;
+use crate::health::{Detector, Symptoms};
 use crate::protocol::message::Report;
 use crate::types::{Micros, NodeId};
 
@@ -9,18 +9,18 @@ fn address(cx: &Context, node: NodeId) -> &str {
     cx.bus.net.address(node).unwrap_or("a node")
 }
 
-pub fn of_silence(cx: &Context, node: NodeId, peer: &Peer) -> String {
+pub fn of_silence(cx: &Context, node: NodeId, health: &Detector, symptoms: Symptoms) -> String {
     let net = &cx.bus.net;
     let packet = net.heard_us(node).map_or("no packet".into(), |us| format!("a packet {} ms ago", cx.since(us) / 1000));
     format!(
         "{} has answered no heartbeat of the last {} ms, with {} ms allowed for load; its link {} and brought {packet}; \
          before, its answers were {} ms late and its timers {} ms",
         address(cx, node),
-        cx.since(peer.health.alive_us) / 1000,
+        cx.since(health.alive_us) / 1000,
         net.slack.load_us() / 1000,
         if net.is_stalled(node) { "is stalled" } else { "flows" },
-        peer.health.lateness_us() / 1000,
-        peer.symptoms.lateness_us() / 1000,
+        health.lateness_us() / 1000,
+        symptoms.lateness_us() / 1000,
     )
 }
 
