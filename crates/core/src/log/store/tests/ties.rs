@@ -18,7 +18,7 @@ fn blob_fragment(wave: Wave) -> BlobFragment {
 fn with_blobs(version: Version) -> Machine {
     let mut machine = Machine { tail_waves: Some(10), version: Some(version), ..Machine::default() };
     let (mut cx, mut store) = machine.start(1);
-    let due = |wave: Wave| wave + u64::from(wave % 20 == 10) - u64::from(wave % 20 == 0);
+    let due = |wave: Wave| wave + u64::from(wave % 20 == 10) - u64::from(wave.is_multiple_of(20));
     for wave in 1..=3001 {
         for named in (wave.max(2) - 1..=wave + 1).filter(|&named| due(named) == wave) {
             store.accept_blob_fragment(cx.me, blob_fragment(named), 0);
