@@ -87,6 +87,11 @@ impl Editions {
         Ok(Self { graphs, applies, edits, misfit: None, later_names, has_keyed })
     }
 
+    /// Whether every graph that has this source does.
+    pub fn all_take_estimates(&self, source: &str) -> bool {
+        self.graphs.iter().all(|(graph, _)| graph.find(source).is_none_or(|id| graph.takes_estimates(id)))
+    }
+
     /// The request for this edition, with another date if one is given.
     pub fn apply(&self, edition: usize, from_ms: Option<u64>) -> Apply {
         let (drawn, (old, base)) = (&self.applies[edition - 1], &self.graphs[edition - 1]);

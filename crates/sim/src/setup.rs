@@ -7,8 +7,9 @@ use crate::time::{Micros, from_seconds, unix_ms};
 use crate::{Error, Simulation, hostile};
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use wavefront_graph::{Graph, GraphSpec, Kinds, Merge, Quality, ReactorSpec, SignalId, Update, Value};
+use wavefront_graph::{Graph, GraphSpec, Kinds, Quality, ReactorSpec, SignalId, Update, Value};
 use wavefront_workload::{
     Accounts, Dater, Draw, KeyedAccounts, KeyedTraffic, Schedule, Size, Traffic, Workload, billing,
 };
@@ -166,6 +167,11 @@ impl<'a> Setup<'a> {
         let (mut exchanges, mut poison) =
             (stream(self.seed, "exchanges", 1), hostile::poison(&scenario.graph, &self.graph));
         let (mut dater, mut estimates) = (Dater::new(*intervals), stream(self.seed, "estimates", 1));
+        // A batch may arrive under any graph and version of the run, and a cluster refuses other estimates.
+        let takes_estimates = |&id: &SignalId| {
+            !scenario.begins_at_oldest_version && self.editions.all_take_estimates(self.graph.name(id))
+        };
+        let estimable = BTreeSet::from_iter(sources.iter().copied().filter(takes_estimates));
         let mut keyed = self
             .graph
             .has_keys()
@@ -205,7 +211,7 @@ impl<'a> Setup<'a> {
             for update in updates.iter_mut().filter(|_| exchanges.random_bool(plan.exchanges)) {
                 retire(&self.graph, update);
             }
-            let may_be_estimate = |it: &&mut Update| it.at_ms.is_some() && self.graph.merge(it.source) != Merge::Sum;
+            let may_be_estimate = |it: &&mut Update| it.at_ms.is_some() && estimable.contains(&it.source);
             for update in updates.iter_mut().filter(may_be_estimate).filter(|_| estimates.random_bool(plan.estimates)) {
                 *update = update.clone().with_quality(Quality::Estimated);
             }

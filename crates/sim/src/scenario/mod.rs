@@ -122,7 +122,7 @@ pub struct TrafficPlan {
     pub intervals: f64,
     /// The share of a meter's readings which say that it was taken out. A generated graph then knows `no_meter`.
     pub exchanges: f64,
-    /// The share of readings that are estimates. They are refused before version 6.
+    /// The share of readings that are estimates. A run that begins at the oldest version has none.
     pub estimates: f64,
     /// With any, the readings begin 100 days ago, and catch up by so many days in each second.
     pub days_per_s: f64,
