@@ -8,6 +8,6 @@ mod oracle;
 mod shapes;
 mod traffic;
 
-pub use oracle::{Oracle, advised_ms, edited_engine, whole_engine};
+pub use oracle::{Oracle, advised_ms, edited_engine, graph_under, raised_engine, whole_engine};
 pub use shapes::{Accounts, KeyedAccounts, Shape, Size, Workload, billing, chain, halvard, mesh, metering, scramble};
 pub use traffic::{Dater, Draw, KeyedTraffic, Phase, Schedule, Stream, StreamSchedule, Targets, Traffic, TrafficError};

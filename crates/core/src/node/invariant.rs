@@ -9,12 +9,13 @@ use crate::protocol::stripe_fragment::FileName;
 use crate::protocol::view::ClusterState;
 use crate::store::record;
 use crate::types::{NodeId, Term, Wave, holds};
-use wavefront_graph::WaveTime;
+use wavefront_graph::{RuleSet, WaveTime};
 
 pub struct LoggedWave {
     pub wave: Wave,
     pub time: WaveTime,
     pub graph_id: u64,
+    pub rule_set: RuleSet,
     /// Each with its writer and `seq`, in order. `None` if they are with the ingest shards.
     pub batches: Option<Vec<(Vec<u8>, u64)>>,
 }
@@ -74,7 +75,8 @@ impl Node {
             leader.blocks_after(wave).map(|block| {
                 let batches = entries(&block.batches).map(|entry| (entry.writer.to_vec(), entry.seq));
                 let batches = block.blobs.batches.is_empty().then(|| batches.collect());
-                LoggedWave { wave: block.wave, time: block.time(), graph_id: leader.program().graph_id(), batches }
+                let (graph_id, rule_set) = (leader.program().graph_id(), leader.program().graph().rule_set());
+                LoggedWave { wave: block.wave, time: block.time(), graph_id, rule_set, batches }
             })
         })
     }

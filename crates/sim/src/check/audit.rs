@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use wavefront_core::Wave;
 use wavefront_core::history::Written;
-use wavefront_graph::{Data, Graph, KeyDelta, KeyedParts, SignalId, Update, Value, WaveTime};
-use wavefront_workload::Oracle;
+use wavefront_graph::{Data, Graph, KeyDelta, KeyedParts, RuleSet, SignalId, Update, Value, WaveTime};
+use wavefront_workload::{Oracle, graph_under};
 
 /// Long enough for a reactor that reads the clock in whole seconds to give itself away.
 const CLOCK_MOVES_ON: Duration = Duration::from_millis(1_100);
@@ -142,9 +142,13 @@ impl Auditor<'_> {
             ledger.writers.iter().flat_map(|it| &it.batches).flat_map(|it| &*it.updates).any(|it| it.at_ms.is_some())
         };
         let is_large = graph.len() >= LARGE_SIGNALS_MIN && self.editions.edits.is_empty() && !has_dates();
+        // The oracle has the cluster's rules in each wave. Those of a made-up next release give the present values.
+        let rules_of = |wave| ledger.logged.rule_set(wave).map(|rule_set| rule_set.min(RuleSet::NEWEST));
+        let earlier = ledger.logged.first_rule_set().filter(|&it| it < graph.rule_set());
+        let first = earlier.map_or_else(|| graph.clone(), |rule_set| graph_under(graph, rule_set));
         let mut oracle =
-            if is_large { Oracle::of_fixed_graph(graph.clone(), false) } else { Oracle::new(graph.clone()) };
-        let (mut shadows, own) = (Shadows::new(self.editions), Vec::from_iter(own_reactors(graph)));
+            if is_large { Oracle::of_fixed_graph(first.clone(), false) } else { Oracle::new(first.clone()) };
+        let (mut shadows, own) = (Shadows::new(self.editions, &first), Vec::from_iter(own_reactors(graph)));
         shadows.check_start(0, &oracle).map_err(|message| violation(Promise::Deterministic, 0, message))?;
         self.trail.extend(own.iter().map(|&reactor| (0, reactor, oracle.value(reactor).clone())));
         let mut before = WaveTime::default();
@@ -162,6 +166,10 @@ impl Auditor<'_> {
                     at,
                     format!("wave {wave} has an earlier time than the one before"),
                 ));
+            }
+            if let Some(rule_set) = rules_of(wave).filter(|&it| it > oracle.graph().rule_set()) {
+                oracle.raise(rule_set);
+                shadows.raise(rule_set);
             }
             let mut fresh = vec![];
             if firsts.get(self.edition + 1) == Some(&wave) {

@@ -2,8 +2,9 @@
 
 use crate::editions::Editions;
 use crate::hostile::{FAILS_BY_KEY, PANICS, STOPPABLE};
-use wavefront_graph::{Edit, Engine, Graph, SignalId, Update, Value, WaveTime};
-use wavefront_workload::{Oracle, edited_engine, whole_engine};
+use std::sync::Arc;
+use wavefront_graph::{Edit, Engine, Graph, RuleSet, SignalId, Update, Value, WaveTime};
+use wavefront_workload::{Oracle, edited_engine, raised_engine, whole_engine};
 
 /// Two engines that get what the oracle's witness gets, so their reactors must give what its reactors give. In the second,
 /// the user's are made anew from their saved states before every wave. There are none if no graph has such a reactor.
@@ -18,9 +19,13 @@ pub(super) fn own_reactors(graph: &Graph) -> impl Iterator<Item = SignalId> {
 }
 
 impl Shadows {
-    pub fn new(editions: &Editions) -> Self {
+    pub fn new(editions: &Editions, first: &Arc<Graph>) -> Self {
         let are_needed = editions.graphs.iter().any(|(graph, _)| own_reactors(graph).next().is_some());
-        Self(are_needed.then(|| [(); 2].map(|()| whole_engine(&editions.graphs[0].0))))
+        Self(are_needed.then(|| [(); 2].map(|()| whole_engine(first))))
+    }
+
+    pub fn raise(&mut self, rule_set: RuleSet) {
+        self.0.iter_mut().flatten().for_each(|engine| *engine = raised_engine(engine, rule_set));
     }
 
     pub fn edit(&mut self, edit: &Edit, from_ms: Option<u64>, wave: u64, time: WaveTime) -> Result<(), String> {

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use wavefront_core::{LoggedWave, Node, Term, Wave};
-use wavefront_graph::WaveTime;
+use wavefront_graph::{RuleSet, WaveTime};
 
 /// Of two leaders that have held a wave, the greater has the one that is saved. A fork's leader is the lesser.
 type Authority = (bool, Term);
@@ -29,6 +29,14 @@ impl Logged {
 
     pub(super) fn time(&self, wave: Wave) -> Option<WaveTime> {
         self.waves.get(&wave).map(|(_, logged)| logged.time)
+    }
+
+    pub(super) fn rule_set(&self, wave: Wave) -> Option<RuleSet> {
+        self.waves.get(&wave).map(|(_, logged)| logged.rule_set)
+    }
+
+    pub(super) fn first_rule_set(&self) -> Option<RuleSet> {
+        self.waves.values().next().map(|(_, logged)| logged.rule_set)
     }
 
     pub(super) fn graph_ids(&self, last: Wave) -> impl Iterator<Item = (Wave, u64)> {

@@ -7,7 +7,7 @@ use super::rules::Facts;
 use super::rules::definition::{Definition, Listing, Role};
 use super::rules::edits::EditDate;
 use super::rules::time::{Moment, Onset};
-use super::{Memory, Oracle, edited_engine};
+use super::{Memory, Oracle, edited_engine, graph_under, raised_engine};
 use wavefront_graph::{Edit, Graph, RuleSet, SignalId, Value, WaveTime};
 
 impl Oracle {
@@ -106,6 +106,13 @@ impl Oracle {
         self.state.hear(witness);
         self.carry_models(&old, Moment::of_wave(wave, time));
         Ok(new.ids().filter(|&id| new.predecessor(id, &old).is_none_or(|was| new.widens(id, &old, was))).collect())
+    }
+
+    /// Puts newer rules in force from the next wave on.
+    pub fn raise(&mut self, rule_set: RuleSet) {
+        self.witness = self.witness.as_ref().map(|witness| raised_engine(witness, rule_set));
+        let witnessed = self.witness.as_ref().map(|witness| witness.graph().clone());
+        self.state.graph = witnessed.unwrap_or_else(|| graph_under(&self.state.graph, rule_set));
     }
 
     /// A cluster may refuse an edit that is dated before this time, as one that needs what it has forgotten.

@@ -24,7 +24,7 @@ mod unconfirmed;
 mod witness;
 
 pub use change::advised_ms;
-pub use witness::{edited_engine, whole_engine};
+pub use witness::{edited_engine, graph_under, raised_engine, whole_engine};
 
 use books::Books;
 use doubts::Doubt;

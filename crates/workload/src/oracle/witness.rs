@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use wavefront_graph::{Edit, Engine, Graph, GraphError, SignalId, WaveTime};
+use wavefront_graph::{Edit, Engine, Graph, GraphError, RuleSet, SignalId, WaveTime};
 
 fn all_ids(graph: &Graph) -> impl Iterator<Item = SignalId> {
     graph.ids().chain(graph.part_ids())
@@ -33,4 +33,16 @@ pub fn edited_engine(
     };
     let carried = all_ids(&new).filter_map(carry).collect::<Result<BTreeMap<_, _>, _>>()?;
     Engine::new(new.clone(), &Vec::from_iter(all_ids(&new)), &mut |id| carried.get(&id).cloned())
+}
+
+/// A copy of the graph with these rules.
+pub fn graph_under(graph: &Graph, rule_set: RuleSet) -> Arc<Graph> {
+    Graph::decode(&graph.encode(), graph.kinds()).expect("a graph decodes from its own encoding").under(rule_set).into()
+}
+
+/// What becomes of such an engine when its rules are raised.
+pub fn raised_engine(engine: &Engine, rule_set: RuleSet) -> Engine {
+    let (graph, mut saved) = (graph_under(engine.graph(), rule_set), BTreeMap::from_iter(engine.save()));
+    let all = Vec::from_iter(all_ids(&graph));
+    Engine::new(graph, &all, &mut |id| saved.remove(&id)).expect("newer rules read the states of older ones")
 }
