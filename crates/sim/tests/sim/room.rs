@@ -54,7 +54,15 @@ fn a_minority_that_returns_costs_each_disk_one_share_of_the_state() {
 
 #[test]
 fn history_that_is_being_cut_again_outlasts_a_minority() {
-    let scenario = include_str!("../../../../scenarios/cases/recut-history-beside-a-lost-minority.toml");
+    misses_no_history(include_str!("../../../../scenarios/cases/recut-history-beside-a-lost-minority.toml"));
+}
+
+#[test]
+fn so_does_history_whose_new_cut_is_interrupted() {
+    misses_no_history(include_str!("../../../../scenarios/cases/recut-history-is-interrupted.toml"));
+}
+
+fn misses_no_history(scenario: &str) {
     let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap());
     for seed in 1..5 {
         let report = simulation.run(seed, Watch { until: Some(29.0), ..Watch::default() }).unwrap();
