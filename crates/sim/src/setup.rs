@@ -169,7 +169,11 @@ impl<'a> Setup<'a> {
         let (mut dater, mut estimates) = (Dater::new(*intervals), stream(self.seed, "estimates", 1));
         // A batch may arrive under any graph and version of the run, and a cluster refuses other estimates.
         let takes_estimates = |&id: &SignalId| {
-            !scenario.begins_at_oldest_version && self.editions.all_take_estimates(self.graph.name(id))
+            #[cfg(feature = "rehearsal")]
+            if scenario.begins_at_oldest_version {
+                return false;
+            }
+            self.editions.all_take_estimates(self.graph.name(id))
         };
         let estimable = BTreeSet::from_iter(sources.iter().copied().filter(takes_estimates));
         let mut keyed = self
