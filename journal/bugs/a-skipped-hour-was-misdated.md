@@ -1,4 +1,4 @@
-# A meter that skipped or resent the repeated hour was misdated (open in part)
+# A meter that skipped or resent the repeated hour was misdated
 
 **Found by** reading the manual's own caveats.
 
@@ -14,3 +14,5 @@ Setting both aside fails `a_steady_meter_is_settled_and_no_repeat_gets_another_t
 **Cost.** About 60 bytes more for each meter with a `time_zone`. A meter whose outage of an hour ends just then has that hour set aside.
 
 **Tests.** `crates/connect/src/folds.rs` and `route/tests.rs`. `a_backlog_that_skips_the_first_hour_is_not_misdated` is expected to fail.
+
+**Since 0.6.0** no guess is saved before later readings confirm it: [connectors that do not guess](../connectors-that-do-not-guess.md).
