@@ -78,7 +78,8 @@ class Process:
         self.while_running(lambda: text in self.log())
 
     def fails(self, cause: str) -> None:
-        assert self.child.wait(PATIENCE_S) == 1 and cause in self.log(), self.log()
+        status = self.child.wait(PATIENCE_S)
+        assert status == 1 and cause in self.log(), f"it ended with {status}: {self.log()}"
 
 
 class Cluster:
