@@ -98,3 +98,15 @@ fn a_period_shows_the_error_of_an_input_that_it_keeps_until_a_later_date() {
     let reactors = [billing(), vec![all("uses", "use"), all("costs", "cost")]].concat();
     agree(json!({"name": "plan", "per": "meter", "starts_empty": true}), &reactors, &waves);
 }
+
+/// This one was the engine's fault: it took the glitch for the dial's first reading.
+#[test]
+fn a_retuned_register_doubts_a_glitch_by_the_readings_that_have_expired() {
+    let first = -3 * DAY + 10;
+    let waves = [
+        readings(0, &[(0, 1_000_000, first), (0, 1_000_800, first + 15), (0, -1, first + 30)]),
+        readings(DAY, &[(0, 1_100_000, 0)]),
+        edit(DAY + 1, json!({"retune": [{"name": "use", "params": {"net": true}}]}), Some(-DAY)),
+    ];
+    agree(json!({"name": "plan", "per": "meter"}), &[keyed("use", "register", &["dial"], json!({}))], &waves);
+}

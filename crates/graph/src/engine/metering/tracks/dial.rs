@@ -243,6 +243,18 @@ impl<N: Number> Dial<N> {
         self.high.is_none() && self.verdict == Verdict::Ignored
     }
 
+    /// Its state on another face. That keeps the pace and the last believed reading, and judges the `last` one anew.
+    pub fn adopted(self, face: &Face, last: &Sample) -> Option<Self> {
+        let is_reading = |it: &Shown<N>| {
+            face.can_show(it.value) && face.no_meter.code().is_none_or(|code| it.value != N::from_int(code))
+        };
+        let mut adopted = Self { high: Some(self.high.filter(is_reading)?), pace: self.pace, ..Self::default() };
+        if self.verdict != Verdict::Believed {
+            adopted.step(face, last, &mut Made::default());
+        }
+        Some(adopted)
+    }
+
     /// Whether it had a doubt, and may have begun anew by the next state.
     pub fn ends_in_doubt(&self, next: &Self) -> bool {
         self.doubt.is_some() && next.pace.interval.is_none()

@@ -104,6 +104,14 @@ impl Tracks {
                     Notes::Newest(Newest::of(series, standing(), edit.filter(|_| rule_set >= RuleSet::Five)))
                 }
             };
+            // Expired readings have taught another track of this dial which of the kept ones to believe.
+            for other in self.0.iter().filter(|_| rule_set >= RuleSet::Six) {
+                match (&mut notes, &other.notes) {
+                    (Notes::IntDial(new), Notes::IntDial(old)) => new.take_over(old, series, Dial::adopted),
+                    (Notes::FloatDial(new), Notes::FloatDial(old)) => new.take_over(old, series, Dial::adopted),
+                    _ => {}
+                }
+            }
             if_ordered!(&mut notes, |marks| marks.survey(series));
             self.0.reserve_exact(1);
             self.0.insert(place, Track { of, notes, pieces: Vec::new(), left_out: Vec::new(), ended: BTreeMap::new() });

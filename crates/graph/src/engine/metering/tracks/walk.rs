@@ -94,14 +94,24 @@ impl<R: Rule> Landmarks<R> {
         Self { params, marks: Table::default(), lag_ms: 0, tips: RowMap::default() }
     }
 
-    /// Marks all that the series has.
+    /// Marks all that the series has. A key that has a mark already goes on from that.
     pub fn survey(&mut self, series: &Series) {
         for key in series.keys() {
-            let mut state = R::default();
-            for (stamp, group) in &series.since(key, 0).chunk_by(stamp) {
+            let marked = self.mark_up_to(key, u64::MAX);
+            let (from, mut state) = marked.map(|(stamp, state)| (stamp + 1, state)).unwrap_or_default();
+            for (stamp, group) in &since(series, key, from).chunk_by(stamp) {
                 let group = Vec::from_iter(group);
                 self.lag_ms = group.iter().map(|it| it.time_ms.saturating_sub(it.at_ms())).fold(self.lag_ms, u64::max);
                 self.pass(&mut state, (key, stamp), &group, &mut Made::default());
+            }
+        }
+    }
+
+    /// For a new track: gives each key that has expired samples the state after the last of those, if another track tells it.
+    pub fn take_over(&mut self, other: &Self, series: &Series, adopt: impl Fn(R, &R::Params, &Sample) -> Option<R>) {
+        for floor in series.keys().filter_map(|key| series.floor(key)) {
+            if let Some(state) = adopt(other.state_after(&floor), &self.params, &floor) {
+                self.marks.insert((floor.key, stamp(&floor)), state);
             }
         }
     }
