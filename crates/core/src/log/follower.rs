@@ -123,6 +123,10 @@ impl Follower {
         {
             cluster_state.marks = self.marks;
         }
+        // A report that echoes no heartbeat does not show that this node is up, so the first one is answered at once.
+        if self.echo.0 == 0 {
+            self.report_us = Some(cx.mono_us());
+        }
         if heartbeat.sent_us > self.echo.0 {
             self.echo = (heartbeat.sent_us, cx.mono_us());
         }
