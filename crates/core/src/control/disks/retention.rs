@@ -99,9 +99,10 @@ impl Retention {
         self.failing_disks = self.disks.iter().filter(|(_, disk)| disk.is_failing).map(|(&id, _)| id).collect();
     }
 
-    /// Takes the members that lack some of their share.
+    /// Takes the members that lack some of their share. One whose disk has no room for live waves is about to.
     pub fn on_refilling(&mut self, nodes: impl Iterator<Item = NodeId>) {
-        let tight = nodes.filter_map(|node| self.disk(node)).filter(|disk| disk.is_tight);
+        let full = self.disks.values().copied().filter(|disk| disk.is_failing && disk.is_full);
+        let tight = nodes.filter_map(|node| self.disk(node)).filter(|disk| disk.is_tight).chain(full);
         self.unfilled_through = tight.map(|disk| disk.tight_through).max().unwrap_or(0);
     }
 
