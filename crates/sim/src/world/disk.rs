@@ -36,6 +36,8 @@ pub(crate) struct Disk {
     /// The files that someone else has deleted.
     removed: BTreeSet<u64>,
     backups: VecDeque<Backup>,
+    /// How many bits have rotted. The node may find each at another time.
+    pub flips: usize,
     pub anchors: Anchors,
     pub(super) cold: ColdFiles,
     unfinished_file_op: Option<FileOp>,
@@ -291,6 +293,7 @@ impl Disk {
             if let Some(content) = content.map(Rc::make_mut) {
                 let byte = random.random_range(0..content.len());
                 content[byte] ^= 1 << random.random_range(0..8);
+                self.flips += 1;
             }
         }
         self.cold.rot(random);

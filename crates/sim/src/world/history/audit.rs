@@ -10,8 +10,6 @@ use wavefront_core::{DiskRange, Piece, Status, StoredFragment, Version};
 /// The disks are read again no sooner than this, and later in proportion to their bytes.
 const REST: Micros = 200 * MILLISECOND;
 const BYTES_PER_MICROSECOND: u64 = 8;
-/// Repairs give a disk no more fragments than so many for each block: one for a loss, and one for a new code.
-const REPAIRS_PER_BLOCK_MAX: usize = 2;
 
 /// Who has what of one piece.
 #[derive(Debug, Default)]
@@ -68,7 +66,9 @@ impl World<'_> {
                 }
             }
             bytes += disk.bytes();
-            excess = excess.or((repaired > REPAIRS_PER_BLOCK_MAX * blocks.len()).then_some((node, repaired)));
+            // A block gets one fragment for each loss, and one for a new code.
+            let repairs_max = disk.flips.max(1) + 1;
+            excess = excess.or((repaired > repairs_max * blocks.len()).then_some((node, repaired)));
         }
         let with_blobs = |block: &Piece| {
             let names = pieces.get(block).into_iter().flat_map(|it| it.names.iter().copied());
