@@ -211,7 +211,7 @@ impl Leader {
             clock: Clock::new(cx, (last, time), &clocks, &roster),
             checkpoints,
             changes: Changes::new(&program),
-            membership: Membership::new(roster, last + 1),
+            membership: Membership::new(roster, last + 1, cx.mono_us()),
             peers,
             placement: Placement::new(cx, &program, shards, assignments, keepers),
             seeding: Seeding::new(cx, &program, &blocks),

@@ -34,10 +34,12 @@ pub struct Membership {
     /// When the roster last changed, and since when it has done so without a pause.
     changed_us: Micros,
     restless_us: Micros,
+    /// When this leader took over.
+    began_us: Micros,
 }
 
 impl Membership {
-    pub fn new(roster: Roster, first_wave: Wave) -> Self {
+    pub fn new(roster: Roster, first_wave: Wave, began_us: Micros) -> Self {
         let (roster, applicants, hellos) = (Arc::new(roster), BTreeMap::new(), BTreeMap::new());
         Self {
             roster,
@@ -51,6 +53,7 @@ impl Membership {
             restarted_us: 0,
             changed_us: 0,
             restless_us: 0,
+            began_us,
         }
     }
 
@@ -78,6 +81,11 @@ impl Membership {
     pub fn cluster_size(&self) -> usize {
         let members = self.roster.members.iter();
         members.filter(|member| member.role != Role::Leaving && !member.draining).count().max(1)
+    }
+
+    /// Whether only one member is to stay, and nodes that an earlier leader had let join have had time to ask again.
+    pub fn shrinks_to_one(&self, cx: &Context) -> bool {
+        self.cluster_size() == 1 && cx.is_past(self.changed_us.max(self.began_us), BEHIND)
     }
 
     /// Whether one member saves waves by itself, so that the cluster is to serve without all the others.
