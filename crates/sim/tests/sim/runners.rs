@@ -11,15 +11,30 @@ fn a_new_leader_drops_no_live_runner() {
         links = { delay_ms = [20.0, 20.0] }
         fault = [{ at = 3, do = 'pause', nodes = 'n1,n2', for = 0.11, every = 0.12 }, { at = 3.4, do = 'kill', nodes = 'n0' }]";
     let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap());
-    let leaders_status = |ms: u32| {
-        let report = simulation.run(0, Watch { until: Some(f64::from(ms) / 1e3), ..Watch::default() }).unwrap();
-        report.statuses.into_iter().find(|status: &Status| status.leader.as_ref() == Some(&status.name))
+    let leaders_status = |seed, ms: u32| {
+        let report = simulation.run(seed, Watch { until: Some(f64::from(ms) / 1e3), ..Watch::default() }).unwrap();
+        let status = report.statuses.into_iter().find(|status: &Status| status.leader.as_ref() == Some(&status.name));
+        Some((status?, report.counters.get("node_slow")))
     };
-    let (before, after) =
-        (leaders_status(3_390).unwrap(), (3_500..5_000).step_by(20).find_map(leaders_status).unwrap());
-    for (before, after) in before.nodes.iter().zip(&after.nodes).filter(|(node, _)| node.name != "n0") {
-        assert!(!before.cells.is_empty() && before.cells.iter().all(|cell| after.cells.contains(cell)), "{after:?}");
+    let mut late_promises = 0;
+    for seed in 0..8 {
+        let (before, slow_before) = leaders_status(seed, 3_390).unwrap();
+        let (after, slow) = (3_500..5_000).step_by(20).find_map(|ms| leaders_status(seed, ms)).unwrap();
+        // A paused node that has promised in time is known to crawl, and a move to the leader is over at once.
+        let crawling = slow - slow_before;
+        let nodes = || before.nodes.iter().zip(&after.nodes).filter(|(node, _)| node.name != "n0");
+        let (had, has) = nodes().find(|(node, _)| node.name == after.name).unwrap();
+        let mut losers = 0;
+        for (before, after) in nodes() {
+            let lost = Vec::from_iter(before.cells.iter().filter(|cell| !after.cells.contains(cell)));
+            let have_moved = lost.iter().all(|cell| has.cells.contains(cell) && !had.cells.contains(cell));
+            assert!(!before.cells.is_empty() && have_moved, "seed {seed}: {after:?}");
+            losers += u64::from(!lost.is_empty());
+        }
+        assert!(losers <= crawling, "seed {seed}: a node that is not known to crawl has lost a runner");
+        late_promises += u64::from(crawling < 2);
     }
+    assert!(late_promises > 0, "no promise came after the election");
 }
 
 /// Beside a user's kind, sinks lack the last waves before an edit until that is saved.
