@@ -41,6 +41,8 @@ impl Store {
 
     /// `kept` is the last wave that disks need not keep.
     pub fn stock(&mut self, cx: &Context, kept: Wave, footing: Footing) -> Arc<Stock> {
+        // After a start no leader has sent a roster yet, and without a slot no coded wave counts as held.
+        self.take_slot(cx);
         let (Stored { index, inventory, checkpoint, .. }, taking) = (&self.state, &mut self.stocktaking);
         let (through, dropped_through, audit) = (*checkpoint, self.budget.dropped_through(), taking.audit);
         let (revision, incomplete) = (index.revision(), inventory.missing.len());
