@@ -118,6 +118,11 @@ impl Context {
         self.since(then_us) > self.allow(timeout)
     }
 
+    /// Whether the cluster is so large that bulk work keeps out of the way of live waves, though that makes it wait.
+    pub fn spares_live_path(&self) -> bool {
+        self.bus.net.members.len() >= self.settings.live_path_from_nodes
+    }
+
     pub fn is_holding(&self) -> bool {
         self.mono_us() < self.holds_until_us
     }

@@ -16,6 +16,11 @@ pub struct Lane {
 impl Lane {
     pub const PROMPT: Self = Self { size: Size::Small, is_keyed: false, may_wait: false };
 
+    /// Whether nobody expects its results within a wave or two.
+    pub fn is_bulk(self) -> bool {
+        self.is_keyed || self.size == Size::Large
+    }
+
     pub fn of(cx: &Context, program: Option<&Program>, epoch: u64, entries: &[u8]) -> Self {
         let (size, apart) = (Size::of_batches(entries), cx.tempo.apart);
         let Some(program) = program.filter(|it| it.graph().has_keys() || !apart.is_empty()) else {

@@ -48,6 +48,11 @@ pub struct Settings {
     pub fixed_tick_us: Option<u64>,
     /// A cluster of at least this many nodes sends through relays.
     pub relay_from_nodes: usize,
+    /// From this many nodes up, cells that rest on no keys run near the leader, and bulk work keeps out of their waves' way.
+    pub live_path_from_nodes: usize,
+    /// From this many up, their nodes run no other cells. Below it, they share nodes at a higher priority. That leaves bulk
+    /// work up to 30% more cores, and alarms wait longer. Raise it for nodes with many cores; see `journal/live-nodes.md`.
+    pub live_nodes_from: usize,
     /// Time-outs grow with each node past this many, and a runner asks a quiet producer how far it is before it pulls again.
     pub patient_from_nodes: usize,
     /// How much a node takes in for writers while earlier writes are held up. It refuses the rest.
@@ -123,6 +128,8 @@ impl Default for Settings {
             speculate: true,
             fixed_tick_us: None,
             relay_from_nodes: 256,
+            live_path_from_nodes: 64,
+            live_nodes_from: 128,
             patient_from_nodes: 200,
             queue_bytes: 1 << 20,
             ingest_shards: None,

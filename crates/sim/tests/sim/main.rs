@@ -10,6 +10,7 @@ mod failover;
 mod juries;
 mod keys;
 mod lateness;
+mod live_nodes;
 mod meters;
 mod open;
 mod overload;

@@ -4,6 +4,7 @@ mod blame;
 mod enrolment;
 pub mod homes;
 mod level;
+pub mod live_nodes;
 pub mod memory;
 mod moving;
 pub mod placement;

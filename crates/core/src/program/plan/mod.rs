@@ -7,7 +7,9 @@ mod cut;
 mod place;
 
 pub use cut::{Cut, Kept, Reach, cut, estimate_ns, hops};
-pub use place::{Assignment, CellShape, Host, Room, place, place_what_fits};
+pub use place::{
+    Assignment, CellShape, Host, LiveDemand, Purpose, Room, count_live_nodes, dedicate, place, place_what_fits,
+};
 
 /// A cell's number. Every cell upstream of it has a lower one.
 pub type CellId = u32;

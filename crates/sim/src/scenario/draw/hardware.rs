@@ -16,3 +16,8 @@ pub(super) fn sites(draw: &mut Draw, scenario: &mut Scenario) {
     scenario.links.zone_round_trips_ms = (1..scenario.zones).map(|zone| from(zone - 1)).collect();
     scenario.links.delay_ms = [1.0, 1.5];
 }
+
+/// A small cluster keeps bulk work off the live path as a large one does.
+pub(super) fn with_live_nodes(draw: &mut Draw, scenario: &mut Scenario) {
+    (scenario.settings.live_path_from_nodes, scenario.settings.live_nodes_from) = (1, draw.pick(&[1, 1, 1, 128]));
+}

@@ -1,6 +1,6 @@
 //! Each node's *quota* of the cells' states: its part of all memory, and of all disks, and a little more.
 
-use super::{CellShape, Host, SMALL_CLUSTER_MAX};
+use super::{CellShape, Host, Purpose, SMALL_CLUSTER_MAX};
 
 /// A node may have this part more than is even, so that work has a say too.
 const LEEWAY_PART: u64 = 8;
@@ -33,12 +33,21 @@ impl Resource {
         let size = |host: &&Host| match size_of(host) {
             // Every wave waits for the leader, and a large cluster hardly misses its room.
             _ if host.is_leader && hosts.len() > SMALL_CLUSTER_MAX => 0,
+            _ if host.purpose == Purpose::Tree => 0,
             0 => u128::from(largest),
             size => size.into(),
         };
-        let sizes: u128 = hosts.iter().filter(|host| !host.draining).map(size).sum();
-        let all = shapes.iter().zip(lanes).map(|(shape, &lanes)| taken_by(shape) * lanes as u64).sum::<u64>();
-        let quota = |host| (u128::from(all + all / LEEWAY_PART) * size(host) / sizes.max(size(host)).max(1)) as u64;
+        // Live nodes share the live cells' bytes, and the others share the rest.
+        let side = |host: &Host| usize::from(host.purpose == Purpose::Live);
+        let (mut sizes, mut all) = ([0; 2], [0; 2]);
+        hosts.iter().filter(|host| !host.draining).for_each(|host| sizes[side(host)] += size(host));
+        for (shape, &lanes) in shapes.iter().zip(lanes) {
+            all[usize::from(shape.is_live && sizes[1] > 0)] += taken_by(shape) * lanes as u64;
+        }
+        let quota = |host: &&Host| {
+            let (all, sizes): (u64, u128) = (all[side(host)], sizes[side(host)]);
+            (u128::from(all + all / LEEWAY_PART) * size(host) / sizes.max(size(host)).max(1)) as u64
+        };
         let quotas = hosts.iter().map(|host| quota(host).max(QUOTA_BYTES_MIN)).collect();
         Self { taken_by, quotas, held: vec![0; hosts.len()] }
     }
