@@ -17,10 +17,12 @@ use crate::protocol::stripe_fragment::StripeFragment;
 use crate::store::record::Record;
 use crate::types::encode;
 use bytes::Bytes;
+use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
+use wavefront_graph::standard::{Formula, FormulaParams, Yield};
 use wavefront_graph::{
-    Engine, Gathering, Graph, GraphSpec, KeyDelta, KeyIndex, Kinds, RowPage, SeriesQuery, SignalId, Value,
+    Engine, Gathering, Graph, GraphSpec, Harness, KeyDelta, KeyIndex, Kinds, RowPage, SeriesQuery, SignalId, Value,
 };
 
 static KINDS: LazyLock<Kinds> = LazyLock::new(Kinds::standard);
@@ -49,6 +51,8 @@ enum Decoder {
     Catalog,
     /// The sections of an archive, behind their checksums.
     Archive,
+    /// The text of a formula.
+    Expression,
 }
 
 /// The first byte picks the decoder. Tells whether that accepted the rest.
@@ -69,6 +73,7 @@ pub fn decode(input: &[u8]) -> bool {
             Decoder::Stripe => stripe(bytes),
             Decoder::Catalog => postcard::from_bytes::<Catalog>(bytes).ok().map(|it| drop(encode(&it.verdict(0)))),
             Decoder::Archive => archive(bytes),
+            Decoder::Expression => expression(&String::from_utf8_lossy(bytes)),
             Decoder::State => {
                 let mut reader = codec::Reader(bytes);
                 state(&Arc::new(Graph::decode(reader.bytes()?, &KINDS).ok()?), reader.0)
@@ -112,6 +117,20 @@ fn archive(bytes: &[u8]) -> Option<()> {
         archive.extend([&(body.len() as u32).to_le_bytes(), &crc32c::crc32c(body).to_le_bytes(), body].concat());
     }
     Archive::open(&archive[..]).ok()?.check().ok()
+}
+
+fn expression(text: &str) -> Option<()> {
+    let params = |value_type| json!({"names": ["p", "q"], "value": text, "type": value_type});
+    fn run<T: Yield>(params: FormulaParams<T>) {
+        let mut formula = Harness::<Formula<T>>::new(params, 2);
+        for (p, time_ms) in [0.0, -2.5, f64::MAX, f64::MIN_POSITIVE].into_iter().zip(1..) {
+            let cause = formula.write(0, p).write(1, 3.0).wave_at(time_ms).err().map(|it| it.to_string());
+            assert!(cause.is_none_or(|it| it.contains("no finite result") || it.ends_with("lack of a reading")));
+        }
+    }
+    let number = serde_json::from_value(params("float")).map(run::<f64>);
+    let outcome = number.or_else(|_| serde_json::from_value(params("bool")).map(run::<bool>));
+    outcome.map_err(|refusal| assert!(refusal.to_string().starts_with("value, column "), "{refusal}")).ok()
 }
 
 fn batches(bytes: &[u8]) -> Option<()> {

@@ -3,6 +3,7 @@
 //! The files in `4` and `5` are released, and never change. A type may only gain variants, which no node sends or
 //! saves before the raise. `UPDATE_EXPECT=1 cargo test -p wavefront-core --lib golden` writes those in `6` again.
 
+mod formulas;
 mod packed;
 mod pins;
 mod shapes;

@@ -41,7 +41,15 @@ fn of_meters() -> Vec<Wiring> {
     all
 }
 
-fn graph(rule_set: RuleSet) -> Graph {
+/// Likewise, for the kinds that version 6 has brought.
+fn since_six() -> [Wiring; 2] {
+    let value = "if(kw > 35, missing(), hypot(dial, kw) / ln(kw))";
+    let next = json!({"oil": "oil + (55 * pow(k / 20, 1.6) - oil) * (1 - exp(-dt / 10800)) / k"});
+    let model = json!({"names": ["k"], "every_ms": WAVE_MS + 1, "state": {"oil": 0}, "next": next, "value": "oil + k"});
+    [("formula", &["dial", "kw"], json!({"names": ["dial", "kw"], "value": value})), ("model", &["kw"], model)]
+}
+
+fn graph(rule_set: RuleSet, further: &[Wiring]) -> Graph {
     let (mut sources, mut reactors) = (vec![], vec![]);
     for (prefix, per) in [("", None), ("each/", Some("meter"))] {
         let named = |name: &str| format!("{prefix}{name}");
@@ -52,7 +60,7 @@ fn graph(rule_set: RuleSet) -> Graph {
                            {"name": "standing", "each": "day", "price": 300}]);
         let terms = json!({"zone": "UTC", "period": "day", "meter": named("dial"), "lines": lines});
         let invoice: Wiring = ("invoice", &["register", "dial"], terms);
-        for (kind, inputs, params) in of_meters().into_iter().chain([invoice]) {
+        for (kind, inputs, params) in of_meters().into_iter().chain([invoice]).chain(further.iter().cloned()) {
             let inputs = Vec::from_iter(inputs.iter().map(|input| named(input)));
             reactors.push(json!({"name": named(kind), "kind": kind, "per": per, "inputs": inputs, "params": params}));
         }
@@ -105,20 +113,28 @@ fn with_chunks(root: &[u8], chunks: &[Chunk]) -> Vec<u8> {
 
 #[test]
 fn every_standard_kind_keeps_its_outputs_and_saved_states() {
-    assert_released(include_str!("4/signals.txt"), &outputs_and_states(RuleSet::Four));
-    assert_released(include_str!("5/signals.txt"), &outputs_and_states(RuleSet::Five));
+    assert_released(include_str!("4/signals.txt"), &outputs_and_states(RuleSet::Four, &[]));
+    assert_released(include_str!("5/signals.txt"), &outputs_and_states(RuleSet::Five, &[]));
 }
 
 #[test]
 fn outputs_and_saved_states_of_the_newest_version_change_only_on_purpose() {
-    expect_file!["6/signals.txt"].assert_eq(&outputs_and_states(RuleSet::Six));
+    expect_file!["6/signals.txt"].assert_eq(&outputs_and_states(RuleSet::Six, &[]));
 }
 
-fn outputs_and_states(rule_set: RuleSet) -> String {
-    let graph = Arc::new(graph(rule_set));
+/// They have a file of their own, since further reactors give the others new ids.
+#[test]
+fn outputs_and_saved_states_of_new_kinds_change_only_on_purpose() {
+    let (graph, text) = (graph(RuleSet::Six, &since_six()), outputs_and_states(RuleSet::Six, &since_six()));
     for kind in graph.kinds().names() {
         assert!(graph.ids().any(|id| graph.kind(id) == kind), "add a {kind} to this test's graph");
     }
+    let is_new = |line: &&str| since_six().iter().any(|(kind, ..)| line.trim_start_matches("each/").starts_with(kind));
+    expect_file!["6/new_signals.txt"].assert_eq(&String::from_iter(text.split_inclusive('\n').filter(is_new)));
+}
+
+fn outputs_and_states(rule_set: RuleSet, further: &[Wiring]) -> String {
+    let graph = Arc::new(graph(rule_set, further));
     let mut engine = Engine::new(graph.clone(), &Vec::from_iter(graph.units()), &mut |_| None).unwrap();
     let [mut outputs, mut states] = [(); 2].map(|()| BTreeMap::<SignalId, Vec<u8>>::new());
     let (mut freezer, mut saver, mut cell) = (Freezer::default(), StateSaver::default(), vec![]);

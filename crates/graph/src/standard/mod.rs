@@ -6,6 +6,7 @@
 mod combine;
 mod digest;
 mod energy;
+mod formula;
 pub(crate) mod fresh;
 mod invoice;
 mod keyed;
@@ -25,6 +26,7 @@ pub use crate::types::calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
 pub use crate::types::holidays::{Holiday, Times};
 pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
 pub use digest::{Digest, DigestParams};
+pub use formula::{Formula, FormulaParams, Model, ModelParams, Yield};
 pub use invoice::{Invoice, InvoiceParams, Invoices, Item, Line};
 pub use keyed::{GroupSum, Lookup, NO_GROUP, Pick, PickParams, Ranking, SumOfKeys, TOP_MAX, Top, TopParams};
 pub use known::{CountKnown, SumKnown};
@@ -53,7 +55,7 @@ macro_rules! with_both_forms {
 pub(crate) use with_both_forms;
 
 pub(crate) fn register(kinds: StandardKinds) -> StandardKinds {
-    with_billing(with_meters(with_levels(with_keys(kinds))))
+    with_formulas(with_billing(with_meters(with_levels(with_keys(kinds)))))
 }
 
 /// These come first, so that they get a form for each type that the others bring.
@@ -80,6 +82,16 @@ fn with_levels(kinds: StandardKinds) -> StandardKinds {
     .kind::<CountKnown>("count_known")
     .overload::<Threshold<i64, LowerLimit<i64>>>("threshold")
     .overload::<Threshold<f64, LowerLimit<f64>>>("threshold")
+}
+
+fn with_formulas(kinds: StandardKinds) -> StandardKinds {
+    kinds
+        .kind::<Formula<f64>>("formula")
+        .overload::<Formula<i64>>("formula")
+        .overload::<Formula<bool>>("formula")
+        .kind::<Model<f64>>("model")
+        .overload::<Model<i64>>("model")
+        .overload::<Model<bool>>("model")
 }
 
 fn with_meters(kinds: StandardKinds) -> StandardKinds {

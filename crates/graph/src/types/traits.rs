@@ -1,5 +1,6 @@
 //! What a kind declares of itself. The graph and the engine go by this, and never by a kind's name.
 
+use crate::RuleSet;
 use serde::{Deserialize, Serialize};
 
 /// The properties of a standard kind. Those of a user's kind follow from its ports and its state.
@@ -34,6 +35,10 @@ pub struct Traits {
     pub keying: Keying,
     /// Whether it has a form for every type, which is that of its last port and of its output.
     pub takes_any_type: bool,
+    /// Whether its params hold its logic. It may then fail, or be of any size, whatever its inputs are.
+    pub is_formula: bool,
+    /// The first rules that have it.
+    pub since: RuleSet,
 }
 
 /// An input that a param names.
@@ -150,6 +155,8 @@ impl Traits {
             names_inputs: false,
             keying: Keying::EachKey,
             takes_any_type: false,
+            is_formula: false,
+            since: RuleSet::Two,
         }
     }
 }

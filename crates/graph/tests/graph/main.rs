@@ -18,6 +18,7 @@ mod exchanges;
 #[expect(clippy::disallowed_methods, reason = "it writes graph files")]
 mod files;
 mod former_inputs;
+mod formulas;
 mod growth;
 mod invoices;
 mod itemized;

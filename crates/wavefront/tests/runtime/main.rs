@@ -17,6 +17,7 @@ mod estimates;
 mod exchanges;
 mod files;
 mod formats;
+mod formulas;
 mod health;
 mod history;
 mod http;

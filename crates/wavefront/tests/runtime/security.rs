@@ -442,3 +442,20 @@ fn the_status_and_the_metrics_name_no_sink_of_another_holder() {
         assert_eq!([named(&kiosk), named(&closed.first_token("reader"))], [[true, false], [true, true]], "{request}");
     }
 }
+
+#[test]
+fn a_formula_tells_a_narrow_token_only_of_its_own_error() {
+    let closed = Closed::start(1);
+    let (admin, narrow) = (closed.first_token("admin"), closed.token("room --read open/*"));
+    let formula = |name, input| json!({"name": name, "kind": "formula", "inputs": [input], "params": {"names": ["x"], "value": "1 / x"}});
+    let reactors = [formula("hidden", "zero"), formula("open/own", "zero"), formula("open/passed", "hidden")];
+    let edit = json!({"sources": [{"name": "zero"}], "reactors": reactors});
+    std::fs::write(closed.cluster.dir.path().join("edit.json"), edit.to_string()).unwrap();
+    Shell::of(&closed.cluster).ok("edit edit.json");
+    let error = |token, signal: &str| {
+        closed.call(token, &format!("GET /v1/read?signals={signal}"), "").1["values"][signal]["error"].take()
+    };
+    assert_eq!(error(&narrow, "open/own"), "open/own: value, column 3: no finite result");
+    assert_eq!(error(&narrow, "open/passed"), "open/passed: the cause lies in a signal that this token may not read");
+    assert_eq!(error(&admin, "open/passed"), "hidden: value, column 3: no finite result");
+}

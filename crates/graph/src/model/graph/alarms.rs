@@ -211,8 +211,9 @@ fn start(
         let mut instance = graph.instance(id);
         crate::types::guard::name_subject("reactor", graph.name(id));
         let value = instance.start(&inputs).clone();
-        // An alarm with a delay asks to be woken.
-        let is_on = value == Value::Bool(true) || instance.wake_ms().is_some();
+        // An alarm with a delay asks to be woken. A model does so whatever it shows.
+        let is_delayed = instance.wake_ms().is_some() && !graph.setup(id).kind.traits.is_formula;
+        let is_on = value == Value::Bool(true) || is_delayed;
         values.insert(id, (value, is_on));
     }
     values

@@ -2,7 +2,7 @@
 
 use super::Setup;
 use crate::types::zones::Atlas;
-use crate::{Graph, RuleSet};
+use crate::{Graph, GraphError, RuleSet};
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Lineage {
@@ -47,6 +47,19 @@ impl Graph {
         let graph = if leaves_four && comes_to_six { self.marking_the_readers_of_sums() } else { self };
         let graph = if leaves_four { graph.noting_replacements() } else { graph }.with_lineage(lineage);
         if comes_to_six { graph.noting_former_levels().marking_the_untraced(before) } else { graph }
+    }
+
+    /// Until an upgrade is finished, the release before must be able to run it.
+    pub(super) fn check_kinds_are_in_force(&self) -> Result<(), GraphError> {
+        let is_early = |setup: &Setup| setup.kind.traits.since > self.rule_set();
+        let mut reactors = self.ids().skip(self.source_count());
+        let early = self.setups.iter().any(is_early).then(|| reactors.find(|&id| is_early(self.setup(id))));
+        early.flatten().map_or(Ok(()), |id| {
+            let (kind, version) = (self.kind(id), self.setup(id).kind.traits.since.number());
+            let problem =
+                format!("a {kind} needs version {version}: upgrade every node, and run `wavefront upgrade finish`");
+            Err(GraphError::about("reactor", self.name(id), problem))
+        })
     }
 
     /// How many edits have led to it. Unlike its [digest](Self::digest), that never comes back when an edit is undone.

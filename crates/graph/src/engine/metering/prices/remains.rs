@@ -95,7 +95,8 @@ impl Part {
             }
             Term::Lookup(id) => Self::Kept(Leaf::Lookup(id)),
             Term::Reactor { kind, kind_hash, params, inputs, .. } => {
-                let setup = graph.reopen(&kind, kind_hash, &params).filter(|it| !it.kind.codec.is_authors());
+                let is_linear = |setup: &Setup| !setup.kind.codec.is_authors() && !setup.kind.traits.is_formula;
+                let setup = graph.reopen(&kind, kind_hash, &params).filter(is_linear);
                 setup.map_or(Self::Unknown, |setup| Self::standard(&setup, &inputs))
             }
         }
