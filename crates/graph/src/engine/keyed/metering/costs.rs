@@ -38,6 +38,8 @@ pub(super) struct Charging<'a, N: Number> {
     pub unpriced: Unpriced,
     /// Takes the amounts that begin or cease to wait for a price, until one comes that it cannot take.
     pub waits: Option<Waits<'a>>,
+    /// The [plan](Price::plan_at) that was last looked up.
+    plan: Option<(Arc<Schedule>, Range<u64>)>,
 }
 
 impl Costs {
@@ -55,7 +57,7 @@ impl Costs {
 
     pub fn charging<'a, N: Number>(&'a self, wave: &'a KeyedWave, key: u64, teller: Teller<'a, N>) -> Charging<'a, N> {
         let price = Price::new(wave.facts.for_reactor(self.bill), &self.schedule).of_key(wave, key);
-        Charging { costs: self, price, teller, unpriced: Unpriced::default(), waits: None }
+        Charging { costs: self, price, teller, unpriced: Unpriced::default(), waits: None, plan: None }
     }
 }
 
@@ -144,21 +146,39 @@ impl<N: Number> Charging<'_, N> {
         }
     }
 
+    /// Visits the [`parts`] of a piece. Within one plan, that spares looking it up for each.
+    fn each_part<const COUNT: usize>(
+        &mut self,
+        piece: &Piece,
+        versions: [Version; COUNT],
+        mut each: impl FnMut(&mut Self, Piece, [UnitCost; COUNT]),
+    ) {
+        let is_dated = piece.arrival.is_none();
+        let known = self.plan.take().filter(|(_, times)| times.contains(&piece.from_ms));
+        let plan = known.or_else(|| is_dated.then(|| self.price.plan_at(piece.from_ms))?);
+        let price = match &plan {
+            Some((plan, times)) if is_dated && piece.to_ms <= times.end => Price::new(self.price.facts, plan),
+            _ => self.price,
+        };
+        parts(piece, price, versions).for_each(|(part, costs)| each(self, part, costs));
+        self.plan = plan;
+    }
+
     fn charge_piece(&mut self, piece: &Piece, version: Version) {
         let version = if self.is_of_this_wave(piece) { Version::Present } else { version };
-        parts(piece, self.price, [version]).for_each(|(part, [cost])| self.book_by(version, part, cost));
+        self.each_part(piece, [version], |this, part, [cost]| this.book_by(version, part, cost));
     }
 
     fn charge_piece_anew(&mut self, piece: &Piece) {
         if self.is_of_this_wave(piece) {
             return;
         }
-        for (part, [old, new]) in parts(piece, self.price, [Version::Former, Version::Present]) {
+        self.each_part(piece, [Version::Former, Version::Present], |this, part, [old, new]| {
             if old != new || old == UnitCost::Barred {
-                self.book_by(Version::Former, part.clone().undone(), old);
-                self.book(part, new);
+                this.book_by(Version::Former, part.clone().undone(), old);
+                this.book(part, new);
             }
-        }
+        });
     }
 
     pub fn book(&mut self, part: Piece, cost: UnitCost) {

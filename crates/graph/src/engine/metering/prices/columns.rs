@@ -15,6 +15,8 @@ const UNWORKED: i64 = i64::MIN + 1;
 const BLOCK_STEPS: u64 = 128;
 /// For each price. It holds two years of quarter hours twice.
 const BLOCKS_MAX: usize = 1200;
+/// As many as the quarter hours of two years.
+const BORROWING_MAX: usize = 1 << 16;
 /// Meters with shorter steps, or with steps that begin at times of their own, would seldom share an entry.
 const STEP_MS_MIN: u64 = 1000;
 
@@ -34,6 +36,8 @@ struct Blocks {
     barred: Option<Barred>,
     /// It learns of every wave that may change the price.
     is_followed: bool,
+    /// By time, whether it [borrows](Price::borrows), until the price has news.
+    borrowing: FxHashMap<u64, bool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -63,10 +67,22 @@ impl Blocks {
             self.all.retain(|place, _| self.is_followed && !place.is_former);
         }
         let (moved, kept_from_ms) = (price.moved(), price.kept_from_ms());
-        moved.iter().for_each(|times| self.forget(times));
         if std::mem::replace(&mut self.kept_from_ms, kept_from_ms) != kept_from_ms {
             self.forget(&(0..kept_from_ms));
+            self.borrowing.clear();
         }
+        if !self.is_followed {
+            self.borrowing.clear();
+        }
+        // What was the present price is the former one now.
+        let is_moved = |&Place { step_ms, number, .. }: &Place| {
+            let [start_ms, end_ms] = [number, number + 1].map(|it| (it * BLOCK_STEPS).saturating_mul(step_ms));
+            moved.iter().any(|times| times.start < end_ms && start_ms < times.end)
+        };
+        let former = self.all.iter().take_while(|_| !moved.is_empty()).filter(|(place, _)| is_moved(place));
+        let former = Vec::from_iter(former.map(|(&place, block)| (Place { is_former: true, ..place }, block.clone())));
+        moved.iter().for_each(|times| self.forget(times));
+        self.all.extend(former);
         self.has_moved = !moved.is_empty();
     }
 }
@@ -90,22 +106,42 @@ impl Price<'_> {
         let blocks = columns.0.entry(self.schedule.number).or_default();
         blocks.catch_up(self);
         blocks.is_followed = true;
+        blocks.borrowing.clear();
+    }
+
+    /// Of a plain price: whether an amount of this time [takes a later one](Self::borrows_until_ms).
+    pub fn borrows(&self, time_ms: u64) -> bool {
+        if self.facts.graph().runs_own_price(self.facts.reactor()) {
+            return false;
+        }
+        let mut columns = self.facts.prices().columns.borrow_mut();
+        let blocks = columns.0.entry(self.schedule.number).or_default();
+        blocks.catch_up(self);
+        if blocks.borrowing.len() >= BORROWING_MAX {
+            blocks.borrowing.clear();
+        }
+        *blocks.borrowing.entry(time_ms).or_insert_with(|| self.borrows_until_ms(time_ms).is_some())
     }
 
     /// Gives each step of a run its price, or [`IRREGULAR`].
     pub fn column(&self, run: Run, version: Version, column: &mut Vec<i64>) {
         column.clear();
-        let mut time_ms = run.start_ms;
+        self.extend_with(run, version, column);
+    }
+
+    /// The same after what the column has.
+    pub fn extend_with(&self, run: Run, version: Version, column: &mut Vec<i64>) {
+        let (first, mut time_ms) = (column.len(), run.start_ms);
         while time_ms < run.times().end && run.step_ms >= STEP_MS_MIN && run.start_ms.is_multiple_of(run.step_ms) {
             time_ms = self.with_plain(time_ms, version, |plain, until_ms| {
                 let steps = run.steps_in(&(time_ms..until_ms));
                 if !steps.is_empty() {
-                    column.resize(steps.start, IRREGULAR);
+                    column.resize(first + steps.start, IRREGULAR);
                     plain.extend_column(run.steps(steps), version, column);
                 }
             });
         }
-        column.resize(run.ints.len(), IRREGULAR);
+        column.resize(first + run.ints.len(), IRREGULAR);
     }
 
     fn extend_column(&self, run: Run, version: Version, column: &mut Vec<i64>) {

@@ -261,6 +261,20 @@ impl<'a> Price<'a> {
         super::price::joined(changed).into_iter().map(in_ms).collect()
     }
 
+    /// The plain price that is the key's at this time, before the open wave and after it, and the times in which it is.
+    pub fn plan_at(&self, time_ms: u64) -> Option<(Arc<Schedule>, Range<u64>)> {
+        (self.key.is_some() && !self.facts.is_edit_wave() && !self.has_bars()).then_some(())?;
+        let (basis, times) = self.schedule.at(time_ms, false, false);
+        let &Operand::Lookup(lookup) = basis.sole()? else { return None };
+        let [old, new] =
+            self.with_mapping(lookup, |it| [Version::Former, Version::Present].map(|by| it.mapped(time_ms, by)));
+        let plan = self.facts.prices().plan(self.facts.graph(), lookup, new.to.filter(|_| old.to == new.to)?);
+        let times = [old.times, new.times]
+            .into_iter()
+            .fold(times, |one, other| one.start.max(other.start)..one.end.min(other.end));
+        (!plan.is_keyed).then_some((plan, times))
+    }
+
     /// Gives the plain price that is the key's at this time, if there is one, and tells until when that is so.
     pub(super) fn with_plain(&self, time_ms: u64, version: Version, work: impl FnOnce(Price, u64)) -> u64 {
         if self.key.is_none() {
