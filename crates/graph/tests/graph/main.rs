@@ -32,6 +32,7 @@ mod own_prices;
 mod parts;
 mod past_edits;
 mod prices;
+mod prompt_invoices;
 mod readings;
 mod rig;
 mod sections;

@@ -18,7 +18,7 @@ use crate::{
     Cause, Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, Revision,
     RuleSet, Sender, SetAside, Settlement, SignalId, Tracking, Value, WaveTime,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 /// A late run merges all unsealed data of its key that follow it. So further ones of a wave are sorted and followed together.
@@ -130,6 +130,9 @@ pub(crate) struct SourcePart {
     /// By key.
     #[serde(skip)]
     late_runs: FxHashMap<u64, u32>,
+    /// The keys that have had a run of estimates.
+    #[serde(skip)]
+    estimated: FxHashSet<u64>,
     #[serde(skip)]
     pub(super) newest: NewestReadings,
 }
@@ -155,6 +158,12 @@ impl SourcePart {
     /// What the open wave has added to a track, and taken back.
     pub fn tracked(&self, of: Tracking) -> Option<&Amounts> {
         self.tracked.iter().find(|(tracking, _)| *tracking == of).map(|(_, amounts)| amounts)
+    }
+
+    /// Whether any of the key's runs in the open wave is of estimates.
+    #[inline]
+    pub fn has_estimated_run(&self, key: u64) -> bool {
+        self.estimated.contains(&key)
     }
 
     /// Its dated news and its updates, in the order written.
@@ -327,6 +336,7 @@ impl SourcePart {
             .extend((self.followed < news.changes.len()).then(|| (news.amounts.step_count(), news.changes.len())));
         self.follow(&news.changes, arrival);
         self.book.add_run(run, revision);
+        self.estimated.extend((!revision.quality.is_actual()).then_some(run.key));
         self.tracks.add_run(&self.book.series, run, arrived == Arrived::Newest, arrival, &mut self.tracked);
         news.amounts.push(run);
         let value =
@@ -436,7 +446,7 @@ impl SourcePart {
         self.tracked.iter_mut().for_each(|(_, amounts)| amounts.end_wave());
         self.followed = 0;
         self.turns.clear();
-        self.late_runs = FxHashMap::default();
+        (self.late_runs, self.estimated) = Default::default();
         self.tracks.end_wave();
         self.book.expire(&source.rules, time);
         self.first_ms = self.expired_ms(source, time).unwrap_or(self.first_ms);

@@ -1,5 +1,7 @@
 //! `invoice`, by key.
 
+mod heard;
+
 use super::doubts::is_dated;
 use super::grain::period_of;
 use super::intake::KeyNews;
@@ -7,7 +9,7 @@ use super::periods::expired_ms;
 use super::pull::{ALWAYS, join};
 use super::{Intake, Sought, value_of};
 use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Site};
-use crate::engine::metering::invoices::{Book, Changed, Input, Past, Readings, SpellList, Terms};
+use crate::engine::metering::invoices::{self, Book, Changed, Input, Past, Readings, Source, SpellList, Terms, Tip};
 use crate::engine::metering::periods::PackedStatements;
 use crate::engine::metering::pile::quarter_hour_of;
 use crate::engine::plain::widen;
@@ -15,10 +17,12 @@ use crate::engine::rows::Asked;
 use crate::standard::Invoice;
 use crate::storage::store::Lost;
 use crate::{Custom, Data, Error, Graph, Number, Result, RuleSet, SeriesRow, SignalId, Value};
+use heard::{Heard, KeyHeard};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::cell::OnceCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -31,9 +35,22 @@ pub(crate) struct KeyedInvoices<N> {
     intakes: OnceCell<Vec<(usize, Intake)>>,
     /// What all keys share until their first statement.
     blank: Result<Value>,
+    /// Empty ones that have room, until the wave ends.
+    spare: Vec<Amounts>,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+type KeyBook<N> = Book<N, PackedStatements, SpellList>;
+
+/// What one input has for one key in the open wave.
+struct Brought {
+    key: u64,
+    /// Among the inputs of the terms.
+    place: usize,
+    amounts: Amounts,
+    lost: Lost,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Row {
     due_ms: u64,
     #[serde(serialize_with = "crate::types::append::put_bytes", deserialize_with = "crate::types::append::take_bytes")]
@@ -41,7 +58,8 @@ struct Row {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Books {
+#[serde(bound = "")]
+pub(crate) struct Books<N: Number> {
     rows: KeyMap<Row>,
     /// The keys that are due at once. No other is before `due_ms`.
     backlog: BTreeSet<u64>,
@@ -54,32 +72,46 @@ pub(crate) struct Books {
     /// Likewise by those of version 6.
     #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "crate::types::append::take_if_any")]
     counts_gaps: bool,
+    /// Since version 6, of the keys that show no error.
+    #[serde(skip_serializing_if = "KeyMap::is_empty", deserialize_with = "crate::types::append::take_if_any")]
+    tips: KeyMap<Tip<N>>,
 }
 
-impl Books {
+impl<N: Number> Books<N> {
+    fn has(&self, key: u64) -> bool {
+        self.tips.get(key).is_some() || self.rows.get(key).is_some()
+    }
+
     fn is_outdated(&self, rule_set: RuleSet) -> bool {
         (rule_set >= RuleSet::Five && !self.is_reviewed) || (rule_set >= RuleSet::Six && !self.counts_gaps)
     }
 }
 
 impl Row {
-    fn open<N: Number>(&self) -> Book<N, PackedStatements, SpellList> {
-        if self.book.is_empty() {
-            Book::default()
-        } else {
-            postcard::from_bytes(&self.book).expect("a row has its book")
-        }
+    fn open<N: Number>(&self, key: u64, tip: Option<Tip<N>>) -> KeyBook<N> {
+        let unpack = || postcard::from_bytes(&self.book).expect("a row has its book");
+        let mut book: KeyBook<N> = if self.book.is_empty() { Book::default() } else { unpack() };
+        tip.into_iter().for_each(|tip| book.resume(tip, key));
+        book
+    }
+
+    fn of<N: Number>(book: &KeyBook<N>, due_ms: u64) -> Self {
+        let mut packed = Vec::with_capacity(256);
+        crate::types::append::append(&mut packed, book).expect("numbers encode");
+        Self { due_ms, book: packed[..].into() }
     }
 }
 
+#[derive(Clone, Copy)]
 struct KeyPast<'a, N> {
     part: PartView<'a>,
     key: u64,
     terms: &'a Terms<N>,
     intakes: &'a [(usize, Intake)],
     skew_ms: u64,
-    /// Of all keys.
-    changed: &'a BTreeMap<SignalId, Vec<Changed>>,
+    heard: KeyHeard<'a>,
+    /// A meter whose news is known to change no gap.
+    gapless: Option<SignalId>,
 }
 
 impl<N> KeyPast<'_, N> {
@@ -112,8 +144,7 @@ impl<N> Past for KeyPast<'_, N> {
     }
 
     fn changed(&self, source: SignalId) -> Cow<'_, [Changed]> {
-        let all = &self.changed[&source];
-        all[all.partition_point(|it| it.key < self.key)..all.partition_point(|it| it.key <= self.key)].into()
+        if self.gapless == Some(source) { Vec::new() } else { self.heard.changed(source) }.into()
     }
 }
 
@@ -123,29 +154,13 @@ fn hull(lost: Lost, wave: KeyedWave) -> Option<Range<u64>> {
     hull
 }
 
-/// The keys of a source that have had a reading or a correction in the open wave, each with their earliest date.
-fn heard(part: PartView, source: SignalId) -> BTreeMap<u64, u64> {
-    let (news, mut heard) = (part.news(source), BTreeMap::new());
-    let changes = news.changes.iter().map(|change| (change.key, change.at_ms.unwrap_or(u64::MAX)));
-    for (key, at_ms) in news.amounts.runs().map(|run| (run.key, run.start_ms)).chain(changes) {
-        heard.entry(key).and_modify(|first_ms| *first_ms = at_ms.min(*first_ms)).or_insert(at_ms);
-    }
-    heard
-}
-
-fn changed(part: PartView, source: SignalId) -> Vec<Changed> {
-    let news = part.news(source);
-    let runs = news.amounts.runs().map(|run| Changed { key: run.key, times: run.times(), has_loss: false });
-    Changed::joined(runs.chain(news.changes.iter().filter_map(Changed::of)))
-}
-
 impl<N: Number> KeyedInvoices<N>
 where
     Invoice<N>: Custom,
 {
     pub fn new(Site { graph, id }: Site, settle_after_ms: u64) -> Self {
-        let (terms, intakes) = Default::default();
-        Self { graph: graph.clone(), id, settle_after_ms, terms, intakes, blank: Invoice::<N>::default().into_value() }
+        let ((terms, intakes, spare), blank) = (Default::default(), Invoice::<N>::default().into_value());
+        Self { graph: graph.clone(), id, settle_after_ms, terms, intakes, blank, spare }
     }
 
     /// Not before the graph has been settled.
@@ -160,12 +175,20 @@ where
         })
     }
 
-    /// The keys that must run though no input has amounts for them.
-    fn due(&self, books: &mut Books, part: PartView) -> BTreeSet<u64> {
-        let (facts, mut due) = (part.wave.facts, std::mem::take(&mut books.backlog));
-        let has_errors = self.intakes(part.wave).iter().any(|(_, intake)| intake.has_plain_values(part.wave, true));
+    fn sources(&self) -> &[Source] {
+        self.terms().map_or(&[], |terms| &terms.sources)
+    }
+
+    /// Whether every key must be settled, whatever its news.
+    fn are_all_due(&self, books: &Books<N>, wave: KeyedWave) -> bool {
+        let has_errors = self.intakes(wave).iter().any(|(_, intake)| intake.has_plain_values(wave, true));
+        wave.facts.is_edit_wave() || has_errors || books.is_outdated(self.graph.rule_set())
+    }
+
+    /// The keys that must run though no input has amounts for them, in any order.
+    fn due(&self, books: &mut Books<N>, part: PartView, are_all_due: bool) -> Vec<u64> {
+        let (facts, mut due) = (part.wave.facts, Vec::from_iter(std::mem::take(&mut books.backlog)));
         let clock_ms = facts.arrival().clock_ms();
-        let are_all_due = facts.is_edit_wave() || has_errors || books.is_outdated(self.graph.rule_set());
         if are_all_due || books.due_ms <= clock_ms {
             let rows = || books.rows.unordered().map(|(key, row)| (key, row.due_ms));
             due.extend(rows().filter(|&(_, due_ms)| are_all_due || due_ms <= clock_ms).map(|(key, _)| key));
@@ -178,38 +201,115 @@ where
         due
     }
 
-    /// The keys that have no book yet, though a former meter or plan has a reading for them in its periods.
-    fn unbooked(&self, books: &Books, part: PartView, heard: &BTreeMap<SignalId, BTreeMap<u64, u64>>) -> Vec<u64> {
-        let (rule_set, mut keys) = (self.graph.rule_set(), Vec::new());
-        let asks_all = part.wave.facts.is_edit_wave() || books.is_outdated(rule_set);
-        for source in self.terms().into_iter().flat_map(|terms| &terms.sources).filter(|_| rule_set >= RuleSet::Five) {
-            let Some(id) = source.id else { continue };
+    /// Adds the keys with news of a source that have a book, and those that have none yet, though a former meter or plan
+    /// has a reading for them in its periods.
+    fn add_heard(&self, books: &Books<N>, part: PartView, heard: &Heard, keys: &mut Vec<u64>) {
+        let rule_set = self.graph.rule_set();
+        let is_in_time = |key, id| {
             let series = part.source(id).expect("the graph is checked").series();
-            let is_in_time = |key| series.since(key, 0).next().is_some_and(|first| first.time_ms < source.times.end);
-            let all = heard[&id].keys().copied().chain(part.values(id).keys_if(asks_all));
-            keys.extend(all.filter(|&key| books.rows.get(key).is_none() && is_in_time(key)));
+            let mut sources = self.sources().iter().filter(|it| it.id == Some(id) && rule_set >= RuleSet::Five);
+            sources.any(|source| series.since(key, 0).next().is_some_and(|first| first.time_ms < source.times.end))
+        };
+        keys.extend(heard.keys().dedup().filter(|&(key, id)| books.has(key) || is_in_time(key, id)).map(|it| it.0));
+        let asks_all = part.wave.facts.is_edit_wave() || books.is_outdated(rule_set);
+        for id in self.sources().iter().filter_map(|source| source.id).take_while(|_| asks_all) {
+            keys.extend(part.values(id).keys().filter(|&key| !books.has(key) && is_in_time(key, id)));
         }
-        keys
+    }
+
+    /// The inputs' news, by key. It adds their keys to the others, and leaves those rising.
+    fn collect(
+        &self,
+        part: PartView,
+        shown: &KeyMap<Value>,
+        keys: &mut Vec<u64>,
+        spare: &mut Vec<Amounts>,
+    ) -> Vec<Brought> {
+        let (mut all, mut known) = (Vec::with_capacity(keys.len()), 0);
+        // A key that only a former input brings is new to the plain inputs too, so those come last.
+        for is_plain in [false, true] {
+            for &(place, ref intake) in self.intakes(part.wave).iter().filter(|it| it.1.is_plain() == is_plain) {
+                let more = keys.iter().copied().take_while(|_| is_plain);
+                intake.each_key(part, intake.all(part), shown, more, |KeyNews { key, amounts, lost }| {
+                    let amounts = std::mem::replace(amounts, spare.pop().unwrap_or_default());
+                    all.push(Brought { key, place, amounts, lost });
+                });
+            }
+            keys.extend(all[std::mem::replace(&mut known, all.len())..].iter().map(|it| it.key));
+            keys.sort();
+            keys.dedup();
+        }
+        all.sort_by_key(|it| it.key);
+        all
+    }
+
+    /// The usual case, which changes no value. Tells whether it applies.
+    #[inline]
+    fn follow_tip(
+        &self,
+        books: &mut Books<N>,
+        past: &KeyPast<N>,
+        news: &mut [Amounts],
+        reach: Option<invoices::Reach>,
+    ) -> bool {
+        let &KeyPast { part, key, terms, intakes, .. } = past;
+        let is_sound = intakes.iter().all(|(_, intake)| intake.check(part, key).is_ok());
+        let Some(tip) = books.tips.get_mut(key).filter(|_| is_sound) else { return false };
+        let former = cfg!(debug_assertions).then(|| tip.clone());
+        let has_followed = tip.follow(terms, past, part.wave.facts.arrival().clock_ms(), news, reach);
+        if let Some(former) = former.filter(|_| has_followed) {
+            let (row, past) = (books.rows.get(key).expect("a tip has a book"), KeyPast { gapless: None, ..*past });
+            let mut book = row.open(key, Some(former));
+            let (value, due_ms) = self.settle(&mut book, &past, news, Lost::default(), true).expect("it is usual");
+            let is_same = Row::of(&book, due_ms) == Row::of(&row.open(key, Some(tip.clone())), row.due_ms);
+            assert!(is_same && value.is_none(), "the tip of key {key} has not done what its book does");
+        }
+        has_followed
+    }
+
+    /// Any case. `reach` is that of the present meter after this wave, if it is known.
+    fn follow_book(
+        &self,
+        books: &mut Books<N>,
+        (key, past): (u64, Result<KeyPast<N>>),
+        (news, lost): (&mut [Amounts], Lost),
+        reach: Option<invoices::Reach>,
+        out: &mut Output,
+    ) -> u64 {
+        let (row, is_shown) = (books.rows.entry(key), out.shown.get(key).is_some_and(|it| !it.is_error()));
+        let mut book = row.open(key, books.tips.remove(key));
+        let settled = past.clone().and_then(|past| self.settle(&mut book, &past, news, lost, is_shown));
+        let (value, due_ms) = settled.unwrap_or_else(|error| (Some(Err(error)), u64::MAX));
+        *row = Row::of(&book, due_ms);
+        if let (Ok(past), None | Some(Ok(_)), true) = (past, &value, books.counts_gaps) {
+            let last_ms = news.iter().filter_map(|it| it.times().end.checked_sub(1)).max();
+            let last_ms = last_ms.unwrap_or(past.part.wave.facts.arrival().clock_ms());
+            let retain_ms = self.graph.retain_ms(self.id).unwrap_or(u64::MAX);
+            books.tips.insert(key, book.tip(past.terms, &past, reach, [last_ms, due_ms, retain_ms]));
+        }
+        if let Some(value) = value {
+            out.set(key, value.unwrap_or_else(|error| error.into_value(self.graph.name(self.id))));
+        }
+        due_ms
     }
 
     /// Books one key's news. Gives its value if that may be another, and when it is due.
     fn settle(
         &self,
-        book: &mut Book<N, PackedStatements, SpellList>,
+        book: &mut KeyBook<N>,
         past: &KeyPast<N>,
-        (mut news, mut lost): (Vec<Amounts>, Lost),
-        changed_ms: impl Fn(SignalId) -> Option<u64>,
-        shown: Option<&Value>,
+        news: &mut [Amounts],
+        mut lost: Lost,
+        is_shown: bool,
     ) -> Result<(Option<Result<Value>>, u64)> {
-        let &KeyPast { part, key, terms, intakes, .. } = past;
-        news.resize_with(terms.inputs.len(), Amounts::default);
+        let &KeyPast { part, key, terms, intakes, heard, .. } = past;
         for (place, intake) in intakes.iter().take_while(|_| part.wave.facts.is_edit_wave()) {
             let mut own = KeyNews { key, amounts: &mut news[*place], lost };
             past.with_sought(&terms.inputs[*place], ALWAYS, |sought| intake.rewire(part, sought.bounds, &mut own));
             lost = own.lost;
         }
         book.lose(hull(lost, part.wave));
-        book.follow(terms, past, part.wave.facts, &news, changed_ms)?;
+        book.follow(terms, past, part.wave.facts, news, |source| heard.changed_ms(source))?;
         // A statement would lack an amount that nobody knows, so periods wait, unless doubts tell which it concerns.
         for &input in self.graph.inputs(self.id).iter().filter(|&&input| !self.graph.is_source(input)) {
             let has_errors = self.graph.space(input).is_none() || part.has_errors(input);
@@ -218,7 +318,7 @@ where
         }
         book.pass_over(expired_ms(part.wave), terms);
         let (closed, due_ms) = book.close_one(terms, part.wave.facts.arrival().clock_ms(), self.settle_after_ms, 0);
-        let invoice = closed.or_else(|| shown.is_none_or(Value::is_error).then(|| book.last(terms, 0)));
+        let invoice = closed.or_else(|| (!is_shown).then(|| book.last(terms, 0)));
         let value = |it: Invoice<N>| if it.revision.is_none() { self.blank.clone() } else { it.into_value() };
         Ok((invoice.map(|invoice| invoice.and_then(value)), due_ms))
     }
@@ -228,65 +328,72 @@ impl<N: Number> Operator for KeyedInvoices<N>
 where
     Invoice<N>: Custom,
 {
-    type State = Books;
+    type State = Books<N>;
 
     fn begin(&mut self, wave: KeyedWave) -> Reach {
         let has_news = |(_, it): &(_, Intake)| it.has_plain_amounts(wave) || it.has_plain_values(wave, true);
         if self.intakes(wave).iter().any(has_news) { Reach::All } else { Reach::None }
     }
 
-    fn is_outdated(&self, books: &Books) -> bool {
+    fn is_outdated(&self, books: &Books<N>) -> bool {
         books.is_outdated(self.graph.rule_set())
     }
 
-    fn statements(&self, books: &Books, key: u64, asked: Asked, name: &str) -> Vec<SeriesRow> {
-        let rows = |(row, terms): (&Row, _)| row.open().rows(terms, asked, self.settle_after_ms, 0, name);
+    fn statements(&self, books: &Books<N>, key: u64, asked: Asked, name: &str) -> Vec<SeriesRow> {
+        let rows = |(row, terms): (&Row, _)| {
+            row.open(key, books.tips.get(key).cloned()).rows(terms, asked, self.settle_after_ms, 0, name)
+        };
         books.rows.get(key).zip(self.terms().ok()).map(rows).unwrap_or_default()
     }
 
-    fn run(&mut self, books: &mut Books, part: PartView, out: &mut Output) {
-        let (intakes, arrival, mut due) = (self.intakes(part.wave), part.wave.facts.arrival(), self.due(books, part));
-        let sources = self.terms().into_iter().flat_map(|terms| &terms.sources).filter_map(|source| source.id);
-        let heard = BTreeMap::from_iter(sources.map(|source| (source, heard(part, source))));
-        let changed = BTreeMap::from_iter(heard.keys().map(|&source| (source, changed(part, source))));
-        due.extend(heard.values().flat_map(BTreeMap::keys).filter(|&&key| books.rows.get(key).is_some()));
-        due.extend(self.unbooked(books, part, &heard));
+    fn prefetch(&self, books: &Books<N>, part: PartView, _: &KeyMap<Value>) {
+        self.intakes(part.wave).iter().take(1).for_each(|(_, intake)| books.tips.prefetch(intake.run_keys(part)));
+    }
+
+    fn finish(&mut self, _: KeyedWave) -> Option<bytes::Bytes> {
+        self.spare = Vec::new();
+        None
+    }
+
+    fn run(&mut self, books: &mut Books<N>, part: PartView, out: &mut Output) {
+        let mut spare = std::mem::take(&mut self.spare);
+        let (intakes, arrival) = (self.intakes(part.wave), part.wave.facts.arrival());
+        let (are_all_due, meter) =
+            (self.are_all_due(books, part.wave), self.terms().ok().and_then(Terms::present_meter));
+        let (mut keys, heard) = (self.due(books, part, are_all_due), Heard::of(part, self.sources(), meter));
+        self.add_heard(books, part, &heard, &mut keys);
         books.is_reviewed = self.graph.rule_set() >= RuleSet::Five;
         books.counts_gaps = self.graph.rule_set() >= RuleSet::Six;
-        let mut news = BTreeMap::<_, (Vec<Amounts>, Lost)>::from_iter(due.iter().map(|&key| (key, Default::default())));
-        books.skew_ms = books.skew_ms.max(arrival.behind_ms.unsigned_abs());
-        // A key that only a former input brings is new to the plain inputs too, so those come last.
-        for is_plain in [false, true] {
-            let keys = Vec::from_iter(news.keys().copied().take_while(|_| is_plain));
-            for (place, intake) in intakes.iter().filter(|(_, intake)| intake.is_plain() == is_plain) {
-                intake.each_key(part, intake.all(part), out.shown, keys.iter().copied(), |own| {
-                    let (all, lost) = news.entry(own.key).or_default();
-                    let skews = own.amounts.pieces.iter().filter_map(|it| Some(it.arrival?.behind_ms.unsigned_abs()));
-                    books.skew_ms = skews.fold(books.skew_ms, u64::max);
-                    all.resize_with(all.len().max(place + 1), Amounts::default);
-                    all[*place] = std::mem::take(own.amounts);
-                    join(lost, own.lost);
-                });
+        let mut brought = self.collect(part, out.shown, &mut keys, &mut spare);
+        keys.iter().filter_map(|&key| books.tips.get(key)).for_each(Tip::prefetch);
+        let arrivals = brought.iter().flat_map(|it| &it.amounts.pieces).filter_map(|piece| piece.arrival);
+        books.skew_ms = arrivals.chain([arrival]).map(|it| it.behind_ms.unsigned_abs()).fold(books.skew_ms, u64::max);
+        let mut news = vec![Amounts::default(); self.terms().map_or(0, |terms| terms.inputs.len())];
+        let (mut rest, skew_ms) = (&mut brought[..], books.skew_ms);
+        for key in keys {
+            let count = rest.iter().take_while(|it| it.key == key).count();
+            let (own, mut lost, heard) =
+                (rest.split_off_mut(..count).expect("it has them"), Lost::default(), heard.of_key(key));
+            for it in &mut *own {
+                std::mem::swap(&mut news[it.place], &mut it.amounts);
+                join(&mut lost, std::mem::take(&mut it.lost));
             }
+            let before = books.tips.get(key).and_then(Tip::reach).filter(|_| !are_all_due);
+            let reach = meter.zip(before).and_then(|(meter, before)| heard.reach(part, meter, before));
+            let followed = meter.and_then(|meter| meter.id).filter(|_| reach.is_some());
+            let gapless = followed.filter(|_| reach.is_some_and(invoices::Reach::is_of_points));
+            let past = self.terms().map(|terms| KeyPast { part, key, terms, intakes, skew_ms, heard, gapless });
+            let is_usual = !are_all_due && lost == Lost::default() && heard.is_only_of(followed);
+            if !(is_usual && past.as_ref().is_ok_and(|past| self.follow_tip(books, past, &mut news, reach))) {
+                match self.follow_book(books, (key, past), (&mut news, lost), reach, out) {
+                    due_ms if due_ms <= arrival.clock_ms() => _ = books.backlog.insert(key),
+                    due_ms => books.due_ms = books.due_ms.min(due_ms),
+                }
+            }
+            news.iter_mut().for_each(Amounts::clear);
         }
-        for (key, news) in news {
-            let (row, changed_ms) = (books.rows.entry(key), |source| heard[&source].get(&key).copied());
-            let mut book = row.open();
-            let settled = self.terms().and_then(|terms| {
-                let past = KeyPast { part, key, terms, intakes, skew_ms: books.skew_ms, changed: &changed };
-                self.settle(&mut book, &past, news, changed_ms, out.shown.get(key))
-            });
-            let (value, due_ms) = settled.unwrap_or_else(|error| (Some(Err(error)), u64::MAX));
-            *row = Row { due_ms, book: postcard::to_stdvec(&book).expect("numbers encode") };
-            row.book.shrink_to_fit();
-            match due_ms <= arrival.clock_ms() {
-                true => _ = books.backlog.insert(key),
-                false => books.due_ms = books.due_ms.min(due_ms),
-            }
-            if let Some(value) = value {
-                out.set(key, value.unwrap_or_else(|error| error.into_value(self.graph.name(self.id))));
-            }
-        }
+        spare.extend(brought.into_iter().map(|it| it.amounts));
+        self.spare = spare;
         if !books.rows.is_empty() {
             out.wake_at_clock(if books.backlog.is_empty() { books.due_ms } else { 0 });
         }

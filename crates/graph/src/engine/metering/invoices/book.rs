@@ -1,5 +1,9 @@
 //! The periods of one key, and which of them to close next.
 
+mod tip;
+
+pub(crate) use tip::{Reach, Tip};
+
 use super::coverage::{News, Shortfall};
 use super::gaps::Gaps;
 use super::page::{Issued, OpenPage};

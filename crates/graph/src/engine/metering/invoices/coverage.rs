@@ -24,13 +24,21 @@ pub(crate) struct Changed {
     pub times: Range<u64>,
     /// An interval has ceased to count.
     pub has_loss: bool,
+    /// They are those of one reading, which has got this value in place of another.
+    revised: Option<Value>,
 }
 
 impl Changed {
+    pub fn added(key: u64, times: Range<u64>) -> Self {
+        Self { key, times, has_loss: false, revised: None }
+    }
+
     /// `None` if it is undated.
     pub fn of(change: &Change<Value>) -> Option<Self> {
         let times = change.at_ms?..change.until_ms.unwrap_or(change.at_ms? + 1);
-        Some(Self { key: change.key, times, has_loss: change.until_ms.is_some() && change.new.is_none() })
+        let (has_loss, revised) =
+            (change.until_ms.is_some() && change.new.is_none(), change.old.as_ref().and(change.new.clone()));
+        Some(Self { key: change.key, times, has_loss, revised })
     }
 
     /// By key and time.
@@ -38,7 +46,7 @@ impl Changed {
         let join = |one: Self, next: Self| match one.key == next.key && next.times.start <= one.times.end + PASS_MS {
             true => {
                 let times = one.times.start..one.times.end.max(next.times.end);
-                Ok(Self { times, has_loss: one.has_loss || next.has_loss, ..one })
+                Ok(Self { times, has_loss: one.has_loss || next.has_loss, revised: None, ..one })
             }
             false => Err((one, next)),
         };
@@ -83,8 +91,8 @@ pub(super) struct News<'a> {
 }
 
 impl<S: Spells> Coverage<S> {
-    fn place(&self, source: &Source) -> Option<usize> {
-        self.sources.iter().position(|it| it.as_ref().is_some_and(|it| it.hash == source.hash))
+    fn place(&self, hash: u64) -> Option<usize> {
+        self.sources.iter().position(|it| it.as_ref().is_some_and(|it| it.hash == hash))
     }
 
     /// Forgets the sources that are no longer a meter, since it will miss their readings.
@@ -101,10 +109,11 @@ impl<S: Spells> Coverage<S> {
     /// Gives the times in which a period may have another [`Shortfall`] now.
     pub fn follow(&mut self, source: &Source, readings: &Readings, news: &News) -> Vec<Range<u64>> {
         let (Readings { series, keys, .. }, terms) = (readings, hash_of_terms(source, news.first_ms));
-        let place = self.place(source).or_else(|| self.sources.iter().position(Option::is_none)).unwrap_or_else(|| {
-            self.sources.push(None);
-            self.sources.len() - 1
-        });
+        let place =
+            self.place(source.hash).or_else(|| self.sources.iter().position(Option::is_none)).unwrap_or_else(|| {
+                self.sources.push(None);
+                self.sources.len() - 1
+            });
         let Followed { terms: known, unknown, .. } = self.sources[place].get_or_insert_with(|| {
             let unknown = keys.iter().filter_map(|&key| unknown_times(series, key, news.is_raised));
             let unknown = unknown.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end));
@@ -112,18 +121,34 @@ impl<S: Spells> Coverage<S> {
         });
         let since_ms = (std::mem::replace(known, terms) != terms).then(|| news.first_ms.max(unknown.end));
         let kept = |key| Some(since_ms?.max(series.dated.head(key).first_ms)..OPEN_MS);
-        let whole = keys.iter().filter_map(|&key| Some(Changed { key, times: kept(key)?, has_loss: true }));
+        let whole = keys.iter().filter_map(|&key| Some(Changed { has_loss: true, ..Changed::added(key, kept(key)?) }));
         let undated = keys.iter().filter(|&&key| series.has_undated_of(key));
-        let undated = undated.map(|&key| Changed { key, times: news.time_ms..news.time_ms + 1, has_loss: false });
+        let undated = undated.map(|&key| Changed::added(key, news.time_ms..news.time_ms + 1));
         let follow =
             |changed: Changed| Meter::new(place, changed.key).follow(&mut self.spells, series, source, changed);
         whole.chain(undated).chain(news.changed.iter().cloned()).filter_map(follow).collect()
     }
 
+    /// Whether actual readings that follow this one, and are like it, change no spell but to [extend](Self::extend) the last.
+    pub fn ends_with(&self, source: &Source, newest: &Datum) -> bool {
+        let Some(place) = self.place(source.hash) else { return false };
+        let Meter { covered, estimated, retired } = Meter::new(place, newest.key);
+        let after = |set: Times| set.since(&self.spells, newest.time_ms + 1).next().map(|spell| spell.end);
+        newest.revision().quality.is_actual()
+            && newest.value.as_ref().is_some_and(|value| !source.retires(newest.time_ms, value))
+            && [covered, estimated, retired].map(after) == [newest.until_ms(), None, None]
+    }
+
+    /// Takes actual intervals that go on from the last.
+    pub fn extend(&mut self, hash: u64, key: u64, times: Range<u64>) {
+        let place = self.place(hash).expect("it has followed the earlier ones");
+        Meter::new(place, key).covered.add(&mut self.spells, times, HOLE_MS_MAX);
+    }
+
     /// Whether it knows what these sources, of which each has replaced the one before, lack in a period.
     pub fn knows<'a>(&self, sources: impl Iterator<Item = &'a Source>, period: &Range<u64>) -> bool {
         let is_known = |it: &Followed| period.end <= it.unknown.start || it.unknown.end <= period.start;
-        let mut all = sources.map(|source| self.sources[self.place(source)?].as_ref().map(is_known));
+        let mut all = sources.map(|source| self.sources[self.place(source.hash)?].as_ref().map(is_known));
         all.try_fold(true, |_, is_known| (is_known != Some(false)).then_some(is_known.is_some())) == Some(true)
     }
 
@@ -131,7 +156,7 @@ impl<S: Spells> Coverage<S> {
         let overlap_ms = |it: &Range<u64>| it.end.min(period.end).saturating_sub(it.start.max(period.start));
         let mut sum = Shortfall::default();
         for source in sources {
-            let Some(place) = self.place(source) else { continue };
+            let Some(place) = self.place(source.hash) else { continue };
             let is_dial =
                 source.trackings.iter().any(|it| matches!(it.0, Tracking::Dial { .. }) && overlap_ms(&it.1) > 0);
             for meter in self.spells.keys().map(|key| Meter::new(place, key)) {
@@ -199,7 +224,15 @@ impl Meter {
 
     /// Reads the changed times again, up to the readings beside them. Gives the hull of what its gaps differ in.
     fn follow(self, all: &mut impl Spells, series: &Series, source: &Source, changed: Changed) -> Option<Range<u64>> {
-        let Changed { key, times, has_loss } = changed;
+        let Changed { key, times, has_loss, revised } = changed;
+        let has = |set: Times| set.since(all, times.start + 1).next().is_some_and(|spell| spell.start <= times.start);
+        // No estimate takes the place of an actual reading.
+        if revised.is_some_and(|value| !source.retires(times.start, &value))
+            && !has(self.estimated)
+            && !has(self.retired)
+        {
+            return None;
+        }
         let earlier = || series.counted(key, 0..times.start, Direction::Falling);
         let later = || series.counted(key, times.end..u64::MAX, Direction::Rising);
         let (previous, next_ms) = (earlier().next(), later().next().map(|it| it.time_ms));

@@ -12,6 +12,8 @@ pub(super) struct Grid {
     /// Counted from 1970.
     quarters: Range<u64>,
     pub lines: Vec<Ruling>,
+    /// The places at which the times of some line begin or end.
+    turns: Vec<u32>,
 }
 
 #[derive(Default)]
@@ -55,13 +57,21 @@ impl Grid {
                 heats: starts(if line.one_a_day { Some(Period::Day) } else { interval })?,
             })
         };
-        Ok(Self { lines: lines.iter().map(ruling).collect::<Result<_>>()?, quarters })
+        let lines = lines.iter().map(ruling).collect::<Result<Vec<_>>>()?;
+        let is_turn = |&place: &u32| lines.iter().any(|line| line.holds_at(place - 1) != line.holds_at(place));
+        Ok(Self { turns: (1..locals.len() as u32).filter(is_turn).collect(), lines, quarters })
+    }
+
+    /// The places around this one that are among the times of the same lines.
+    pub fn stretch(&self, place: u32) -> Range<u64> {
+        let (earlier, later) = self.turns.split_at(self.turns.partition_point(|&turn| turn <= place));
+        earlier.last().map_or(0, |&turn| turn.into())..later.first().map_or(u64::MAX, |&turn| turn.into())
     }
 
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         let of_line = |it: &Ruling| size_of::<Ruling>() + it.times.len() + 4 * (it.starts.len() + it.heats.len());
-        size_of::<Self>() + self.lines.iter().map(of_line).sum::<usize>()
+        size_of::<Self>() + 4 * self.turns.len() + self.lines.iter().map(of_line).sum::<usize>()
     }
 
     pub fn len(&self) -> usize {

@@ -11,6 +11,7 @@ use crate::types::amounts::Amounts;
 use crate::types::piece::{Original, Piece};
 use crate::{Error, ExactSum, IntSum, Number, Result, RuleSet};
 use itertools::Itertools;
+use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::ops::Range;
@@ -69,6 +70,10 @@ impl<N: Number> Tally<N> {
     fn records(&self) -> &[(u32, N)] {
         if let Self::Records(records) | Self::RecordsUpTo(records, ..) = self { records } else { &[] }
     }
+
+    fn take_records(&mut self) -> Vec<(u32, N)> {
+        if let Self::Records(all) | Self::RecordsUpTo(all, ..) = self { std::mem::take(all) } else { Vec::new() }
+    }
 }
 
 /// The greatest and the least number stand for any that does not fit.
@@ -119,6 +124,12 @@ impl<N: Number> Page<N> {
     pub(super) fn set_shortfall(&mut self, shortfall: Shortfall) {
         self.tallies.retain(|tally| !matches!(tally, Tally::Shortfall(_)));
         self.tallies.extend((shortfall != Shortfall::default()).then_some(Tally::Shortfall(shortfall)));
+    }
+
+    /// Fetches what lies behind its pointers.
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        (0..self.tallies.len()).for_each(|line| prefetch_index(&self.tallies[..], line));
     }
 
     pub(super) fn voided(&self) -> Self {
@@ -296,14 +307,28 @@ impl<'a, N: Number> OpenPage<'a, N> {
                     && it.at_ms / QUARTER_HOUR_MS < (it.until_ms - 1) / QUARTER_HOUR_MS
             };
             self.page.is_lost |= pieces.clone().any(is_blurred);
+            // The quarter hours in a row that count for the same lines are added up first.
+            let (mut alike, mut sum) = (0..0, N::Sum::default());
+            let mut book = |place: u64, growth: N::Sum| {
+                lines
+                    .clone()
+                    .filter(|&line| self.counts(line, place as u32, plans))
+                    .for_each(|line| add(line, &growth));
+                if self.lacks_a_plan(input, place as u32, plans) {
+                    unplanned.add_sum(&growth);
+                }
+            };
             by_quarters::<N>(amounts, times.clone(), |quarter, growth| {
                 let place = self.grid.place(quarter);
-                first = Some(first.map_or(place, |first: u32| first.min(place)));
-                lines.clone().filter(|&line| self.counts(line, place, plans)).for_each(|line| add(line, growth));
-                if self.lacks_a_plan(input, place, plans) {
-                    unplanned.add_sum(growth);
+                if !alike.contains(&place.into()) {
+                    first.inspect(|_| book(alike.start, std::mem::take(&mut sum)));
+                    let (timed, planned) = (self.grid.stretch(place), step_at(plans, place.into()).1);
+                    alike = timed.start.max(planned.start)..timed.end.min(planned.end);
                 }
+                first = Some(first.map_or(place, |first: u32| first.min(place)));
+                sum.add_sum(growth);
             });
+            first.inspect(|_| book(alike.start, sum));
         } else {
             let mut growth = N::Sum::default();
             pieces.for_each(|piece| piece.add_to::<N>(&mut growth));
@@ -327,7 +352,8 @@ impl<'a, N: Number> OpenPage<'a, N> {
     fn ranking(&self, line: usize, records: &[(u32, N)]) -> Ranking<N> {
         let mut ranking =
             Ranking { best: Vec::new(), len: self.edition.params.lines[line].highest.unwrap_or(1).into() };
-        records.iter().for_each(|&(place, growth)| _ = ranking.offer(|| self.heat(line, place), growth));
+        // The last are the highest, so few of the others need their heat.
+        records.iter().rev().for_each(|&(place, growth)| _ = ranking.offer(|| self.heat(line, place), growth));
         ranking
     }
 
@@ -343,7 +369,8 @@ impl<'a, N: Number> OpenPage<'a, N> {
         let grid = self.grid.clone();
         let (earlier, later) =
             grid.lines[line].starts.split_at(grid.lines[line].starts.partition_point(|&it| it <= place));
-        let (first, mut sums) = (*earlier.last().unwrap_or(&0), Vec::<N::Sum>::new());
+        let (first, mut sums) =
+            (*earlier.last().unwrap_or(&0), Vec::<N::Sum>::with_capacity(news.map_or(0, Amounts::len)));
         let mut grown = match &self.page.tallies[line] {
             Tally::RecordsUpTo(_, start, sum) if *start <= first => Some((*start, sum.clone())),
             // Version 4 tells the growth of a period's last interval only if that ranks.
@@ -367,11 +394,16 @@ impl<'a, N: Number> OpenPage<'a, N> {
         };
         by_quarters::<N>(&amounts, times, |quarter, growth| {
             let nth = (grid.place(quarter) - first) as usize;
-            sums.resize_with(sums.len().max(nth + 1), Default::default);
-            sums[nth].add_sum(growth);
+            match sums.get_mut(nth) {
+                Some(sum) => sum.add_sum(growth),
+                None => {
+                    sums.resize_with(nth, Default::default);
+                    sums.push(growth.clone());
+                }
+            }
         });
-        let records = self.page.tallies[line].records();
-        let mut records = Vec::from_iter(records.iter().copied().take_while(|&(start, _)| start < first));
+        let mut records = self.page.tallies[line].take_records();
+        records.truncate(records.partition_point(|&(start, _)| start < first));
         self.page
             .tallies
             .retain(|it| !matches!(it, Tally::Huge(own, start, _) if *own as usize == line && *start >= first));

@@ -182,6 +182,14 @@ impl<N: Number> Terms<N> {
         self.editions().any(|(it, _)| it.meter.as_ref().is_some_and(|all| all.contains(&source)))
     }
 
+    /// The source whose readings a [tip](super::Tip) follows: the last that is a meter, unless it is a plan too.
+    pub fn present_meter(&self) -> Option<&Source> {
+        let (place, source) =
+            self.sources.iter().enumerate().rfind(|&(at, it)| it.id.is_some() && self.is_meter(at))?;
+        let is_plan = self.editions().any(|(it, _)| it.plan.as_ref().is_some_and(|all| all.contains(&place)));
+        (!is_plan).then_some(source)
+    }
+
     /// A period goes by the params of its start.
     pub(super) fn edition(&self, start_ms: u64) -> &Edition<N> {
         step_at(&self.editions, start_ms).0

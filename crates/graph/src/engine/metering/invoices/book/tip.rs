@@ -1,0 +1,144 @@
+//! The few words of a book that usual waves change. Kept apart, they spare unpacking the book and reading the meter's series.
+
+use super::Book;
+use crate::Number;
+use crate::engine::metering::invoices::page::OpenPage;
+use crate::engine::metering::invoices::spells::Spells;
+use crate::engine::metering::invoices::{Page, Past, Source, Terms};
+use crate::engine::metering::periods::{Stated, StatedPeriods};
+use crate::storage::store::Direction;
+use crate::types::amounts::{Amounts, Run, Shape};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// It is newer than its book, which must [resume](Book::resume) from it before anything else.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct Tip<N: Number> {
+    /// By the clocks. Until then the book has nothing to close, and no period to open or to pass over.
+    due_ms: u64,
+    reach: Option<Reach>,
+    /// A period that has had no statement, or else no times.
+    period: Range<u64>,
+    page: Page<N>,
+}
+
+/// How far the [present meter](Terms::present_meter) has reported, if its newest reading is actual and believed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Reach {
+    /// Its [hash](Source::hash).
+    meter: u64,
+    until_ms: u64,
+    has_spans: bool,
+}
+
+impl Reach {
+    /// After further actual readings. `None` unless they leave no gap, and keep the meter in service.
+    #[inline]
+    pub fn then(self, meter: &Source, run: Run) -> Option<Self> {
+        let (last, has_spans) = (run.ints.len() - 1, run.shape != Shape::Point);
+        let goes_on = if has_spans { run.start_ms == self.until_ms } else { run.start_ms > self.until_ms };
+        (goes_on && has_spans == self.has_spans && !meter.may_retire(run.ints))
+            .then(|| Self { until_ms: run.until_ms(last).unwrap_or(run.time_ms(last)), ..self })
+    }
+
+    /// Whether readings that have led here change no gap.
+    pub fn is_of_points(self) -> bool {
+        !self.has_spans
+    }
+}
+
+impl<N: Number> Tip<N> {
+    pub fn reach(&self) -> Option<Reach> {
+        self.reach
+    }
+
+    /// Does what [`Book::follow`] would, if that changes only the tip. Else it changes nothing. Tells which.
+    ///
+    /// `reach` is the meter's after this wave. No other source has news.
+    #[inline]
+    pub fn follow(
+        &mut self,
+        terms: &Terms<N>,
+        past: &impl Past,
+        clock_ms: u64,
+        news: &[Amounts],
+        reach: Option<Reach>,
+    ) -> bool {
+        let has = |times: Range<u64>| self.period.start <= times.start && times.end <= self.period.end;
+        let has_all = |amounts: &Amounts| {
+            let mut pieces = amounts.pieces.iter().chain(&amounts.doubts);
+            amounts.runs().all(|run| has(run.times())) && pieces.all(|piece| has(piece.window()))
+        };
+        // A meter that passes a bound completes a period.
+        let stays = self.reach.zip(reach).is_none_or(|(old, new)| has(old.until_ms..new.until_ms));
+        if clock_ms >= self.due_ms || self.period.is_empty() || !stays || !news.iter().all(has_all) {
+            return false;
+        }
+        let page = std::mem::take(&mut self.page);
+        let mut open = OpenPage::new(page, self.period.clone(), terms).expect("its period has had a grid");
+        open.follow(news, false, past);
+        (self.page, self.reach) = (open.page, reach);
+        true
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        self.page.prefetch();
+    }
+}
+
+impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
+    /// Of one key's book that has been settled until `due_ms`. Its page is that of the meter's reach, or else of `last_ms`.
+    ///
+    /// `known` is the reach, if the caller has it.
+    pub fn tip(
+        &self,
+        terms: &Terms<N>,
+        past: &impl Past,
+        known: Option<Reach>,
+        [last_ms, due_ms, retain_ms]: [u64; 3],
+    ) -> Tip<N> {
+        let reach = known.or_else(|| self.reach(terms.present_meter()?, past));
+        let time_ms = reach.map_or(last_ms, |reach| reach.until_ms);
+        let is_open = |(end_ms, Stated { start_ms, amount, .. }): &(u64, Stated<Page<N>>)| {
+            let is_in_force = self.around(time_ms, terms).is_ok_and(|period| period == (*start_ms..*end_ms));
+            is_in_force
+                && !amount.is_void()
+                && terms.grid(&(*start_ms..*end_ms)).is_ok()
+                && self.unstated.get(end_ms) == Some(&false)
+        };
+        let found = self.pages.at_or_after(time_ms + 1).filter(is_open);
+        let (period, page) = found.map(|(end_ms, it)| (it.start_ms..end_ms, it.amount)).unwrap_or_default();
+        let expiry_ms = self.unstated.first_key_value().map(|(end_ms, _)| end_ms.saturating_add(retain_ms));
+        Tip { due_ms: due_ms.min(expiry_ms.unwrap_or(u64::MAX)), reach, period, page }
+    }
+
+    fn reach(&self, meter: &Source, past: &impl Past) -> Option<Reach> {
+        let (reported, readings) = (self.reported.get(&meter.hash)?, past.readings(meter.id?));
+        let (series, key) = (readings.series, *readings.keys.first()?);
+        let is_served = reported.end_quarter.is_none() && self.gaps.doubted_of(meter.hash).is_empty();
+        (is_served && !series.has_undated_of(key)).then_some(())?;
+        let newest = series.counted(key, 0..u64::MAX, Direction::Falling).next()?;
+        let until_ms = newest.until_ms().unwrap_or(newest.time_ms);
+        (reported.until_ms == until_ms && self.gaps.coverage.as_ref()?.ends_with(meter, &newest)).then_some(Reach {
+            meter: meter.hash,
+            until_ms,
+            has_spans: until_ms > newest.time_ms,
+        })
+    }
+
+    /// Takes back the tip that it gave last for this key. The terms may be those of an edit that has come since.
+    pub fn resume(&mut self, tip: Tip<N>, key: u64) {
+        let Tip { reach, period, page, .. } = tip;
+        if let Some(stated) = (!period.is_empty()).then(|| self.pages.get(period.end)).flatten() {
+            self.pages.insert(period.end, Stated { amount: page, ..stated });
+        }
+        let Some(Reach { meter, until_ms, has_spans }) = reach else { return };
+        let reported = self.reported.get_mut(&meter).expect("the meter had reported");
+        let times = std::mem::replace(&mut reported.until_ms, until_ms)..until_ms;
+        if let Some(coverage) = self.gaps.coverage.as_mut().filter(|_| has_spans) {
+            coverage.extend(meter, key, times);
+        }
+    }
+}
