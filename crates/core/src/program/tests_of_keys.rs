@@ -115,7 +115,7 @@ fn cells_of(program: &Program, name: &str) -> Vec<plan::CellId> {
 #[test]
 fn a_space_reaches_all_nodes_and_each_reading_is_kept_once() {
     for (meters, nodes, meter_cells, feeder_cells) in
-        [(2000, 30, 32, 1), (1_000_000, 5, 20, 1), (4_000_000, 150, 105, 2)]
+        [(2000, 30, 32, 1), (1_000_000, 5, 20, 1), (4_000_000, 150, 105, 18)]
     {
         let program = program(&national(meters), nodes);
         assert_eq!(

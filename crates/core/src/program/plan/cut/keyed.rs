@@ -12,6 +12,9 @@ use wavefront_graph::{Graph, KeySpace, Part, SignalId};
 
 /// Fewer keys do not pay for a cell's links, unless a node would be idle without it.
 const KEYS_PER_CELL: u64 = 4096;
+/// A group has news whenever one of its keys has, which in a large cluster is in most waves. See `journal/billing-costs.md`.
+const GROUPS_PER_CELL: u64 = 512;
+const NODES_PER_GROUP_CELL: u64 = 8;
 /// A cell runs on one thread. With twins, these keep eight cores of a node busy,
 const CELLS_PER_NODE: u64 = 4;
 /// and with more than these the links of the cells that gather cost more than that gains.
@@ -67,11 +70,12 @@ impl Divisions {
     }
 }
 
-/// Each cell of the space that is gathered over has a link to each of the groups' space, so that one spreads only by need.
+/// Each cell of the space that is gathered over has a link to each of the groups' space, so that one spreads less widely.
 fn cell_count(graph: &Graph, space: &KeySpace, nodes: u64) -> u64 {
     let on_all_nodes = cheap_cells(nodes, u64::MAX);
     let has_groups = |id| graph.space(id) == Some(space) && graph.gathered_space(id).is_some_and(|it| it != space);
-    let least = if graph.parted_ids().any(has_groups) { 1 } else { on_all_nodes };
+    let for_groups = (space.expected / GROUPS_PER_CELL).min(nodes / NODES_PER_GROUP_CELL).max(1);
+    let least = if graph.parted_ids().any(has_groups) { for_groups.min(on_all_nodes) } else { on_all_nodes };
     (space.expected / KEYS_PER_CELL).clamp(least, on_all_nodes.max(CELLS_FOR_CORES_MAX.min(CELLS_PER_NODE * nodes)))
 }
 
