@@ -15,6 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 const DAY_MS: u64 = 86_400_000;
 /// No amount ends at 0, so the [skew](Ledger::skew_ms) is kept there as a length. Version 4 had no field for it.
 const SKEW: (u64, u64) = (0, 0);
+/// So many of each key may wait to be stored. Version 5 stores them as soon as any table would.
+const RECENT_SUMS: usize = 4;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
@@ -149,7 +151,9 @@ impl Ledger {
         let changes = news.changes.iter().flat_map(|change| pieces::of_change(change, arrival));
         news.amounts.doubts.iter().for_each(|doubt| self.add::<i64>(doubt.clone(), true));
         let has_ints = graph.value_type(id) != f64::TYPE;
-        let runs = Vec::from_iter(news.amounts.runs().filter(|&run| !(has_ints && self.add_int(run))));
+        // Wave after wave adds to the same few sums of each group.
+        let room = if graph.rule_set() >= RuleSet::Six { RECENT_SUMS * values.len() } else { 0 };
+        let runs = Vec::from_iter(news.amounts.runs().filter(|&run| !(has_ints && self.add_int(run, room))));
         let runs = runs.into_iter().flat_map(Run::pieces);
         self.keep(runs.chain(news.amounts.pieces.iter().cloned()).chain(changes), graph, id, arrival);
     }
@@ -197,7 +201,7 @@ impl Ledger {
     }
 
     /// The usual case of [`add`](Self::add): a group's sum, where it has at most one such. Tells whether it applies.
-    fn add_int(&mut self, run: Run) -> bool {
+    fn add_int(&mut self, run: Run, room: usize) -> bool {
         let Run { key, start_ms, shape: Shape::Point, is_taken_back: false, ints: &[more], .. } = run else {
             return false;
         };
@@ -213,7 +217,7 @@ impl Ledger {
             _ => false,
         };
         self.length_ms_max = self.length_ms_max.max(1);
-        more != 0 && start_ms < crate::limits::AT_MS_MAX && self.amounts.update(place, add)
+        more != 0 && start_ms < crate::limits::AT_MS_MAX && self.amounts.update_with_room(place, room, add)
     }
 
     /// What is taken back leaves no trace.

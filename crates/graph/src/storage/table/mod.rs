@@ -109,6 +109,20 @@ impl<K: Key, V: Row> Table<K, V> {
         change(self.recent[place].1.get_or_insert_default())
     }
 
+    /// The same for rows that change again and again. It stores none until the changing part has about so many.
+    #[inline]
+    pub(crate) fn update_with_room<T>(&mut self, key: K, rows: usize, change: impl FnOnce(&mut V) -> T) -> T
+    where
+        V: Default,
+    {
+        if self.recent.len() < rows.min(rows_max())
+            && let Err(place) = self.place(key)
+        {
+            self.recent.insert(place, (key, self.get_stored(key)));
+        }
+        self.update(key, change)
+    }
+
     pub fn remove(&mut self, key: K) -> Option<V> {
         self.get(key).inspect(|_| self.remove_held(key))
     }

@@ -6,7 +6,7 @@ use crate::{ExactSum, Number, Value};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 use std::sync::Arc;
 
@@ -26,6 +26,12 @@ pub(super) struct Share<N: Number> {
 }
 
 impl<N: Number> Share<N> {
+    #[must_use]
+    pub fn with(mut self, ints: &[Int]) -> Self {
+        ints.iter().for_each(|&((_, at_ms), int)| self.amounts.add_int(at_ms, int));
+        self
+    }
+
     fn join(&mut self, other: Self) {
         self.level.add_sum(&other.level);
         self.key_count += other.key_count;
@@ -45,7 +51,7 @@ pub(super) struct Report<N: Number> {
 }
 
 /// Both are rising.
-type Encoded<S> = (Vec<(u64, S)>, Vec<((u64, u64), i128)>);
+type Encoded<S> = (Vec<(u64, S)>, Vec<Int>);
 
 impl<N: Number> Report<N> {
     #[inline]
@@ -82,15 +88,49 @@ fn drain_sorted<K: Copy + Ord + Hash, V>(map: &mut FxHashMap<K, V>) -> Vec<(K, V
     all
 }
 
-/// By group, rising.
-pub(super) fn joined<N: Number>(reports: &[Bytes]) -> Vec<(u64, Box<Share<N>>)> {
-    let mut all = FxHashMap::<u64, Box<Share<N>>>::default();
-    for bytes in reports {
-        let (shares, ints): Encoded<Share<N>> = postcard::from_bytes(bytes).expect("a partial side wrote it");
-        shares.into_iter().for_each(|(group, share)| all.entry(group).or_default().join(share));
-        ints.into_iter().for_each(|((group, at_ms), int)| all.entry(group).or_default().amounts.add_int(at_ms, int));
+/// A sum of dated ints, with its group and its time.
+pub(super) type Int = ((u64, u64), i128);
+
+/// All reports of a wave.
+#[derive(Default)]
+pub(super) struct Joined<N: Number> {
+    /// By part and group.
+    shares: BTreeMap<u32, BTreeMap<u64, Box<Share<N>>>>,
+    /// By part. Those of an engine's own are yet to be put in order.
+    ints: Vec<Vec<Int>>,
+}
+
+impl<N: Number> Joined<N> {
+    pub fn of(reports: &[Bytes], part_count: u32, part_of: impl Fn(u64) -> u32) -> Self {
+        let mut all = Self { shares: BTreeMap::new(), ints: Vec::new() };
+        for bytes in reports {
+            let (shares, ints): Encoded<Share<N>> = postcard::from_bytes(bytes).expect("a partial side wrote it");
+            for (group, share) in shares {
+                all.shares.entry(part_of(group)).or_default().entry(group).or_default().join(share);
+            }
+            if all.ints.is_empty() && !ints.is_empty() {
+                // Nearly every part then needs one allocation.
+                let room = (3 * reports.len() * ints.len() / 2 / part_count as usize).min(ints.len());
+                all.ints.resize_with(part_count as usize, || Vec::with_capacity(room));
+            }
+            ints.into_iter().for_each(|int @ ((group, _), _)| all.ints[part_of(group) as usize].push(int));
+        }
+        all
     }
-    drain_sorted(&mut all)
+
+    /// Those that have news. They may repeat.
+    pub fn parts(&self) -> impl Iterator<Item = u32> {
+        let with_ints = (0..).zip(&self.ints).filter(|(_, ints)| !ints.is_empty());
+        self.shares.keys().copied().chain(with_ints.map(|(index, _)| index))
+    }
+
+    /// A part's shares, and its further ints, rising.
+    pub fn take(&mut self, index: u32) -> (BTreeMap<u64, Box<Share<N>>>, Vec<Int>) {
+        let mut ints = self.ints.get_mut(index as usize).map(std::mem::take).unwrap_or_default();
+        ints.sort_unstable_by_key(|&(place, _)| place);
+        ints.dedup_by(|later, earlier| (later.0 == earlier.0).then(|| earlier.1 += later.1).is_some());
+        (self.shares.remove(&index).unwrap_or_default(), ints)
+    }
 }
 
 /// The groups that more than an edit has changed, by the reports of its wave. If the reactor

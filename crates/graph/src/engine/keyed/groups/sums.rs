@@ -2,14 +2,15 @@
 
 use super::books::{clear_from, state_again};
 use super::grouping::restated_ms;
-use super::report::{Share, joined, moved_groups};
+use super::report::{Int, Joined, Share, moved_groups};
 use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Ledger, Operator, Output, PartView, Reach, Run, Shape};
 use crate::engine::metering::batches::Batches;
 use crate::engine::plain::Facts;
 use crate::types::piece::{Original, Phase, Piece, Scalar};
 use crate::{Error, ExactSum, IntSum, Number, Result, RuleSet, Table, Value};
+use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -93,6 +94,19 @@ impl<N: Number> Groups<N> {
         Growth { amounts, doubts }
     }
 
+    /// The usual case of [`take`](Self::take): a total that has a past and no error gets only ints. Gives its value.
+    #[inline]
+    fn grow(&mut self, ints: &[Int], amounts: &mut Amounts) -> Option<Result<Value>> {
+        let fits = ints.iter().all(|&(_, int)| i64::try_from(int).is_ok());
+        (fits && self.errors.is_empty() && self.unknowns.is_empty()).then_some(())?;
+        let sums = self.all.get_mut(ints[0].0.0).filter(|sums| sums.doubt == IntSum::default())?;
+        for &((group, at_ms), int) in ints {
+            sums.total.add(N::from_int(int as i64));
+            amounts.push_sum(group, at_ms, int as i64);
+        }
+        Some(sums.total.get().and_then(N::into_value))
+    }
+
     /// Fails with the error of the group's first key that has one, or else if any of its amounts is in doubt.
     pub fn check(&self, group: u64) -> Result<()> {
         let first = |errors: &Table<(u64, u64), Arc<str>>| {
@@ -106,9 +120,10 @@ impl<N: Number> Groups<N> {
     /// Of a plain signal: takes a wave's reports, and gives its amounts.
     pub fn gather(&mut self, facts: Facts) -> Vec<Piece> {
         self.begin(facts);
-        let share = joined(facts.gathered()).pop().unwrap_or_default().1;
+        let (mut shares, ints) = Joined::of(facts.gathered(), 1, |_| 0).take(0);
+        let share = shares.remove(&0).unwrap_or_default().with(&ints);
         let (graph, id, ledger) = (facts.graph(), facts.reactor(), facts.ledger(facts.reactor()));
-        let mut amounts = self.take(0, *share, ledger, facts).amounts;
+        let mut amounts = self.take(0, share, ledger, facts).amounts;
         let restates = facts.is_edit_wave() && graph.rule_set() >= RuleSet::Five;
         if let Some((from_ms, ledger)) = restates.then(|| graph.restates_from(id)).flatten().zip(ledger) {
             let (times, mut kept) = (from_ms..graph.regathered_from(id).unwrap_or(u64::MAX), Amounts::default());
@@ -131,8 +146,8 @@ impl<N: Number> Groups<N> {
 /// For a `group_sum` with a mapping.
 #[derive(Default)]
 pub(crate) struct GroupSums<N: Number> {
-    /// Of the open wave, by part and group.
-    shares: BTreeMap<u32, BTreeMap<u64, Box<Share<N>>>>,
+    /// Of the open wave.
+    joined: Joined<N>,
     /// Of the latest edit's wave: the groups that anything else has changed.
     moved: BTreeSet<u64>,
 }
@@ -142,14 +157,11 @@ impl<N: Number> Operator for GroupSums<N> {
 
     fn begin(&mut self, wave: KeyedWave) -> Reach {
         let space = wave.graph().space(wave.facts.reactor()).expect("it has keys");
-        self.shares.clear();
-        for (group, share) in joined(wave.gathered()) {
-            self.shares.entry(space.part_of(group)).or_default().insert(group, share);
-        }
+        self.joined = Joined::of(wave.gathered(), space.parts, |group| space.part_of(group));
         if wave.facts.is_edit_wave() && wave.graph().can_jump(wave.facts.reactor()) {
             self.moved = moved_groups(wave.gathered()).collect();
         }
-        Reach::Parts(self.shares.keys().copied().collect())
+        Reach::Parts(self.joined.parts().collect())
     }
 
     fn has_moved(&self, _: PartView, group: u64) -> bool {
@@ -157,11 +169,26 @@ impl<N: Number> Operator for GroupSums<N> {
     }
 
     fn run(&mut self, groups: &mut Groups<N>, part: PartView, out: &mut Output) {
-        let (facts, mut shares) = (part.wave.facts, self.shares.remove(&part.index).unwrap_or_default());
+        let (facts, (mut shares, ints)) = (part.wave.facts, self.joined.take(part.index));
         let (name, is_total) = (facts.graph().name(facts.reactor()), facts.graph().is_total(facts.reactor()));
         groups.begin(facts).into_iter().for_each(|group| _ = shares.entry(group).or_default());
-        for (group, share) in shares {
-            let Growth { amounts, doubts } = groups.take(group, *share, out.ledger, facts);
+        let by_group = ints.chunk_by(|one, next| one.0.0 == next.0.0);
+        groups.all.prefetch(by_group.clone().map(|ints| ints[0].0.0));
+        out.shown.prefetch(by_group.clone().map(|ints| ints[0].0.0));
+        out.amounts.reserve(ints.len(), ints.len());
+        for both in shares.into_iter().merge_join_by(by_group, |(group, _), ints| group.cmp(&ints[0].0.0)) {
+            let (group, share) = match both {
+                EitherOrBoth::Left((group, share)) => (group, *share),
+                EitherOrBoth::Both((group, share), ints) => (group, share.with(ints)),
+                EitherOrBoth::Right(ints) => match (!facts.is_edit_wave()).then(|| groups.grow(ints, out.amounts)) {
+                    Some(Some(value)) => {
+                        out.set(ints[0].0.0, value.unwrap_or_else(|error| error.into_value(name)));
+                        continue;
+                    }
+                    _ => (ints[0].0.0, Share::default().with(ints)),
+                },
+            };
+            let Growth { amounts, doubts } = groups.take(group, share, out.ledger, facts);
             amounts.into_iter().for_each(|piece| push(piece.of_key(group).in_phase(Phase::Now), out.amounts));
             out.amounts.doubts.extend(doubts.into_iter().map(|doubt| doubt.of_key(group).in_phase(Phase::Now)));
             let sum = |it: &Group<N>| if is_total { it.total.get() } else { it.level.get() };
