@@ -3,7 +3,7 @@
 import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Literal, Protocol, Self, TypeAlias, TypeVar, runtime_checkable
+from typing import Any, Literal, Protocol, Self, TypeAlias, TypeVar
 
 from ._errors import NoValue
 
@@ -30,7 +30,6 @@ class Update:
     """Every actual reading ranks above every estimate, whatever their revisions."""
 
 
-@runtime_checkable
 class Array(Protocol):
     """Such as NumPy's."""
 

@@ -12,7 +12,8 @@ from dataclasses import dataclass, field
 from decimal import Decimal
 from numbers import Real
 from operator import index
-from typing import Any, SupportsIndex, TypeAlias
+from types import NoneType
+from typing import Any, TypeAlias
 
 from ._cluster import Cluster, deadline_after
 from ._errors import Invalid, NotSent, Unreachable, Unsettled
@@ -20,7 +21,7 @@ from ._forks import inherited
 from ._numbers import Numbers, Outcome
 from ._sending import Sending
 from ._transport import to_json
-from ._values import Array, Json, Receipt, Series, Update
+from ._values import Json, Receipt, Series, Update
 
 _Updates: TypeAlias = Iterable[Update | Series] | Mapping[str, Json]
 
@@ -182,7 +183,7 @@ def _as_json(update: Update | Series) -> dict[str, Json]:
     for name, number in numbers.items():
         if number is not None:
             # A key or a time that was taken from an array is no `int`.
-            fields[name] = index(number) if isinstance(number, SupportsIndex) else number
+            fields[name] = index(number) if hasattr(number, "__index__") else number
     return fields
 
 
@@ -191,10 +192,14 @@ def _readings(series: Series) -> list[Json]:
     if isinstance(series.values, Mapping | Set | str) or hasattr(series.values, "columns"):
         raise Invalid(f"the values of a Series are a list or an array, and not a {type(series.values).__name__}")
     # Such as an xarray's `DataArray`, whose items are arrays again.
-    given = series.values
-    given = given.__array__() if hasattr(given, "__array__") and not isinstance(given, Array) else given
-    values = [None if _is_missing(value) else value for value in map(_plain, _plain(given))]
-    if not isinstance(given, Array):
+    given: Any = series.values
+    given = given.__array__() if hasattr(given, "__array__") and not hasattr(given, "tolist") else given
+    values = list(_plain(given))
+    # The usual case needs no step of Python for each value.
+    if set(map(type, values)) <= {int, NoneType}:
+        return values
+    values = [None if _is_missing(value) else value for value in map(_plain, values)]
+    if not hasattr(given, "tolist"):
         return values
     # A larger float may be an int that was rounded. One of unknown width is held to 32 bits.
     width = getattr(getattr(given, "dtype", given), "itemsize", 4)
