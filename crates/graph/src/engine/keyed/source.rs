@@ -130,9 +130,9 @@ pub(crate) struct SourcePart {
     /// By key.
     #[serde(skip)]
     late_runs: FxHashMap<u64, u32>,
-    /// The keys that have had a run of estimates.
+    /// The keys that have had an [unsure](Self::is_unsure) run.
     #[serde(skip)]
-    estimated: FxHashSet<u64>,
+    unsure: FxHashSet<u64>,
     #[serde(skip)]
     pub(super) newest: NewestReadings,
 }
@@ -160,10 +160,10 @@ impl SourcePart {
         self.tracked.iter().find(|(tracking, _)| *tracking == of).map(|(_, amounts)| amounts)
     }
 
-    /// Whether any of the key's runs in the open wave is of estimates.
+    /// Whether the open wave has brought the key a run of estimates, or one about which a dial may have doubts.
     #[inline]
-    pub fn has_estimated_run(&self, key: u64) -> bool {
-        self.estimated.contains(&key)
+    pub fn is_unsure(&self, key: u64) -> bool {
+        self.unsure.contains(&key)
     }
 
     /// Its dated news and its updates, in the order written.
@@ -336,8 +336,9 @@ impl SourcePart {
             .extend((self.followed < news.changes.len()).then(|| (news.amounts.step_count(), news.changes.len())));
         self.follow(&news.changes, arrival);
         self.book.add_run(run, revision);
-        self.estimated.extend((!revision.quality.is_actual()).then_some(run.key));
-        self.tracks.add_run(&self.book.series, run, arrived == Arrived::Newest, arrival, &mut self.tracked);
+        let is_sure =
+            self.tracks.add_run(&self.book.series, run, arrived == Arrived::Newest, arrival, &mut self.tracked);
+        self.unsure.extend((!is_sure || !revision.quality.is_actual()).then_some(run.key));
         news.amounts.push(run);
         let value =
             if arrived == Arrived::Newest { run.ints.last().copied().map(Value::Int) } else { self.newest(run.key) };
@@ -446,7 +447,7 @@ impl SourcePart {
         self.tracked.iter_mut().for_each(|(_, amounts)| amounts.end_wave());
         self.followed = 0;
         self.turns.clear();
-        (self.late_runs, self.estimated) = Default::default();
+        (self.late_runs, self.unsure) = Default::default();
         self.tracks.end_wave();
         self.book.expire(&source.rules, time);
         self.first_ms = self.expired_ms(source, time).unwrap_or(self.first_ms);

@@ -282,10 +282,9 @@ where
         let (value, due_ms) = settled.unwrap_or_else(|error| (Some(Err(error)), u64::MAX));
         *row = Row::of(&book, due_ms);
         if let (Ok(past), None | Some(Ok(_)), true) = (past, &value, books.counts_gaps) {
-            let last_ms = news.iter().filter_map(|it| it.times().end.checked_sub(1)).max();
-            let last_ms = last_ms.unwrap_or(past.part.wave.facts.arrival().clock_ms());
+            let clock_ms = past.part.wave.facts.arrival().clock_ms();
             let retain_ms = self.graph.retain_ms(self.id).unwrap_or(u64::MAX);
-            books.tips.insert(key, book.tip(past.terms, &past, reach, [last_ms, due_ms, retain_ms]));
+            books.tips.insert(key, book.tip(past.terms, &past, reach, [clock_ms, due_ms, retain_ms]));
         }
         if let Some(value) = value {
             out.set(key, value.unwrap_or_else(|error| error.into_value(self.graph.name(self.id))));
@@ -360,7 +359,7 @@ where
         let (intakes, arrival) = (self.intakes(part.wave), part.wave.facts.arrival());
         let (are_all_due, meter) =
             (self.are_all_due(books, part.wave), self.terms().ok().and_then(Terms::present_meter));
-        let (mut keys, heard) = (self.due(books, part, are_all_due), Heard::of(part, self.sources(), meter));
+        let (mut keys, heard) = (self.due(books, part, are_all_due), Heard::of(part, self.sources()));
         self.add_heard(books, part, &heard, &mut keys);
         books.is_reviewed = self.graph.rule_set() >= RuleSet::Five;
         books.counts_gaps = self.graph.rule_set() >= RuleSet::Six;

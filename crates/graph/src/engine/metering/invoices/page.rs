@@ -132,6 +132,16 @@ impl<N: Number> Page<N> {
         (0..self.tallies.len()).for_each(|line| prefetch_index(&self.tallies[..], line));
     }
 
+    /// Adds to the sums of some lines.
+    pub(super) fn grow(&mut self, is_meant: impl Fn(usize) -> bool, int: i64) {
+        for (line, tally) in self.tallies.iter_mut().enumerate() {
+            match tally {
+                Tally::Sum(sum) if is_meant(line) => sum.add(N::from_int(int)),
+                _ => {}
+            }
+        }
+    }
+
     pub(super) fn voided(&self) -> Self {
         Self { issued: self.issued, ..Self::default() }
     }

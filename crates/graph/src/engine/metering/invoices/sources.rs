@@ -32,11 +32,6 @@ impl Source {
             || self.trackings.iter().filter_map(|(of, _)| of.no_meter()).any(|code| ints.contains(&code))
     }
 
-    /// The tracks that may doubt a reading.
-    pub fn dials(&self) -> impl Iterator<Item = Tracking> {
-        self.trackings.iter().map(|&(of, _)| of).filter(|of| matches!(of, Tracking::Dial { .. }))
-    }
-
     pub(super) fn retires(&self, time_ms: u64, value: &Value) -> bool {
         (self.no_meter.is_some() && Scalar::of_value(value).map(Scalar::to_float) == self.no_meter)
             || self.trackings.iter().any(|(of, times)| times.contains(&time_ms) && is_no_meter(of.no_meter(), value))

@@ -190,6 +190,13 @@ impl<N: Number> Terms<N> {
         (!is_plan).then_some(source)
     }
 
+    /// Whether its lines need only each period's sum of one total of ints.
+    pub fn only_adds_up(&self) -> bool {
+        let is_coarse =
+            |edition: &Edition<N>| !edition.params.lines.iter().any(|line| line.of.is_some() && line.is_fine());
+        N::IS_EXACT && self.inputs.len() == 1 && self.editions.iter().all(|(_, edition)| is_coarse(edition))
+    }
+
     /// A period goes by the params of its start.
     pub(super) fn edition(&self, start_ms: u64) -> &Edition<N> {
         step_at(&self.editions, start_ms).0

@@ -359,6 +359,11 @@ impl<N: Number> Rule for Dial<N> {
         Steady { len: ints.iter().position(is_odd).unwrap_or(ints.len()), from, step_ms }
     }
 
+    #[inline]
+    fn is_sure(&self) -> bool {
+        self.verdict == Verdict::Believed && self.high.is_some() && self.doubt.is_none()
+    }
+
     fn to_mark(&self) -> Self {
         Self { high: self.high.filter(|_| self.verdict != Verdict::Believed), ..self.clone() }
     }

@@ -130,6 +130,8 @@ impl Tracks {
 
     /// Takes readings that the series has just taken, of times of which their key had none, and gives each track's
     /// amounts to the list of its place. All earlier changes must have been followed, and the key has none undated.
+    ///
+    /// Tells whether every dial is known to believe its newest reading, before and after them.
     pub fn add_run(
         &mut self,
         series: &Series,
@@ -137,19 +139,22 @@ impl Tracks {
         is_newest: bool,
         arrival: Arrival,
         out: &mut [(Tracking, Amounts)],
-    ) {
+    ) -> bool {
+        let mut is_sure = true;
         for (track, (_, out)) in self.0.iter_mut().zip(out) {
             if let Notes::IntDial(marks) = &mut track.notes {
-                marks.add_run(series, run, is_newest, out);
+                is_sure &= marks.add_run(series, run, is_newest, out);
                 if marks.params.no_meter.code().is_some_and(|code| !is_newest || run.ints.contains(&code)) {
                     track.note_ended(run.key, run.start_ms);
                 }
                 continue;
             }
+            is_sure &= !matches!(track.notes, Notes::FloatDial(_));
             let changes = Vec::from_iter(run.changes());
             track.follow(series, &changes, &Entry::all_of(&changes, arrival), arrival);
         }
         self.note_added(series, [run.key].into_iter(), |_, _, _| true);
+        is_sure
     }
 
     /// Fetches what [`add_run`](Self::add_run) will need of these keys.

@@ -22,6 +22,11 @@ pub(crate) trait Rule: Clone + Default + PartialEq + Serialize + DeserializeOwne
         Steady::default()
     }
 
+    /// Whether it believes its last sample, and awaits none to confirm another.
+    fn is_sure(&self) -> bool {
+        true
+    }
+
     /// As a mark has it, which may lack what coasting over the mark's own sample gives back.
     fn to_mark(&self) -> Self {
         self.clone()

@@ -178,11 +178,12 @@ impl<R: Rule> Landmarks<R> {
         out[start..].iter_mut().for_each(|piece| piece.final_ms = final_ms);
     }
 
-    /// Gives what readings add and take back that the series has just taken.
-    pub fn add_run(&mut self, series: &Series, run: Run, is_newest: bool, out: &mut Amounts) {
+    /// Gives what readings add and take back that the series has just taken. Tells whether they are the newest, and the
+    /// rule [is sure](Rule::is_sure) before and after them.
+    pub fn add_run(&mut self, series: &Series, run: Run, is_newest: bool, out: &mut Amounts) -> bool {
         let tip = self.tips.get(run.key).filter(|_| is_newest).and_then(|&tip| R::of_tip(tip));
         let mut state = tip.unwrap_or_else(|| self.state_before(series, run.key, run.start_ms << 1));
-        let old = (!is_newest).then(|| state.clone());
+        let (old, was_sure) = ((!is_newest).then(|| state.clone()), state.is_sure());
         Self::step_through(&self.params, &mut state, run, out, |state, sample, made| {
             let place = (run.key, stamp(&sample));
             if Self::steps_beyond_coasting(&self.params, state, &[sample], made) {
@@ -193,9 +194,10 @@ impl<R: Rule> Landmarks<R> {
             Some(tip) => self.tips.insert(run.key, tip),
             None => self.tips.remove(run.key),
         };
-        let Some(old) = old else { return };
+        let Some(old) = old else { return was_sure && state.is_sure() };
         let after_ms = run.time_ms(run.ints.len() - 1) + 1;
         self.catch_up(series.stretches(run.key, after_ms..=u64::MAX), [old, state], &mut |piece| out.push_piece(piece));
+        false
     }
 
     /// Goes on over readings that have not changed, until the old state and the new are equal.

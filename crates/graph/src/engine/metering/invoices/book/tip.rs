@@ -1,13 +1,14 @@
 //! The few words of a book that usual waves change. Kept apart, they spare unpacking the book and reading the meter's series.
 
 use super::Book;
-use crate::Number;
 use crate::engine::metering::invoices::page::OpenPage;
 use crate::engine::metering::invoices::spells::Spells;
 use crate::engine::metering::invoices::{Page, Past, Source, Terms};
 use crate::engine::metering::periods::{Stated, StatedPeriods};
 use crate::storage::store::Direction;
 use crate::types::amounts::{Amounts, Run, Shape};
+use crate::{ExactSum, IntSum, Number};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -20,7 +21,18 @@ pub(crate) struct Tip<N: Number> {
     reach: Option<Reach>,
     /// A period that has had no statement, or else no times.
     period: Range<u64>,
-    page: Page<N>,
+    open: Open<N>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(bound = "")]
+enum Open<N: Number> {
+    /// Of an invoice that [only adds up](Terms::only_adds_up): what the page lacks in the lines of these bits.
+    Growth {
+        lines: [u64; 2],
+        int: i64,
+    },
+    Page(Box<Page<N>>),
 }
 
 /// How far the [present meter](Terms::present_meter) has reported, if its newest reading is actual and believed.
@@ -75,21 +87,34 @@ impl<N: Number> Tip<N> {
         if clock_ms >= self.due_ms || self.period.is_empty() || !stays || !news.iter().all(has_all) {
             return false;
         }
-        let page = std::mem::take(&mut self.page);
-        let mut open = OpenPage::new(page, self.period.clone(), terms).expect("its period has had a grid");
-        open.follow(news, false, past);
-        (self.page, self.reach) = (open.page, reach);
+        match &mut self.open {
+            Open::Growth { int, .. } => {
+                let mut sum = IntSum::from(i128::from(*int));
+                news[0].add_to::<i64>(&mut sum);
+                let Some(sum) = sum.get().ok().filter(|_| news[0].doubts.is_empty()) else { return false };
+                *int = sum;
+            }
+            Open::Page(page) => {
+                let open = OpenPage::new(std::mem::take(page), self.period.clone(), terms);
+                let mut open = open.expect("its period has had a grid");
+                open.follow(news, false, past);
+                **page = open.page;
+            }
+        }
+        self.reach = reach;
         true
     }
 
     #[inline]
     pub fn prefetch(&self) {
-        self.page.prefetch();
+        if let Open::Page(page) = &self.open {
+            page.prefetch();
+        }
     }
 }
 
 impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
-    /// Of one key's book that has been settled until `due_ms`. Its page is that of the meter's reach, or else of `last_ms`.
+    /// Of one key's book that has been settled until `due_ms`. Its page is that of the meter's reach, or else of the clocks.
     ///
     /// `known` is the reach, if the caller has it.
     pub fn tip(
@@ -97,10 +122,10 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         terms: &Terms<N>,
         past: &impl Past,
         known: Option<Reach>,
-        [last_ms, due_ms, retain_ms]: [u64; 3],
+        [clock_ms, due_ms, retain_ms]: [u64; 3],
     ) -> Tip<N> {
         let reach = known.or_else(|| self.reach(terms.present_meter()?, past));
-        let time_ms = reach.map_or(last_ms, |reach| reach.until_ms);
+        let time_ms = reach.map_or(clock_ms, |reach| reach.until_ms);
         let is_open = |(end_ms, Stated { start_ms, amount, .. }): &(u64, Stated<Page<N>>)| {
             let is_in_force = self.around(time_ms, terms).is_ok_and(|period| period == (*start_ms..*end_ms));
             is_in_force
@@ -110,8 +135,16 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         };
         let found = self.pages.at_or_after(time_ms + 1).filter(is_open);
         let (period, page) = found.map(|(end_ms, it)| (it.start_ms..end_ms, it.amount)).unwrap_or_default();
+        let open = match terms.only_adds_up() {
+            true => {
+                let (mut lines, inputs) = ([0; 2], &terms.edition(period.start).inputs);
+                inputs.iter().positions(Option::is_some).for_each(|line| lines[line / 64] |= 1 << (line % 64));
+                Open::Growth { lines, int: 0 }
+            }
+            false => Open::Page(page.into()),
+        };
         let expiry_ms = self.unstated.first_key_value().map(|(end_ms, _)| end_ms.saturating_add(retain_ms));
-        Tip { due_ms: due_ms.min(expiry_ms.unwrap_or(u64::MAX)), reach, period, page }
+        Tip { due_ms: due_ms.min(expiry_ms.unwrap_or(u64::MAX)), reach, period, open }
     }
 
     fn reach(&self, meter: &Source, past: &impl Past) -> Option<Reach> {
@@ -130,9 +163,13 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
 
     /// Takes back the tip that it gave last for this key. The terms may be those of an edit that has come since.
     pub fn resume(&mut self, tip: Tip<N>, key: u64) {
-        let Tip { reach, period, page, .. } = tip;
-        if let Some(stated) = (!period.is_empty()).then(|| self.pages.get(period.end)).flatten() {
-            self.pages.insert(period.end, Stated { amount: page, ..stated });
+        let Tip { reach, period, open, .. } = tip;
+        if let Some(mut stated) = (!period.is_empty()).then(|| self.pages.get(period.end)).flatten() {
+            match open {
+                Open::Growth { lines, int } => stated.amount.grow(|line| lines[line / 64] >> (line % 64) & 1 == 1, int),
+                Open::Page(page) => stated.amount = *page,
+            }
+            self.pages.insert(period.end, stated);
         }
         let Some(Reach { meter, until_ms, has_spans }) = reach else { return };
         let reported = self.reported.get_mut(&meter).expect("the meter had reported");
