@@ -246,10 +246,12 @@ impl CheckpointWriter {
             Stage::Depositing(deposits, least, blob_refs)
                 if roster.version >= *least && deposits.bytes <= self.allowed =>
             {
-                deposits.flush(cx, &cluster_state.view, roster, room);
+                let is_leaving = deposits.flush(cx, &cluster_state.view, roster, room);
                 if deposits.is_done() {
                     self.stage = Stage::Written(std::mem::take(blob_refs));
                     self.send_written(cx, cluster_state);
+                } else if is_leaving {
+                    self.tell(cx, cluster_state, Saving::Advanced);
                 }
             }
             _ => {}

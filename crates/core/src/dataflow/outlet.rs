@@ -213,7 +213,11 @@ impl Outlet {
             *sent += frames.len() as Wave;
             // Behind a full link, a consumer of a hub's cell asks for each burst too. Else writes would queue behind them.
             let is_jammed = self.is_hub && self.lane.is_some() && cx.bus.net.is_jammed(node, cx.mono_us(), OVERDUE);
-            let more = *sent < last || is_jammed;
+            // The end of a backlog is bulk too, unless the link takes it at once.
+            let is_backlog = frames.len() > BURST_WAVES_MIN
+                && node != cx.me
+                && frames.iter().map(|it| it.bytes.len()).sum::<usize>() > cx.bus.net.bulk_window(cx.mono_us());
+            let more = *sent < last || is_jammed || is_backlog;
             (*is_paused, *told_us) = (more, cx.mono_us());
             let flow = Flow::Frames { pull: puller.pull, first, frames, more };
             cx.bus.send_by(route(self.lane, self.is_hub, *is_crowded), node, Message::Flow(*stream, flow));
@@ -232,6 +236,7 @@ mod tests {
     use super::*;
     use crate::protocol::stream::Course;
     use crate::protocol::stream::Producer;
+    use crate::types::Class;
 
     const FRAME_BYTES: usize = 16 << 10;
 
@@ -260,6 +265,20 @@ mod tests {
         let (mut cx, mut outlet) = long_backlog();
         let frames = pull(&mut cx, &mut outlet, 10, 1, 0);
         assert!(frames.abs_diff(BURST_BYTES_MAX / FRAME_BYTES) <= 10, "{frames}");
+    }
+
+    #[test]
+    fn the_end_of_a_backlog_is_live_only_if_the_link_takes_it_at_once() {
+        let course = Course { term: Default::default(), generation: 0, rewinds: 0 };
+        let stream = Stream { course, producer: Producer::Log, consumer: Consumer::Cell(0) };
+        for (behind, class) in [(100, Class::Bulk), (BURST_WAVES_MIN as Wave, Class::Live)] {
+            let (mut cx, mut outlet) = long_backlog();
+            let (peer, after) = (cx.bus.net.learn("peer"), outlet.last() - behind);
+            outlet.on_pull(&mut cx, peer, stream, Want::Part(0), after, &Pull::default());
+            outlet.flush(&mut cx);
+            cx.bus.flush(0, &mut vec![]);
+            assert!(cx.bus.net.is_sending(peer, class, 0), "{behind}");
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use std::collections::VecDeque;
 
 /// A message of a higher class waits for no more than one segment. Within these limits, that is about a burst of the path.
-const SEGMENT_BYTES_MIN: usize = 16 << 10;
+pub const SEGMENT_BYTES_MIN: usize = 16 << 10;
 const SEGMENT_BYTES_MAX: [usize; Class::COUNT] = [256 << 10, 256 << 10, 64 << 10];
 /// A peer that is this far behind loses further messages.
 const QUEUED_BYTES_MAX: [usize; Class::COUNT] = [64 << 20, 64 << 20, MESSAGE_BYTES_MAX];
@@ -41,7 +41,7 @@ struct Segment {
 }
 
 /// What an acknowledgement has freed.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Freed {
     pub bytes: usize,
     /// When the last of it was sent, if that was only once.

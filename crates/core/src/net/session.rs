@@ -1,7 +1,7 @@
 //! All that passes between this node and one peer: a channel for each class, over one path.
 
 use super::ceiling::{Arrived, QUEUE_US_MAX};
-use super::channel::{Receiver, Sender};
+use super::channel::{Freed, Receiver, Sender};
 use super::packet::{Ack, Place};
 use super::path::{Path, Via};
 use crate::types::timeout::{ACK_DELAY_US, ANSWER, BURST_US};
@@ -120,8 +120,11 @@ impl Session {
         let sample_us = sent_us.and_then(|sent_us| now_us.checked_sub(sent_us + Micros::from(ack.held_us)));
         self.path.on_ack(now_us, sample_us, self.senders.iter().any(|sender| sender.bytes_in_flight > 0));
         self.idle_round_trip_us = self.idle_round_trip_us.into_iter().chain(self.path.round_trip_us).min();
-        let due_us = self.bulk().sent_us().zip(self.idle_round_trip_us).map(|(at, us)| at + 2 * us + QUEUE_US_MAX);
-        Arrived { bytes: freed[Class::Bulk as usize].bytes, leaves_queue: due_us.is_some_and(|us| now_us > us) }
+        let allowed_us = self.idle_round_trip_us.map(|us| 2 * us + QUEUE_US_MAX);
+        let leaves_queue = self.bulk().sent_us().zip(allowed_us).is_some_and(|(at_us, us)| now_us > at_us + us);
+        let Freed { bytes, sent_us } = freed[Class::Bulk as usize];
+        let took_us = sent_us.map_or(0, |sent_us| now_us.saturating_sub(sent_us + Micros::from(ack.held_us)));
+        Arrived { bytes, took_us, allowed_us: allowed_us.unwrap_or(QUEUE_US_MAX), leaves_queue }
     }
 
     pub fn owes_urgent_ack(&self) -> bool {

@@ -256,6 +256,24 @@ fn bulk_fills_a_slow_link_but_no_queue_and_is_known_to_be_coming() {
 }
 
 #[test]
+fn the_first_large_bulk_on_a_slow_link_holds_up_no_heartbeat() {
+    let mut network = Network::new(2, broken_between(|_, _| false));
+    network.uplink.0 = 4;
+    // These come to more than the usual window, and show nothing of the link.
+    for _ in 0..100 {
+        network.send(Class::Bulk, vec![0; 8_000], None);
+        network.run_ms(100);
+    }
+    network.send(Class::Bulk, vec![0; 1_000_000], None);
+    for beats in 1..10 {
+        network.run_ms(5);
+        network.send(Class::Control, "beat", None);
+        network.run_ms(300);
+        assert_eq!(network.received.len(), 100 + beats);
+    }
+}
+
+#[test]
 fn a_session_gives_up_on_a_silent_peer_and_goes_on_once_it_is_back() {
     let mut network = Network::new(2, broken_between(|_, _| true));
     network.send(Class::Live, "stale", None);

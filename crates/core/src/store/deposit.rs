@@ -32,6 +32,8 @@ pub struct Deposit {
     /// One for each code that was tried.
     quorums: Vec<Quorum>,
     sent_us: Micros,
+    /// Since when answers are waited for. The wait for this node's own link does not count.
+    waiting_us: Micros,
     tries: usize,
     /// Whether anyone has answered since the last try began.
     has_news: bool,
@@ -51,6 +53,7 @@ impl Deposit {
             is_awaited,
             quorums: vec![],
             sent_us: made_us,
+            waiting_us: made_us,
             tries: 0,
             has_news: false,
         }
@@ -64,10 +67,31 @@ impl Deposit {
     }
 
     /// Sends the fragments, at first or when the quorum is late. Any `k` of them are to rebuild the blob.
-    pub fn flush(&mut self, cx: &mut Context, view: &View, k: usize, lane: usize) {
-        if !self.is_saved && (!self.is_sent() || cx.since(self.sent_us) > Self::patience_us(cx, self.tries)) {
+    ///
+    /// Returns whether the quorum has turned out to be late only because the fragments are still leaving.
+    pub fn flush(&mut self, cx: &mut Context, view: &View, k: usize, lane: usize) -> bool {
+        if self.is_saved || (self.is_sent() && cx.since(self.waiting_us) <= Self::patience_us(cx, self.tries)) {
+            return false;
+        }
+        self.waiting_us = cx.mono_us();
+        let is_leaving = self.is_leaving(cx, view);
+        if !is_leaving {
             self.cut(cx, view, k, lane);
         }
+        is_leaving
+    }
+
+    /// Whether the quorum needs a member whose fragment is in line behind other bulk, on a path that flows.
+    fn is_leaving(&self, cx: &Context, view: &View) -> bool {
+        let Some(quorum) = self.quorums.last().filter(|_| !self.is_awaited) else { return false };
+        let saves = |counts_those_in_line: bool| {
+            self.roster.saves(quorum.code.k.into(), |position, &Member { id, .. }| {
+                let is_in_reach = view.is_up(id) && !cx.bus.net.is_stalled(id);
+                let has_left = !cx.bus.net.is_sending(id, Class::Bulk, self.sent_us);
+                quorum.holds(position) || (is_in_reach && (has_left || counts_those_in_line))
+            })
+        };
+        saves(true) && !saves(false)
     }
 
     /// Begins a try, with a fragment for each member that lacks one.

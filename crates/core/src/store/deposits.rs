@@ -59,17 +59,19 @@ impl Deposits {
         Some((self.waiting.pop_front()?.0, content))
     }
 
-    /// Begins further blobs while `room` lasts, and takes their bytes from it.
-    pub fn flush(&mut self, cx: &mut Context, view: &View, roster: &Arc<Roster>, room: &mut usize) {
+    /// Begins further blobs while `room` lasts, and takes their bytes from it. Returns whether a blob that is late has
+    /// turned out to be still leaving.
+    pub fn flush(&mut self, cx: &mut Context, view: &View, roster: &Arc<Roster>, room: &mut usize) -> bool {
         if self.under_way.is_empty() && (self.waiting.is_empty() || *room == 0) {
-            return;
+            return false;
         }
         let k = roster.state_k(|_, member| view.takes_states(member.id)).min(self.k_max);
         // All cells take the same relays for a checkpoint, which then gather their small fragments.
         let flush = |cx: &mut Context, it: &mut Deposit| it.flush(cx, view, k, it.blob_ref.key.until as usize);
+        let mut is_leaving = false;
         for deposit in &mut self.under_way {
             deposit.follow(cx, roster);
-            flush(cx, deposit);
+            is_leaving |= flush(cx, deposit);
         }
         while *room > 0
             && let Some((blob_ref, Loaded { content, cut })) = self.next_blob(cx, k, roster.members.len())
@@ -79,5 +81,6 @@ impl Deposits {
             flush(cx, deposit);
             *room = room.saturating_sub(deposit.coded_bytes());
         }
+        is_leaving
     }
 }

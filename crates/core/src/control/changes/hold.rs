@@ -142,7 +142,7 @@ impl Hold {
         let Step::Writing(carried) = &mut self.step else { return false };
         let under_way = carried.patches.iter().map(|patch| patch.deposits.bytes_under_way()).sum();
         let mut room = COPIED_BYTES_MAX.saturating_sub(under_way);
-        carried.patches.iter_mut().for_each(|patch| patch.deposits.flush(cx, view, roster, &mut room));
+        carried.patches.iter_mut().for_each(|patch| _ = patch.deposits.flush(cx, view, roster, &mut room));
         carried.patches.iter().all(|patch| patch.deposits.is_done())
     }
 

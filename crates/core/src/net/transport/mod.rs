@@ -39,7 +39,7 @@ pub struct Transport {
     /// The sessions that have something to send now, and those that have bulk.
     ready: BTreeSet<NodeId>,
     bulky: BTreeSet<NodeId>,
-    bulk_window: Window,
+    bulk_arrived: Window,
     ceiling: Ceiling,
     may_send_bulk: bool,
     load: Load,
@@ -78,7 +78,7 @@ impl Transport {
             segments_made: 0,
             ready: BTreeSet::new(),
             bulky: BTreeSet::new(),
-            bulk_window: Window::default(),
+            bulk_arrived: Window::default(),
             ceiling: Ceiling::default(),
             may_send_bulk: false,
             load: Load::default(),
@@ -154,8 +154,8 @@ impl Transport {
                     let span_us = BURST_US + 2 * session.path.round_trip_us.unwrap_or(0);
                     self.may_send_bulk |= session.bulk().has_unsent() || arrived.bytes > 0;
                     if arrived.bytes > 0 {
-                        self.bulk_window.count(now_us, arrived.bytes, span_us);
-                        self.ceiling.on_arrived(arrived, self.usual_bulk_window(now_us));
+                        self.bulk_arrived.count(now_us, arrived.bytes, span_us);
+                        self.ceiling.on_arrived(arrived, self.usual_bulk_window(now_us), now_us);
                     }
                     ack.into_iter().for_each(|_| self.offer(from));
                     self.ready.insert(from);
@@ -221,7 +221,7 @@ impl Transport {
             self.swept_us = now_us;
         }
         let flowing = self.sessions.values().filter(|session| !session.path.is_stalled());
-        if flowing.map(Session::bytes).sum::<usize>() > QUEUE_BYTES {
+        if flowing.map(Session::bytes).sum::<usize>() > QUEUE_BYTES || self.ceiling.is_approached(now_us) {
             self.sessions.values_mut().for_each(|session| session.path.forget_delay());
         }
         let (mut packets, mut stalled, mut searches, mut changes) = (vec![], vec![], vec![], 0);
@@ -302,8 +302,13 @@ impl Transport {
         }
     }
 
+    /// How much bulk may be on its way to all peers together.
+    pub fn bulk_window(&self, now_us: Micros) -> usize {
+        self.ceiling.limit(self.usual_bulk_window(now_us))
+    }
+
     fn usual_bulk_window(&self, now_us: Micros) -> usize {
-        self.bulk_window.bytes(now_us).max(BULK_BYTES_MIN)
+        self.bulk_arrived.bytes(now_us).max(BULK_BYTES_MIN)
     }
 
     /// Peers take turns, and one that is slow or gone cannot use up the window.
@@ -311,7 +316,7 @@ impl Transport {
         self.bulky.retain(|peer| self.sessions.get(peer).is_some_and(|session| !session.bulk().is_empty()));
         let flowing = self.bulky.iter().filter(|&&peer| !self.is_stalled(peer));
         let mut turns: BTreeSet<_> = flowing.map(|&peer| (self.sessions[&peer].bulk().bytes_in_flight, peer)).collect();
-        let window = self.ceiling.limit(self.usual_bulk_window(now_us));
+        let window = self.bulk_window(now_us);
         let mut in_flight: usize = turns.iter().map(|(bytes, _)| bytes).sum();
         while let Some((own, peer)) = turns.pop_first().filter(|&(own, _)| in_flight < window && own < window / 4 * 3) {
             if let Some(bytes) = self.send_segment(peer, Class::Bulk, now_us) {
