@@ -11,7 +11,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
-use wavefront_core::{DiskFault, DiskRange, FileOp, Filed, Measure};
+use wavefront_core::{DiskFault, DiskRange, FileOp, Filed, Measure, Piece, StoredFragment};
 
 /// How many old copies a rollback chooses from.
 const BACKUPS_MAX: usize = 8;
@@ -36,8 +36,8 @@ pub(crate) struct Disk {
     /// The files that someone else has deleted.
     removed: BTreeSet<u64>,
     backups: VecDeque<Backup>,
-    /// How many bits have rotted. The node may find each at another time.
-    pub flips: usize,
+    /// How often a bit has rotted in a segment that had the piece. The node may find each at another time.
+    pub rots: BTreeMap<Piece, usize>,
     pub anchors: Anchors,
     pub(super) cold: ColdFiles,
     unfinished_file_op: Option<FileOp>,
@@ -292,8 +292,9 @@ impl Disk {
             let content = self.segments.values_mut().nth_back(from_newest).filter(|content| !content.is_empty());
             if let Some(content) = content.map(Rc::make_mut) {
                 let byte = random.random_range(0..content.len());
+                let pieces = BTreeSet::from_iter(StoredFragment::all_in(content).into_iter().map(|it| it.piece));
+                pieces.into_iter().for_each(|piece| *self.rots.entry(piece).or_default() += 1);
                 content[byte] ^= 1 << random.random_range(0..8);
-                self.flips += 1;
             }
         }
         self.cold.rot(random);

@@ -2,7 +2,7 @@
 
 use wavefront_core::Status;
 use wavefront_graph::Kinds;
-use wavefront_sim::{Scenario, Simulation, Watch};
+use wavefront_sim::{Detail, Scenario, Simulation, Watch};
 
 #[test]
 fn a_new_leader_drops_no_live_runner() {
@@ -12,27 +12,26 @@ fn a_new_leader_drops_no_live_runner() {
         fault = [{ at = 3, do = 'pause', nodes = 'n1,n2', for = 0.11, every = 0.12 }, { at = 3.4, do = 'kill', nodes = 'n0' }]";
     let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap());
     let leaders_status = |seed, ms: u32| {
-        let report = simulation.run(seed, Watch { until: Some(f64::from(ms) / 1e3), ..Watch::default() }).unwrap();
-        let status = report.statuses.into_iter().find(|status: &Status| status.leader.as_ref() == Some(&status.name));
-        Some((status?, report.counters.get("node_slow")))
+        let mut log = vec![];
+        let watch = Watch { until: Some(f64::from(ms) / 1e3), log: Some((Detail::Events, &mut log)), timeline: None };
+        let mut statuses = simulation.run(seed, watch).unwrap().statuses.into_iter();
+        let status = statuses.find(|status: &Status| status.leader.as_ref() == Some(&status.name));
+        Some((status?, String::from_utf8(log).unwrap()))
     };
     let mut late_promises = 0;
     for seed in 0..8 {
-        let (before, slow_before) = leaders_status(seed, 3_390).unwrap();
-        let (after, slow) = (3_500..5_000).step_by(20).find_map(|ms| leaders_status(seed, ms)).unwrap();
+        let (before, _) = leaders_status(seed, 3_390).unwrap();
+        let (after, log) = (3_500..5_000).step_by(20).find_map(|ms| leaders_status(seed, ms)).unwrap();
         // A paused node that has promised in time is known to crawl, and a move to the leader is over at once.
-        let crawling = slow - slow_before;
+        let crawls = |name: &str| log.contains(&format!(" {:4} node_slow: {name}.", after.name));
         let nodes = || before.nodes.iter().zip(&after.nodes).filter(|(node, _)| node.name != "n0");
         let (had, has) = nodes().find(|(node, _)| node.name == after.name).unwrap();
-        let mut losers = 0;
         for (before, after) in nodes() {
-            let lost = Vec::from_iter(before.cells.iter().filter(|cell| !after.cells.contains(cell)));
-            let have_moved = lost.iter().all(|cell| has.cells.contains(cell) && !had.cells.contains(cell));
-            assert!(!before.cells.is_empty() && have_moved, "seed {seed}: {after:?}");
-            losers += u64::from(!lost.is_empty());
+            let mut lost = before.cells.iter().filter(|cell| !after.cells.contains(cell));
+            let has_moved = |cell| crawls(&after.name) && has.cells.contains(cell) && !had.cells.contains(cell);
+            assert!(!before.cells.is_empty() && lost.all(has_moved), "seed {seed}: {after:?}");
         }
-        assert!(losers <= crawling, "seed {seed}: a node that is not known to crawl has lost a runner");
-        late_promises += u64::from(crawling < 2);
+        late_promises += u64::from(!(crawls("n1") && crawls("n2")));
     }
     assert!(late_promises > 0, "no promise came after the election");
 }

@@ -67,8 +67,8 @@ impl World<'_> {
             }
             bytes += disk.bytes();
             // A block gets one fragment for each loss, and one for a new code.
-            let repairs_max = disk.flips.max(1) + 1;
-            excess = excess.or((repaired > repairs_max * blocks.len()).then_some((node, repaired)));
+            let repairs_max = blocks.iter().map(|block| disk.rots.get(block).unwrap_or(&1) + 1).sum::<usize>();
+            excess = excess.or((repaired > repairs_max).then_some((node, repaired)));
         }
         let with_blobs = |block: &Piece| {
             let names = pieces.get(block).into_iter().flat_map(|it| it.names.iter().copied());

@@ -1,0 +1,29 @@
+# Bulk on slow links
+
+## The problem
+Three nodes on links of 2 Mbit/s take 16,000 updates a second, which fills two thirds of the leader's link. Where the drawn graph has a `bill`, its state grows by 50 KB a second.
+The first checkpoint then set off elections that never ended, on 0.5.0 too. Of 48 seeds, 10 failed, and 13 held 74 elections.
+
+## Four causes, found one behind the other
+The packets of seed 3 were summed by sender and kind, for each half second.
+
+| Cause | Change | Seed 3 then |
+|---|---|---|
+| A node's first bulk was 512 KiB at once, which is 2 s of that link. The ceiling learnt of the queue only afterwards | It starts at 32 KiB, and rises only to what the link has carried in 100 ms and two round trips | no heartbeat is late, but checkpoints are given up after 3.6 s |
+| A writer whose fragments were still in its own queue tried again, called itself stranded, and lost its cells. The leader saw no progress, and began anew | That wait counts against no time-out, and the writer tells the leader that it gets on | three calm checkpoints, and elections from 64 s on |
+| The last burst of a runner's catch-up, 845 KB, went as a live message ahead of the blocks | A burst of over eight waves is bulk unless it fits the window | no election, nor a silent node |
+| Two segments beside live traffic make a queue of 350 ms, and the node took that delay for a fault of its links | The ceiling falls to one segment, and delays near it are forgotten | the longest wait of a sink in 20 seeds fell from 1,056 to 344 ms, and elections from 3 to 0 |
+
+## What failed
+- **Slow start by acknowledgements,** as in TCP: 10 of 48 still failed. With two segments on each path, an acknowledgement leaves nothing behind it, so the sign of a queue never came and the ceiling kept doubling.
+- **A rest after a late segment,** of twice its lateness: the longest wait fell from 344 to 297 ms. It is left out, since on an overloaded machine with a fast link it would hold a new runner's state to 25 KB a second.
+
+## The cost
+A process's first large transfer takes some more round trips. That was not timed.
+
+## What is left
+A node that comes back empty votes only once a checkpoint rests on nothing from before its return. So all state is written again, and to every node. With 6 MB, that is 48 s of the writer's link,
+behind the checkpoint that is under way, and the simulator allows 60 s. Seeds 3, 18 and 19 miss that (`scenarios/open/large-state-on-a-slow-link.toml`).
+The cure is to give that node its share of the waves above the floor, as for older history, and to admit it then. Elections rest on those waves, so it needs a model first.
+
+The one scenario thus asked three things, by the luck of its drawn graph, and is now three: the refill of history, checkpoints beside waves, and that open case.
