@@ -126,7 +126,7 @@ impl<'a> Tally<'a> {
         }
     }
 
-    /// It goes by these in place of a timeline.
+    /// It goes by these, and prints any timeline as it grows.
     pub fn by(self, marks: &'a Marks) -> Self {
         Self { marked: Some((marks, Vec::new())), ..self }
     }
@@ -157,7 +157,9 @@ impl<'a> Tally<'a> {
                 let begun = marks.partition_point(|&mark| micros_since(self.start, mark) <= heard_us - wait_us);
                 stretches[..begun].last_mut().into_iter().for_each(|times| times.record(wait_us));
             }
-            return;
+            if !self.plan.options.timeline {
+                return;
+            }
         }
         self.end = (heard_us, self.frames);
         while self.plan.period().is_some_and(|period| frame.at >= self.start + period * (self.periods.len() as u32 + 1))
@@ -183,8 +185,12 @@ impl<'a> Tally<'a> {
         let (updates, times) = std::mem::take(&mut self.open_period);
         self.updates += updates;
         self.latency.add(&times);
-        if self.plan.is_long() && !self.plan.options.timeline {
-            eprintln!("minute {}: {updates} updates, {}", self.periods.len(), times.spread());
+        let unit = match self.plan.options.timeline {
+            true => self.marked.is_some().then_some("second"),
+            false => self.plan.is_long().then_some("minute"),
+        };
+        if let Some(unit) = unit {
+            eprintln!("{unit} {}: {updates} updates, {}", self.periods.len(), times.spread());
         }
         self.periods.push((updates, times.spread()));
     }

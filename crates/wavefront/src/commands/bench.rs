@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE", required_unless_present_any = ["part_of", "national"])]
     traffic: Option<PathBuf>,
     /// Play the national load of this file, and beside it any --traffic for as long as that takes
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["part_of", "seconds", "fault", "churn", "http", "timeline"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["part_of", "seconds", "fault", "churn", "http"])]
     #[arg(conflicts_with = "crowd_options")]
     national: Option<PathBuf>,
     /// Only send a share of the traffic of the benchmark that listens here
