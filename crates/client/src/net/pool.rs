@@ -277,7 +277,7 @@ impl<T> WriterPool<T> {
             self.retries.count(&answer);
             match answer {
                 Answer::Saved(_) => {
-                    self.throttle.handle_saved();
+                    self.throttle.handle_saved(now);
                     self.linger.handle_saved(now, (number, ticket.seq));
                 }
                 Answer::Overloaded => {

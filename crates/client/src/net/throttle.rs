@@ -6,8 +6,9 @@ use crate::logic::{BATCHES_IN_FLIGHT_MAX, Micros};
 
 /// The limit grows by one for this many saved batches: by an eighth in each round trip.
 const SAVED_PER_STEP: usize = 8;
-/// A limit that has held nothing back for this long ends. It was set for another load.
-const UNUSED_US: Micros = 1_000_000;
+/// This long after a cut, the overload is over. A limit that has held nothing back since then ends. One that holds a
+/// backlog doubles in each round trip, or far nodes would get only a trickle of it for half a minute.
+const CALM_US: Micros = 1_000_000;
 
 pub struct Throttle {
     /// In steps of one saved batch.
@@ -29,13 +30,13 @@ impl Throttle {
     pub fn review(&mut self, now: Micros, unsettled: usize) {
         if !self.allows_more(unsettled) {
             self.reached_at = now;
-        } else if now > self.reached_at.max(self.cut_until) + UNUSED_US {
+        } else if now > self.reached_at.max(self.cut_until) + CALM_US {
             self.limit = usize::MAX;
         }
     }
 
-    pub fn handle_saved(&mut self) {
-        self.limit = self.limit.saturating_add(1);
+    pub fn handle_saved(&mut self, now: Micros) {
+        self.limit = self.limit.saturating_add(if now > self.cut_until + CALM_US { SAVED_PER_STEP } else { 1 });
     }
 
     pub fn handle_overloaded(&mut self, now: Micros, unsettled: usize, round_trip_us_max: Micros) {
@@ -54,11 +55,24 @@ mod tests {
     fn a_limit_lasts_only_while_it_is_reached() {
         let mut throttle = Throttle::new();
         throttle.handle_overloaded(0, 1000, 50);
-        throttle.review(5 * UNUSED_US, 500);
-        throttle.review(6 * UNUSED_US, 100);
+        throttle.review(5 * CALM_US, 500);
+        throttle.review(6 * CALM_US, 100);
         assert!(!throttle.allows_more(500));
-        throttle.review(6 * UNUSED_US + 1, 100);
+        throttle.review(6 * CALM_US + 1, 100);
         assert!(throttle.allows_more(1_000_000));
+    }
+
+    #[test]
+    fn a_backlog_has_its_whole_window_again_a_few_round_trips_after_the_last_refusal() {
+        let (mut throttle, round_trip_us) = (Throttle::new(), 400_000);
+        throttle.handle_overloaded(0, 0, 2 * round_trip_us);
+        let round_trip = |number: &Micros| {
+            let sent = (0..).take_while(|&unsettled| throttle.allows_more(unsettled)).count();
+            throttle.review(number * round_trip_us, sent);
+            (0..sent).for_each(|_| throttle.handle_saved(number * round_trip_us));
+            sent < 400 * BATCHES_IN_FLIGHT_MAX
+        };
+        assert_eq!((1..).take_while(round_trip).count(), 12);
     }
 
     #[test]
@@ -68,7 +82,7 @@ mod tests {
         throttle.handle_overloaded(0, 1000, 50);
         throttle.handle_overloaded(49, 600, 50);
         assert!(throttle.allows_more(499) && !throttle.allows_more(500));
-        (0..4000).for_each(|_| throttle.handle_saved());
+        (0..4000).for_each(|_| throttle.handle_saved(49));
         assert!(throttle.allows_more(999));
         throttle.handle_overloaded(50, 2, 50);
         assert!(throttle.allows_more(BATCHES_IN_FLIGHT_MAX - 1));
