@@ -11,6 +11,7 @@ mod bulk;
 mod connection;
 mod delay;
 mod handshake;
+mod retries;
 mod secure;
 mod tcp_info;
 #[cfg(test)]
@@ -32,6 +33,7 @@ use delay::Arrivals;
 use handshake::Hello;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token, event::Event};
+use retries::Retries;
 use rustc_hash::FxHashMap;
 use secure::Session;
 use std::collections::BTreeSet;
@@ -76,6 +78,7 @@ pub struct Peers {
     readable: Vec<Token>,
     writable: Vec<NodeId>,
     timers: BTreeSet<(Micros, Timer)>,
+    retries: Retries,
     arrivals: Arrivals,
     scratch: Box<[u8]>,
     writers: bulk::Writers,
@@ -135,6 +138,7 @@ impl Peers {
             readable: Vec::new(),
             writable: Vec::new(),
             timers: BTreeSet::new(),
+            retries: Retries::default(),
             arrivals: Arrivals::new(own, delay),
             scratch: vec![0; SCRATCH_BYTES].into(),
             writers: bulk::Writers::default(),
@@ -243,6 +247,10 @@ impl Peers {
                     self.readable.extend(connection.get().is_closing.then_some(token));
                 }
                 _ if peer.is_waiting => {}
+                _ if peer.failures > 0 && !self.retries.admit(id, now) => {
+                    peer.is_waiting = true;
+                    self.timers.insert((now + BACKOFF_US_MAX, Timer::Backoff(id)));
+                }
                 _ => self.resolve(id, now),
             }
         }
@@ -281,7 +289,7 @@ impl Peers {
     /// A dial that is still under way is given up for this one.
     pub fn redial(&mut self, id: NodeId, now: Micros) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        if peer.connections.is_empty() || !is_stuck(peer, &self.connections) {
+        if peer.connections.is_empty() || !is_stuck(peer, &self.connections) || !self.retries.admit(id, now) {
             return;
         }
         peer.connections.drain(1..).for_each(|token| _ = self.connections.remove(&token));
@@ -373,6 +381,7 @@ impl Peers {
         self.timers.extend((id != hello.from).then_some((now + ALIAS_KEPT_US, Timer::Alias(id, token))));
         self.adopt(id, token, now);
         self.peers.entry(id).or_default().failures = 0;
+        self.retries.end(id);
         Ok(())
     }
 
@@ -456,6 +465,7 @@ impl Peers {
         }
         let backoff_us = BACKOFF_US_MAX.min(BACKOFF_US_MIN << peer.failures.min(16));
         (peer.outbox, peer.is_waiting, peer.failures) = (Outbox::default(), true, peer.failures.wrapping_add(1));
+        self.retries.end(id);
         self.timers.insert((now + backoff_us, Timer::Backoff(id)));
         self.arrivals.push(id, Input::PeerLost(id), now);
     }

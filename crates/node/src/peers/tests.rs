@@ -266,6 +266,27 @@ fn a_dial_whose_other_end_vanishes_in_the_tls_handshake_is_given_up() {
     until([&mut a], |[a]| a.lost == [NodeId::of(&address)]);
 }
 
+#[test]
+fn only_so_many_silent_peers_are_dialled_again_at_once_and_the_others_follow() {
+    let (mut a, mut ends) = (End::new(), Vec::from_iter((0..80).map(|_| End::new())));
+    for end in &ends {
+        drop_all_packets(&end.peers.listener);
+        a.send(&end.address, "lost");
+    }
+    until([&mut a], |[a]| a.lost.len() == ends.len() && a.peers.peers.values().all(|peer| !peer.is_waiting));
+    ends.iter().for_each(|end| a.send(&end.address, "again"));
+    assert_eq!(a.peers.connections.len(), 32);
+
+    ends.iter().for_each(|end| socket2::SockRef::from(&end.peers.listener).detach_filter().unwrap());
+    until([&mut a], |[a]| {
+        for end in ends.iter_mut().filter(|end| end.packets.is_empty()) {
+            a.send(&end.address, "again");
+            end.turn();
+        }
+        ends.iter().all(|end| !end.packets.is_empty())
+    });
+}
+
 /// A socket filter that returns 0 does that.
 fn drop_all_packets(socket: &impl std::os::fd::AsFd) {
     let filter = [socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0)];
