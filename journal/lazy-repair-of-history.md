@@ -48,3 +48,19 @@ Real processes, 16 nodes, six machines replaced at new addresses, one run each:
 | now | 13 | 13 | 13 | 13 | 13 | 13 | 13 |
 
 Every other newcomer was a replica with 2 MiB, and was filled together with the next one.
+
+## On 150 machines
+In [the first trial](where-the-time-goes.md) the repair was lazy as planned, but `can_lose` fell from 73 to 0 six times, for up to 43 s, and most nodes then failed `/readyz`.
+
+Under load, a writer of blobs skips the members whose links are full, once the others make a quorum. Each blob is then on k + f disks, but a wave names dozens, and fewer members have them all. That does not count until the members change and the floor passes the wave.
+Then every member that lacked *any* such wave stopped being a replica, and over a thousand waves that is everyone. The cause is from the code, and from the nodes' `missing_history`, which named other waves on each.
+
+| Option | Verdict |
+|---|---|
+| Count coverage for each blob | Exact, but a stock would grow from a few runs to a bit for each blob |
+| Skip nobody | One slow link would pile up a whole state on each writer |
+| Work `can_lose` out from the holders, apart from the replicas | A new field in the view, and two notions of safety |
+| **Take only as many off the replicas as a wave is short of holders** | Chosen. The same few, who lack most, stand for all waves |
+
+A member that may have *lost* a wave is always taken off, as before, or its loss would leave the minority while an innocent one stood in for it. So a stock now tells from which wave its disk is sound.
+In a unit test, 150 members miss eight waves in turn, each two short. That left no replica before, and leaves at least 144 now.

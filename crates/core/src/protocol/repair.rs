@@ -22,6 +22,8 @@ pub struct Stock {
     pub through: Wave,
     /// It has no room for the waves up to this one.
     pub dropped_through: Wave,
+    /// From this wave on, what it lacks never came. It may have lost earlier ones.
+    pub sound_from: Wave,
     /// Whole copies, which fit any cut.
     pub whole: Runs,
     /// Each with the largest `k` among those waves.

@@ -10,6 +10,7 @@ use crate::types::roster::Slot;
 use crate::types::rules::{holders_needed, is_covered, is_thin};
 use crate::types::{NodeId, Wave};
 use fixedbitset::FixedBitSet;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -47,7 +48,8 @@ pub struct Row {
 
 #[derive(Default)]
 pub struct Coverage {
-    /// The members that lack nothing, or only what is covered without them. No other is a replica.
+    /// No other member is a replica. These lack nothing, or only what is covered without them, or what they merely missed
+    /// while enough of the others that lack it are left out.
     pub excused: BTreeSet<NodeId>,
     /// In order of wave.
     pub due: Vec<Due>,
@@ -99,6 +101,14 @@ struct Holders {
     members: FixedBitSet,
     /// Whether all of their fragments are known to fit together.
     is_sure: bool,
+}
+
+/// Waves that are not covered.
+struct Shortfall {
+    /// The members that lack them.
+    lacking: FixedBitSet,
+    /// How many holders each side is short of.
+    holders: [usize; 2],
 }
 
 impl Row {
@@ -156,19 +166,24 @@ impl Coverage {
         let mut excused = roll.set(|it| it.footing() > Footing::Voteless && roll.told(it).is_some());
         excused.union_with(&members.only_missed);
         let mut words = BTreeMap::<Word, FixedBitSet>::new();
-        let changes = roll.changes();
+        let (changes, mut shortfalls) = (roll.changes(), vec![]);
         for ((&first, changed), &end) in changes.range(..=roll.last).zip(changes.keys().skip(1)) {
             for &(word, at) in changed {
                 words.entry(word).or_insert_with(|| FixedBitSet::with_capacity(roll.rows.len())).toggle(at);
             }
             words.retain(|_, members| !members.is_clear());
             let span = Span::new(roll, &members, &words);
-            excused.intersect_with(&span.excused());
+            if let Some(shortfall) = span.shortfall() {
+                let may_have_lost = roll.set(|it| it.stock.as_ref().is_none_or(|stock| first < stock.sound_from));
+                excused.difference_with(&(&shortfall.lacking & &may_have_lost));
+                shortfalls.push(shortfall);
+            }
             let [is_held, is_audited] = [&members.up, &members.audited].map(|among| span.is_handed_to(among));
             coverage.held_through = coverage.held_through.min(if is_held { Wave::MAX } else { first - 1 });
             coverage.audited_through = coverage.audited_through.min(if is_audited { Wave::MAX } else { first - 1 });
             span.due(first, end - 1).into_iter().for_each(|due| coverage.add(due));
         }
+        leave_out(&mut excused, &members, &shortfalls);
         Self { excused: excused.ones().map(|at| roll.rows[at].id).collect(), ..coverage }
     }
 
@@ -178,6 +193,21 @@ impl Coverage {
                 known.last = due.last
             }
             _ => self.due.push(due),
+        }
+    }
+}
+
+/// Takes as many that lack a wave off the replicas as it is short of holders, so that `can_lose` is true. Under load each
+/// member misses some wave, so to take all of them would leave none.
+fn leave_out(excused: &mut FixedBitSet, members: &Members, shortfalls: &[Shortfall]) {
+    let mut order = Vec::from_iter(excused.ones());
+    order.sort_by_cached_key(|&at| Reverse(shortfalls.iter().filter(|it| it.lacking[at]).count()));
+    for Shortfall { lacking, holders } in shortfalls {
+        for (side, &short) in members.sides.iter().zip(holders) {
+            let lacking = lacking & side;
+            let more = short.saturating_sub(lacking.difference_count(excused));
+            let chosen = Vec::from_iter(order.iter().copied().filter(|&at| lacking[at] && excused[at]).take(more));
+            chosen.into_iter().for_each(|at| excused.remove(at));
         }
     }
 }
@@ -213,18 +243,22 @@ impl<'a> Span<'a> {
         self.ways.iter().any(|way| way.is_sure && is_covered(sides(way), way.k))
     }
 
-    fn excused(&self) -> FixedBitSet {
+    fn shortfall(&self) -> Option<Shortfall> {
         if self.is_covered() {
-            return self.roll.set(|_| true);
+            return None;
         }
-        let best = self.ways.iter().max_by_key(|way| way.members.intersection_count(&self.members.up));
-        let mut excused = &self.dropped | &self.untold;
-        excused.extend(best.into_iter().flat_map(|way| way.members.ones()));
+        let best = self.ways.iter().max_by_key(|way| way.members.intersection_count(&self.members.up))?;
+        let mut excused = &(&self.dropped | &self.untold) | &best.members;
         // Beside a later cut, such a member cannot tell that its own is of no use.
         if self.ways.iter().all(|way| way.cut.is_none_or(|cut| cut == Cut::FIRST)) {
             excused.union_with(&self.members.only_missed);
         }
-        excused
+        let short = |side: &FixedBitSet| {
+            let holders = if best.is_sure { side.intersection_count(&best.members) } else { 0 };
+            holders_needed(side.count_ones(..), best.k).saturating_sub(holders)
+        };
+        excused.toggle_range(..);
+        Some(Shortfall { lacking: excused, holders: [0, 1].map(|at| short(&self.members.sides[at])) })
     }
 
     /// Whether these members cover it among those that stay. Nothing waits for one that has no room for it.
@@ -252,8 +286,8 @@ impl<'a> Span<'a> {
         let is_urgent = is_awaited || !self.is_covered();
         let mut takers = self.members.takers.clone();
         takers.difference_with(&(&self.dropped | &self.untold));
-        let is_wanted =
-            || is_awaited || (self.untold.is_disjoint(&self.members.up) && !takers.is_subset(&self.excused()));
+        let is_lacked = || self.shortfall().is_some_and(|it| !it.lacking.is_disjoint(&takers));
+        let is_wanted = || is_awaited || (self.untold.is_disjoint(&self.members.up) && is_lacked());
         if self.ways.iter().any(|way| self.is_ample(way)) && !is_wanted() {
             return None;
         }

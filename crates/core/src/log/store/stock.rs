@@ -28,6 +28,7 @@ struct Basis {
     footing: Footing,
     through: Wave,
     dropped_through: Wave,
+    sound_from: Wave,
     audit: (Term, u64),
     revision: u64,
     incomplete: usize,
@@ -43,13 +44,15 @@ impl Store {
     pub fn stock(&mut self, cx: &Context, kept: Wave, footing: Footing) -> Arc<Stock> {
         // After a start no leader has sent a roster yet, and without a slot no coded wave counts as held.
         self.take_slot(cx);
+        let since = self.roster().and_then(|roster| roster.member(cx.me)).map_or(Wave::MAX, |me| me.since);
+        let sound_from = since.max(self.doubted_through() + 1);
         let (Stored { index, inventory, checkpoint, .. }, taking) = (&self.state, &mut self.stocktaking);
         let (through, dropped_through, audit) = (*checkpoint, self.budget.dropped_through(), taking.audit);
         let (revision, incomplete) = (index.revision(), inventory.missing.len());
-        let basis = Basis { kept, footing, through, dropped_through, audit, revision, incomplete };
+        let basis = Basis { kept, footing, through, dropped_through, sound_from, audit, revision, incomplete };
         if basis != taking.basis {
             let (incarnation, serial, held) = (cx.incarnation, taking.stock.serial + 1, index.stock(kept + 1, through));
-            let mut stock = Stock { incarnation, serial, audit, footing, through, dropped_through, ..held };
+            let mut stock = Stock { incarnation, serial, audit, footing, through, dropped_through, sound_from, ..held };
             for (&wave, _) in inventory.missing.iter().filter(|(_, keys)| !keys.is_empty()) {
                 let coded = stock.coded.values_mut().map(|(_, runs)| runs);
                 coded.chain([&mut stock.whole]).for_each(|runs| cuts::release(runs, wave));

@@ -4,7 +4,8 @@ use proptest::prelude::*;
 
 /// Has these waves in each cut.
 fn row(id: usize, whole: Runs, coded: BTreeMap<Cut, (u16, Runs)>) -> Row {
-    let stock = Some(Stock { through: 8, footing: Footing::Refilling, whole, coded, ..Stock::default() }.into());
+    let stock =
+        Some(Stock { through: 8, footing: Footing::Refilling, sound_from: 9, whole, coded, ..Stock::default() }.into());
     let (id, slot, sides) = (NodeId(id as u64), id as Slot, [true; 2]);
     Row { id, slot, sides, is_staying: true, is_up: true, can_take: true, is_audited: true, stock, ..Row::default() }
 }
@@ -26,6 +27,22 @@ fn due(roll: &Roll) -> Vec<(Option<u16>, usize)> {
 fn a_large_cluster_repairs_once_half_of_the_slack_is_gone_and_only_for_those_that_lack() {
     assert_eq!([18, 19].map(|lacking| due(&roll(150, lacking, 38))), [vec![], vec![(None, 19)]]);
     assert_eq!([38, 39].map(|lacking| Coverage::new(&roll(150, lacking, 38)).excused.len()), [150, 111]);
+}
+
+#[test]
+fn waves_that_all_miss_in_turn_cost_only_as_many_replicas_as_they_are_short_of() {
+    let member = |id: usize| {
+        // Each wave is missed by another 40, which is two too many. The last member has lost its disk.
+        let mut runs = Runs::new();
+        let held = (1..=8).filter(|wave| id < 149 && (id + 19 * *wave as usize) % 149 >= 39);
+        held.for_each(|wave| crate::protocol::cuts::hold(&mut runs, wave, wave));
+        let mut row = row(id, Runs::new(), [(Cut::FIRST, (38, runs))].into());
+        Arc::make_mut(row.stock.as_mut().unwrap()).sound_from = if id < 149 { 1 } else { 9 };
+        row
+    };
+    let coverage = Coverage::new(&Roll { rows: (0..150).map(member).collect(), ..roll(150, 0, 38) });
+    assert!(coverage.excused.len() >= 144 && !coverage.excused.contains(&NodeId(149)), "{}", coverage.excused.len());
+    assert!(coverage.due.len() == 8 && coverage.due.iter().all(|due| due.is_urgent));
 }
 
 #[test]
@@ -58,16 +75,18 @@ proptest! {
 
     /// Each member has a bit for each wave: for whole copies, and for each of two cuts.
     #[test]
-    fn the_replicas_outlive_what_can_lose_says(members in prop::collection::vec(([any::<u8>(); 5], 0..8u8), 7..12)) {
+    fn the_replicas_outlive_what_can_lose_says(members in prop::collection::vec(([any::<u8>(); 5], 0..8u8, 0..4u64), 7..12)) {
         let runs = |bits: u8| {
             let mut runs = Runs::new();
             (1..=8).filter(|wave| bits >> (wave - 1) & 1 == 1).for_each(|it| crate::protocol::cuts::hold(&mut runs, it, it));
             runs
         };
         let cuts = [(Cut::FIRST, 2), (Cut::by_slot(3), 3)];
-        let member = |(id, &([whole, a, b, c, d], state)): (usize, &([u8; 5], u8))| {
+        let member = |(id, &([whole, a, b, c, d], state, sound_from)): (usize, &([u8; 5], u8, Wave))| {
             let coded = cuts.into_iter().zip([a | b, c | d]).map(|((cut, k), bits)| (cut, (k, runs(bits))));
-            Row { is_up: state > 0, ..row(id, runs(whole & a), coded.collect()) }
+            let mut row = Row { is_up: state > 0, ..row(id, runs(whole & a), coded.collect()) };
+            Arc::make_mut(row.stock.as_mut().unwrap()).sound_from = sound_from * sound_from;
+            row
         };
         let roll = Roll { rows: members.iter().enumerate().map(member).collect(), ..roll(members.len(), 0, 2) };
         let excused = Coverage::new(&roll).excused;
