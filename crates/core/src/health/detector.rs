@@ -98,6 +98,11 @@ impl Detector {
         self.wait_us.saturating_sub(PROMPT_US)
     }
 
+    /// How much later than its last answer a packet shows it alive. That has a limit, since it may be deaf.
+    pub fn stirred_us(&self, packet_us: Micros) -> Micros {
+        packet_us.saturating_sub(self.heard_us + self.path_us()).min(SILENCE.base_us)
+    }
+
     /// It has answered the heartbeat that was sent then.
     pub fn on_answer(&mut self, now_us: Micros, sent_us: Micros) {
         (self.heard_us, self.alive_us) = (self.heard_us.max(sent_us), self.alive_us.max(sent_us));
@@ -167,6 +172,18 @@ mod tests {
         detector.on_answer(1_600_000, 0);
         assert!(!detector.revive(1_600_000, Slack::default()) && detector.revive(1_000, Slack::default()));
         assert_eq!(detector.verdict(), Verdict::Up);
+    }
+
+    #[test]
+    fn packets_put_the_verdict_off_but_do_not_save_a_deaf_node() {
+        let down_at_ms = |last_packet_ms: u64| {
+            let mut detector = Detector { round_trip_us: Some(0), ..Detector::new(true, 0) };
+            (0..).step_by(50).find(|&ms| {
+                let grace_us = detector.stirred_us(last_packet_ms.min(ms) * 1000);
+                detector.tick(ms * 1000, 0, grace_us, Slack::default())
+            })
+        };
+        assert_eq!([0, 300, u64::MAX].map(down_at_ms), [600, 900, 1_150].map(Some));
     }
 
     #[test]
