@@ -1,6 +1,7 @@
 //! This node's part of the audit that goes before a member leaves: it reads all that it holds, and then says so.
 
 use super::Node;
+use crate::context::bus::Route;
 use crate::protocol::message::{FollowerMessage, Message};
 use crate::protocol::stripe::Audited;
 use crate::types::{NodeId, Term};
@@ -32,7 +33,7 @@ impl Node {
             let (whole_through, cuts) = self.store.holdings(self.follower.marks.kept);
             let (incarnation, serial) = (self.cx.incarnation, self.cold.serial());
             let audited = Audited { number, incarnation, serial, whole_through, cuts };
-            self.cx.send(leader, Message::ToLeader(term, FollowerMessage::Audited(audited)));
+            self.cx.bus.send_by(Route::Root, leader, Message::ToLeader(term, FollowerMessage::Audited(audited)));
         }
     }
 }

@@ -7,6 +7,7 @@
 mod tests;
 
 use super::GIVEN_UP_US;
+use crate::context::bus::Route;
 use crate::context::{Context, DiskFault, DiskOp, FileOp, Filed, Output};
 use crate::protocol::message::{FollowerMessage, Message};
 use crate::protocol::stripe::{Coding, Listing, StripeId, Verdict, Wanted};
@@ -425,7 +426,8 @@ impl ColdStore {
         };
         if is_news && self.told.is_none_or(is_due) {
             self.told = Some((self.serial, cx.mono_us()));
-            cx.send(leader, Message::ToLeader(term, FollowerMessage::Listing(self.listing(cx, seat))));
+            let listing = FollowerMessage::Listing(self.listing(cx, seat));
+            cx.bus.send_by(Route::Root, leader, Message::ToLeader(term, listing));
         }
     }
 

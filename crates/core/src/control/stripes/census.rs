@@ -2,6 +2,7 @@
 
 use super::audit::Audit;
 use crate::context::Context;
+use crate::context::bus::Route;
 use crate::control::members::peers::Peers;
 use crate::protocol::message::{LeaderMessage, Message};
 use crate::protocol::stripe::{Coding, Listing, StripeId, Verdict};
@@ -121,7 +122,7 @@ impl Census {
     /// Answers a listing, or asks for one.
     pub fn tell(&mut self, cx: &mut Context, term: Term, node: NodeId, serial: Option<u64>, verdict: Option<&Verdict>) {
         self.told_us.insert(node, cx.mono_us());
-        cx.send(node, Message::FromLeader(term, LeaderMessage::Heard(serial, verdict.cloned())));
+        cx.bus.send_by(Route::Tree, node, Message::FromLeader(term, LeaderMessage::Heard(serial, verdict.cloned())));
     }
 
     /// Turns to those that lack the verdict, and with `needs_all` to those that have said nothing.
