@@ -60,3 +60,25 @@ The second run shared its cores with a build and a sweep, and stalled five times
 - The median of the nodes' timers still lengthens a silence. It warns before any answer is late.
 - `are_loading` stays. Nodes that unpack a program send no late answers either.
 - `is_slow_by_load` stays, for a few busy nodes below the median's notice.
+
+## On 150 machines
+[The first trial](where-the-time-goes.md) had 4 wrong verdicts in 19 minutes, and 74 turns of over 200 ms in its first 8.
+
+- **A lower priority for the node's other threads was not built.** In the seconds of those stalls the host took 37% of the core, the kernel and the network's tunnel 35%, and the node's thread 10%. Its other threads had 10%, so little is to be won from them. Fewer packets are the way.
+- **All four nodes had sent the leader a packet 79 to 317 ms before their verdicts,** and answered within 133 ms after. Each was a primary, or had a twin that trailed, so it got no grace. Such a silence now counts from the last packet, for at most another 550 ms, since a deaf node sends packets too.
+- **The leader was 85 to 95% busy in each checkpoint.** Every member told it of every new stripe directly, and got an answer. Those messages now go through the tree, as reports do.
+- **A client's throttle grew by an eighth in each round trip.** From its floor, the storm's writers would need 51 round trips for their whole window, which is 20 s on far links. It now doubles once no refusal has come for a second, and needs 12.
+
+## 1,000 nodes on 40 machines
+**The question:** do the rules end 0.5.0's collapse at 30 million updates a second, and what holds the waits up then? One machine has a tenth of the cores that this load needs.
+
+One run of `c703c80d`, with the storm for 60 s. Every frame was right. **There was no election, and no collapse.** But the p50 was 5.5 s, for two reasons.
+
+- **The first 12 s served under a quarter of the storm.** In each of the first two checkpoints, the kernel took most of every machine, and over a hundred nodes stalled, mostly while writing to sockets. Afterwards each node had about 900 sockets.
+  The backlog then drained at up to 63 million a second, with stalls at later checkpoints, and the last seconds had a p50 of 270 ms.
+- **One machine never recovered.** Its host took three of its eight cores. Its 25 nodes got all 58 verdicts, and half a minute after the storm they still dialled 5,800 times a second, which kept its tunnel full. The part of the storm that it sent waited until we stopped them.
+
+| Change | Why |
+|---|---|
+| Past 200 nodes, a state's fragments go through one relay in each group | Some 700 writers each sent a fragment straight to every member. Each writer takes other relays, so none carries more than its share |
+| A node has at most 32 unanswered dials that follow a stuck or failed connection | Each probe of a stalled path dialled again. A budget in time would also slow the end of a cut, while answers free these places at once. A longer back-off for each peer would slow small clusters |

@@ -2,7 +2,7 @@
 
 use super::Output;
 use super::bundle::{Bundle, Origin};
-use crate::net::{Duty, Groups, Packet, Relay, Transport};
+use crate::net::{Duty, Groups, LINKS_MAX, Packet, Relay, Transport};
 use crate::protocol::message::Message;
 use crate::types::roster::Roster;
 use crate::types::{Class, Config, Invariant, Micros, NodeId, Version, holds};
@@ -28,6 +28,8 @@ pub enum Route {
     FanOut(usize),
     /// One of many for the receiver, through a relay of this node.
     FanIn(usize),
+    /// Bulk for every member. In a large cluster it goes through a relay of the receiver, or all would dial all.
+    Scatter,
 }
 
 pub struct MessageBus {
@@ -139,8 +141,8 @@ impl MessageBus {
     }
 
     pub fn send_by(&mut self, route: Route, to: NodeId, message: Message) {
-        // Bulk is not held, so it gains nothing from a relay.
-        match self.relay_for(route, to).filter(|_| message.class() != Class::Bulk) {
+        // Bulk is not held, so a relay saves it no packet.
+        match self.relay_for(route, to).filter(|_| message.class() != Class::Bulk || route == Route::Scatter) {
             Some(relay) => self.entrust(relay, vec![to], &message),
             None => self.send(to, message),
         }
@@ -167,6 +169,10 @@ impl MessageBus {
             Route::Tree => self.tree.get(&to).copied(),
             Route::FanOut(lane) => self.groups.relay(to, Duty::Out(lane), is_in_reach),
             Route::FanIn(lane) => self.groups.relay(self.me, Duty::In(lane), is_in_reach),
+            Route::Scatter if !self.net.slack.is_large_cluster() || self.net.members.len() <= LINKS_MAX => None,
+            Route::Scatter => {
+                self.groups.relay(to, Duty::Bulk(self.me), is_in_reach).filter(|&relay| relay != self.me && relay != to)
+            }
         }
     }
 
@@ -224,5 +230,28 @@ impl MessageBus {
     pub fn invariant(&self) -> Invariant {
         holds!(self.local.is_empty() && self.outbox.is_empty() && self.bulk.is_empty());
         self.net.invariant()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::context::Context;
+    use std::collections::BTreeSet;
+
+    /// The nodes that the sender's bulk for all members goes to first.
+    fn first_hops(members: u64, sender: u64) -> BTreeSet<NodeId> {
+        let (mut bus, ids) = (Context::for_tests().bus, Vec::from_iter((0..members).map(NodeId)));
+        bus.net.slack.resize(ids.len(), bus.patient_from_nodes);
+        bus.groups = Groups::new(ids.iter().map(|&id| ("a", id)).collect(), &[], |_| true);
+        (bus.me, bus.net.members) = (NodeId(sender), ids.clone());
+        ids.into_iter().map(|to| bus.relay_for(Route::Scatter, to).unwrap_or(to)).collect()
+    }
+
+    #[test]
+    fn among_very_many_each_writer_dials_a_few_relays_and_not_those_of_the_next() {
+        assert_eq!(first_hops(150, 7).len(), 150);
+        let [one, next] = [7, 8].map(|sender| first_hops(1000, sender));
+        assert!(one.len() < 64 && one.intersection(&next).count() < 33, "{one:?} {next:?}");
     }
 }

@@ -1,4 +1,5 @@
-//! The one budget from which a node pays for repair: history that it restores, and whatever it sends again.
+//! The one budget from which a node pays for repair: history and stripes that it restores, states that others fetch,
+//! and whatever it sends again.
 //!
 //! Repair adds to the load that may have caused the need for it. So the budget grows only while it is used up and live
 //! work is on time, and it shrinks at once when that is late. What cannot wait is paid too, on credit.

@@ -18,6 +18,8 @@ pub enum Duty {
     /// From a hub in this lane to the group, and from the group to hubs.
     Out(usize),
     In(usize),
+    /// This node's bulk for the group. All members share that duty.
+    Bulk(NodeId),
 }
 
 #[derive(Default)]
@@ -58,12 +60,13 @@ impl Groups {
     /// The relay of this member's group. The next member stands in for one that is out of reach.
     pub fn relay(&self, member: NodeId, duty: Duty, is_in_reach: impl Fn(NodeId) -> bool) -> Option<NodeId> {
         let Group { members, root } = &self.groups[*self.group_of.get(&member)?];
-        let fifths = match duty {
+        let place = match duty {
             Duty::Root => 0,
-            Duty::Out(lane) => 1 + lane % 2 * 2,
-            Duty::In(lane) => 2 + lane % 2 * 2,
+            Duty::Out(lane) => (1 + lane % 2 * 2) * members.len() / 5,
+            Duty::In(lane) => (2 + lane % 2 * 2) * members.len() / 5,
+            Duty::Bulk(sender) => (sender.0 % members.len() as u64) as usize,
         };
-        let (before, after) = members.split_at((root + fifths * members.len() / 5) % members.len());
+        let (before, after) = members.split_at((root + place) % members.len());
         after.iter().chain(before).find(|&&(id, may_relay)| may_relay && is_in_reach(id)).map(|&(id, _)| id)
     }
 

@@ -255,6 +255,7 @@ impl BlobIndex {
             };
             damaged.extend((!is_whole).then_some(at.segment));
         }
+        cx.repair.spend(blob_fragments.iter().map(|it| it.bytes.len()).sum());
         cx.send(asker, Message::Blob(BlobMessage::Fetched { keys, blob_fragments }));
         damaged
     }

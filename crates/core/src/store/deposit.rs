@@ -125,18 +125,26 @@ impl Deposit {
             && self.roster.saves(code.k.into(), |_, member| view.is_up(member.id) && !is_jammed(cx, member));
         for ((index, member), shard) in (0..).zip(&self.roster.members).zip(shards) {
             let is_bulk = !self.is_awaited && shard.len() > SMALL_FRAGMENT_BYTES;
+            let is_keeper = self.blob_ref.keepers.contains(&member.id);
+            let route = match self.tries {
+                _ if is_keeper => Route::Direct,
+                // A second try is usual in a checkpoint, and would dial every member.
+                1 | 2 if is_bulk => Route::Scatter,
+                1 => Route::FanOut(lane),
+                _ => Route::Direct,
+            };
+            let next = cx.bus.relay_for(route, member.id).filter(|_| is_bulk).unwrap_or(member.id);
             // Without this, all of a large state would pile up for a member that the quorum does without.
-            let is_swamped = (is_bulk && cx.bus.net.is_sending(member.id, Class::Bulk, stale_us))
-                || (may_skip && is_jammed(cx, member));
+            let is_swamped =
+                (is_bulk && cx.bus.net.is_sending(next, Class::Bulk, stale_us)) || (may_skip && is_jammed(cx, member));
             // A second copy would only follow the first, and make the next blobs late too.
             let is_in_line =
                 self.is_awaited && tried_us.is_some_and(|then_us| cx.bus.net.is_in_line(member.id, then_us));
             if self.quorums[position].holds(index.into()) || !view.is_up(member.id) || is_swamped || is_in_line {
                 continue;
             }
-            let is_keeper = self.blob_ref.keepers.contains(&member.id);
             let (index, bytes) = if is_keeper { (None, self.bytes.clone()) } else { (Some(index), shard) };
-            let route = if is_first && !is_keeper { Route::FanOut(lane) } else { Route::Direct };
+            cx.repair.spend(if is_first { 0 } else { bytes.len() });
             // A second try takes the other relay back.
             let (lane, is_awaited) = (lane + usize::from(!is_first), is_keeper && self.is_awaited);
             let blob_fragment = BlobFragment { key: self.blob_ref.key, code, index, bytes };

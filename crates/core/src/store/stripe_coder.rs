@@ -18,10 +18,19 @@ const BYTES_MAX: u64 = 64 << 20;
 
 #[derive(Default)]
 pub struct StripeCoder {
-    /// By the coding's name: when each came, its size, and the order until a job has it.
-    orders: BTreeMap<StripeId, (Micros, u64, Option<CodeOrder>)>,
+    /// By the coding's name.
+    orders: BTreeMap<StripeId, Errand>,
     /// The fragments that may be on their way: when each was queued, and when it was last seen there.
     sent: BTreeMap<(StripeId, NodeId), [Micros; 2]>,
+}
+
+struct Errand {
+    since_us: Micros,
+    bytes: u64,
+    /// Until a job has it.
+    waiting: Option<CodeOrder>,
+    /// A repair is paid for before its stripe is fetched.
+    is_paid: bool,
 }
 
 /// A job: makes the fragments.
@@ -58,9 +67,10 @@ impl Task for CutStripe {
 impl StripeCoder {
     pub fn on_order(&mut self, cx: &Context, mut order: CodeOrder) {
         order.to.retain(|&(node, _)| !self.sent.contains_key(&(order.coding.name, node)));
-        if !order.to.is_empty() && self.orders.values().map(|(_, bytes, _)| bytes).sum::<u64>() < BYTES_MAX {
+        if !order.to.is_empty() && self.orders.values().map(|it| it.bytes).sum::<u64>() < BYTES_MAX {
             let (name, bytes) = (order.coding.name, order.coding.len.into());
-            self.orders.entry(name).or_insert((cx.mono_us(), bytes, Some(order)));
+            let (since_us, is_paid) = (cx.mono_us(), order.pages.is_some());
+            self.orders.entry(name).or_insert(Errand { since_us, bytes, waiting: Some(order), is_paid });
         }
     }
 
@@ -74,10 +84,15 @@ impl StripeCoder {
             }
             !cx.is_past(*seen_us, RETRY)
         });
-        self.orders.retain(|_, (since_us, bytes, waiting)| {
+        self.orders.retain(|_, Errand { since_us, bytes, waiting, is_paid }| {
+            if !*is_paid && (cx.repair.is_open() || waiting.as_ref().is_some_and(|order| order.is_urgent)) {
+                cx.repair.spend(*bytes as usize);
+                *is_paid = true;
+            }
             let source = match waiting {
                 _ if cx.since(*since_us) > LASTING_US + *bytes * US_PER_BYTE_MAX => return false,
                 None => return true,
+                Some(_) if !*is_paid => return true,
                 Some(CodeOrder { pages: Some(digest), .. }) => planned(*digest).map(Source::Pages),
                 Some(CodeOrder { coding, is_urgent, .. }) => match cx.stripe_cache.poll_as(
                     *is_urgent,
@@ -103,5 +118,28 @@ impl StripeCoder {
                 cx.send(node, Message::Stripe(StripeMessage::Keep(file)));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::stripe::Coding;
+
+    #[test]
+    fn only_an_urgent_repair_begins_while_the_budget_is_used_up() {
+        let (mut cx, mut coder) = (Context::for_tests(), StripeCoder::default());
+        for (number, is_urgent) in (0..).zip([false, false, true]) {
+            let name = StripeId { number, ..StripeId::default() };
+            let coding = Coding { name, id: name, k: 2, len: 1 << 20 };
+            coder.on_order(&cx, CodeOrder { coding, pages: None, to: vec![(NodeId(9), 9)], is_urgent });
+        }
+        let mut begun = |cx: &mut Context| {
+            coder.flush(cx, 0, |_| None);
+            Vec::from_iter(coder.orders.values().map(|it| it.is_paid))
+        };
+        assert_eq!(begun(&mut cx), [true, false, true]);
+        (0..20).for_each(|_| cx.repair.tick(0, false));
+        assert_eq!(begun(&mut cx), [true; 3]);
     }
 }
