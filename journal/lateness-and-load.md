@@ -82,3 +82,5 @@ One run of `c703c80d`, with the storm for 60 s. Every frame was right. **There w
 |---|---|
 | Past 200 nodes, a state's fragments go through one relay in each group | Some 700 writers each sent a fragment straight to every member. Each writer takes other relays, so none carries more than its share |
 | A node has at most 32 unanswered dials that follow a stuck or failed connection | Each probe of a stalled path dialled again. A budget in time would also slow the end of a cut, while answers free these places at once. A longer back-off for each peer would slow small clusters |
+
+On 60 simulated nodes with large states, the relays took the dials from 1,544 to 721. **The next question:** do they end the slow start on 40 machines?
