@@ -39,6 +39,12 @@ pub struct Deposit {
     has_news: bool,
 }
 
+/// Whether bulk from by then is still in line for the member, or for its relay.
+fn is_sending_bulk(cx: &Context, member: NodeId, then_us: Micros) -> bool {
+    let mut hops = cx.bus.relay_for(Route::Scatter, member).into_iter().chain([member]);
+    hops.any(|hop| cx.bus.net.is_sending(hop, Class::Bulk, then_us))
+}
+
 impl Deposit {
     pub fn new(cx: &Context, roster: &Arc<Roster>, blob_ref: BlobRef, bytes: Bytes, is_awaited: bool) -> Self {
         let (roster, made_us) = (roster.clone(), cx.mono_us());
@@ -87,7 +93,7 @@ impl Deposit {
         let saves = |counts_those_in_line: bool| {
             self.roster.saves(quorum.code.k.into(), |position, &Member { id, .. }| {
                 let is_in_reach = view.is_up(id) && !cx.bus.net.is_stalled(id);
-                let has_left = !cx.bus.net.is_sending(id, Class::Bulk, self.sent_us);
+                let has_left = !is_sending_bulk(cx, id, self.sent_us);
                 quorum.holds(position) || (is_in_reach && (has_left || counts_those_in_line))
             })
         };
@@ -133,10 +139,9 @@ impl Deposit {
                 1 => Route::FanOut(lane),
                 _ => Route::Direct,
             };
-            let next = cx.bus.relay_for(route, member.id).filter(|_| is_bulk).unwrap_or(member.id);
             // Without this, all of a large state would pile up for a member that the quorum does without.
             let is_swamped =
-                (is_bulk && cx.bus.net.is_sending(next, Class::Bulk, stale_us)) || (may_skip && is_jammed(cx, member));
+                (is_bulk && is_sending_bulk(cx, member.id, stale_us)) || (may_skip && is_jammed(cx, member));
             // A second copy would only follow the first, and make the next blobs late too.
             let is_in_line =
                 self.is_awaited && tried_us.is_some_and(|then_us| cx.bus.net.is_in_line(member.id, then_us));
