@@ -22,6 +22,8 @@ pub(super) struct Operator {
     applied: usize,
     sent: usize,
     is_misfit_refused: bool,
+    /// Whether the next change has been rightly refused with and without a date.
+    has_given_up: bool,
     /// The open call, and when it was made.
     call: Option<(RequestId, Micros)>,
     /// When a change was last refused as too early, and how many changes were not in force then.
@@ -71,7 +73,7 @@ impl Clients<'_> {
                 self.cancel(env, id);
                 self.apply(env);
             }
-            None if is_due && !pauses => self.apply(env),
+            None if is_due && !pauses && !self.operator.has_given_up => self.apply(env),
             _ => {}
         }
         if self.setup.editions.has_spare(self.scenario.graph.changes.len()) {
@@ -164,6 +166,14 @@ impl Clients<'_> {
                 env.stage.counters.add("new_invoice_dated");
                 env.ledger.advised_ms.insert(operator.applied + 1, crate::time::unix_ms(env.stage.now));
             }
+            // No date serves an edit that also changes a price which goes by the waves. A user would split it.
+            (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause)))
+                if cause.contains("goes by the waves, and so takes the change")
+                    && env.ledger.advised_ms.contains_key(&(operator.applied + 1)) =>
+            {
+                env.stage.counters.add("change_given_up");
+                operator.has_given_up = true;
+            }
             // It is tried again until the clocks have caught up.
             (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause))) if is_too_early(cause, self.scenario) => {
                 env.stage.counters.add("change_put_off");
@@ -210,10 +220,10 @@ impl Clients<'_> {
     }
 
     pub(super) fn unfinished_change(&self) -> Option<String> {
-        let Operator { applied, made, saved, .. } = self.operator;
-        let change =
-            (applied < self.scenario.graph.changes.len()).then(|| format!("change {} is not in force", applied + 1));
-        change
-            .or_else(|| (saved < made).then(|| format!("batch {made} for the spare source is still not acknowledged")))
+        let Operator { applied, made, saved, has_given_up, .. } = self.operator;
+        let last = if has_given_up { applied } else { self.scenario.graph.changes.len() };
+        let change = (applied < last).then(|| format!("change {} is not in force", applied + 1));
+        let is_owed = saved < made && self.setup.editions.has_spare(last);
+        change.or_else(|| is_owed.then(|| format!("batch {made} for the spare source is still not acknowledged")))
     }
 }

@@ -171,10 +171,6 @@ impl Graph {
                 || self.keeps_numerator(id))
     }
 
-    pub(super) fn is_price(&self, id: SignalId) -> bool {
-        self.demands().prices.contains_key(&id)
-    }
-
     /// Each price, with those that read it or have read it.
     pub(super) fn priced(&self) -> impl Iterator<Item = (SignalId, &[SignalId])> {
         self.demands().prices.iter().map(|(&id, price)| (id, &price.readers[..]))

@@ -134,6 +134,40 @@ fn a_replaced_price_with_state_still_prices_its_own_time() {
 }
 
 #[test]
+fn a_price_that_goes_by_the_waves_changes_at_no_other_date_than_the_edits() {
+    let flat = reactor("flat", "tariff", &[], json!({"zone": "UTC", "price": 30}));
+    let peak = reactor("peak", "peak", &["spot"], json!({"empty": 5}));
+    let signals = [flat, peak, plain("price", "sum", &["flat", "peak"]), bill("price")];
+    let edits = [
+        (json!({"reactors": [plain("price", "max", &["flat", "spot"])]}), 30.0),
+        (json!({"reactors": [plain("peak", "max", &["spot"])]}), 30.0),
+        (json!({"rewire": [{"name": "price", "remove": ["flat"]}]}), 5.0),
+        (json!({"retune": [{"name": "flat", "params": {"price": 40}}]}), 45.0),
+        (json!({"retune": [{"name": "peak", "params": {"empty": 7}}]}), 37.0),
+    ];
+    for (nth, (edit, price)) in edits.into_iter().enumerate() {
+        let mut site = Site::new(&["spot", "meter"], &signals);
+        site.reading("meter", 100, NOW - 1);
+        // The first makes a formula of it, which can price the past.
+        for from_ms in [NOW + HOUR, NOW - HOUR].into_iter().take(if nth < 2 { 1 } else { 2 }) {
+            let refusal = site.try_edit(edit.clone(), Some(from_ms)).err().unwrap_or_default();
+            assert!(refusal.contains(r#"its price "price" goes by the waves"#), "{edit} from {from_ms}: {refusal}");
+        }
+        assert_eq!(site.edit(edit, None).write("meter", 1).numbers(["bill"]), [3500.0 + price]);
+    }
+}
+
+#[test]
+fn a_price_that_goes_by_the_waves_gives_way_to_another_at_a_date_ahead() {
+    let peak = |name, empty| reactor(name, "peak", &["spot"], json!({"empty": empty}));
+    let mut site = Site::new(&["spot", "meter"], &[peak("old", 5), bill("old")]);
+    let from_ms = site.wave().now() + 10_000;
+    site.edit(json!({"reactors": [peak("new", 7), bill("new")]}), Some(from_ms)).write("meter", 100);
+    while site.wave().now() < from_ms {}
+    assert_eq!(site.write("meter", 1).numbers(["bill"]), [507.0]);
+}
+
+#[test]
 fn amounts_that_wait_for_a_quarantined_price_cost_that_of_its_replacement() {
     let peak = reactor("price", "peak", &["spot"], json!({"empty": 5}));
     for replacement in [plain("price", "max", &["spot"]), peak] {

@@ -14,6 +14,7 @@ mod levels;
 pub(crate) mod moves;
 mod needs;
 mod outages;
+mod recorded;
 mod restating;
 mod set_back;
 mod shown;

@@ -74,7 +74,6 @@ pub(super) enum Needed {
 
 const OWN_KIND: &str = "it is of your own kind, whose past cannot be worked out again";
 const REMOVED_PRICE: &str = "its price of that time needs a signal that has been removed";
-const BY_WAVES: &str = "it is a price that goes by the waves, whose past values stand";
 
 impl Graph {
     /// The signals of the `old` graph whose [`Kept`] it takes to [judge](Self::judge) the latest edit, rising.
@@ -156,6 +155,7 @@ impl Graph {
         let errors = [self.errors_at_changes(&kept), self.judge_outages(old, &kept)].concat();
         let bits = self.dates.annals.leaving.values().map(|&(was, _)| (was, kept(was).bits)).collect();
         refusal.map_or(Ok(()), Err)?;
+        self.check_recorded_prices(old, time.time_ms)?;
         self.check_moves(old, &kept)?;
         self.check_redated_levels(old, time.time_ms, &kept)?;
         let judgement = Judgement { unused: self.unused(old, &kept), removed_until_ms, errors, bits };
@@ -412,12 +412,6 @@ impl Graph {
             let first_ms = restated.iter().map(|&(_, from_ms)| from_ms).min();
             if self.has_own_kind(reactor) {
                 first_ms.into_iter().chain(all_ms).for_each(|from_ms| need(from_ms, Needed::Unknowable(OWN_KIND)));
-            }
-            if amendment.is_some_and(|it| it.definition.is_some()) && self.is_price(reactor) {
-                let own_forms = dated.forms(reactor);
-                for (from_ms, ..) in own_forms.stretches().filter(|it| it.1 > date_ms && *it.2 == PriceForm::ByWaves) {
-                    need(from_ms.max(date_ms), Needed::Unknowable(BY_WAVES));
-                }
             }
             if !self.takes_amounts(reactor) {
                 continue;

@@ -1,0 +1,30 @@
+//! A dial's readings that have expired stay as they were judged. A new face goes on from there.
+
+use super::books::Books;
+use super::rules::tracks::Metering;
+use wavefront_graph::{Engine, Graph, RuleSet, SeriesQuery, SignalId};
+
+/// Once the books have the `new` graph. Which readings have expired is the matter of the `witness`, which has the old one.
+pub fn hand_over(books: &mut Books, new: &Graph, witness: &Engine) {
+    let old = witness.graph();
+    for id in new.ids().take(new.source_count()).filter(|&id| new.per(id).is_some()) {
+        let mut added = Vec::from_iter(books.dials_of(id));
+        let written = &mut books.facts.written[id.index()];
+        added.retain(|it| !written.dials.contains(it));
+        added.sort_by(Metering::cmp_dials);
+        for metering in added {
+            let former = written.dials.iter().copied().filter(|it| it.is_like(&metering)).max_by(Metering::cmp_dials);
+            let was = new.predecessor(id, old).filter(|_| new.rule_set() >= RuleSet::Six);
+            for (&key, meter) in written.meters.iter_mut().filter(|_| was.is_some() && written.undated_count == 0) {
+                meter.hand_over(former.as_ref(), &metering, first_kept_ms(witness, was.expect("it stays"), key));
+            }
+            written.dials.push(metering);
+        }
+    }
+}
+
+fn first_kept_ms(witness: &Engine, source: SignalId, key: u64) -> u64 {
+    let query = SeriesQuery::new(witness.graph(), source, Some(key), 0..u64::MAX, None).expect("a source has a series");
+    let (page, _) = witness.extract(&query).page(Default::default()).expect("the witness holds all");
+    page.keys.iter().flat_map(|(_, rows)| rows).map(|row| row.at_ms).next().unwrap_or(u64::MAX)
+}
