@@ -242,3 +242,16 @@ fn the_record_of_a_price_claims_no_time_before_it_began() {
     site.0.try_edit(&serde_json::from_value(edit).unwrap(), Some(NOW + 7 * HOUR), first).unwrap().wave(first);
     edit_as_advised(&mut site, json!({"reactors": [plain("other", "bill", &["q", "use"])]}), time);
 }
+
+#[test]
+fn a_price_gets_no_part_that_was_another_signal_until_wave_time() {
+    let price = |part| plain("price", "sum", &["spot", part]);
+    let signals = [source("events", "sum"), plain("part", "count", &["spot"]), price("events")];
+    let mut site =
+        Site::new(&["spot", "meter"], &[&signals[..], &[plain("bill", "bill", &["price", "meter"])]].concat());
+    site.write("spot", 3).0.wave(NOW + 6 * HOUR);
+    let [first, time] = mended(site.put(&[plain("part", "total", &["spot"])]).now());
+    let edit = serde_json::from_value(json!({"reactors": [price("part")]})).unwrap();
+    let refusal = site.0.wave(first).try_edit(&edit, None, time).err().expect("it is refused").to_string();
+    assert!(refusal.contains("needs a signal that has been removed: the clocks have been set back"), "{refusal}");
+}

@@ -4,7 +4,8 @@
 //! refused. A date after wave time needs nothing of the past.
 
 use super::needs::{Kept, Need, Needed, date};
-use super::{Era, Judgement, Settlement, UNLISTED};
+use super::steps::Steps;
+use super::{Era, Judgement, PriceForm, Settlement, UNLISTED};
 use crate::limits::DUE_LEAD_MS;
 use crate::types::calendar::QUARTER_HOUR_MS;
 use crate::{Graph, SignalId, Sort, WaveTime};
@@ -94,10 +95,34 @@ impl Graph {
         }
     }
 
+    fn each_new_price_need(
+        &self,
+        reactor: SignalId,
+        clock_ms: u64,
+        forms: &mut BTreeMap<SignalId, Steps<PriceForm>>,
+        each: &mut impl FnMut(Need),
+    ) {
+        self.dated_in(Era::Always).each_price_need(reactor, clock_ms, forms, &mut |from_ms, of| {
+            let of = match of {
+                Needed::Kept(id) => Needed::Ahead(id, Hindering::Unkept),
+                Needed::Waves(id) => Needed::Ahead(id, Hindering::Unrecorded),
+                of => of,
+            };
+            each(Need { reactor, from_ms, of });
+        });
+    }
+
     /// What holds from the clocks lies before earlier waves, if those have been set back.
     pub(super) fn each_need_ahead(&self, clock_ms: u64, each: &mut impl FnMut(Need)) {
         let (dated, [mut forms, mut new_forms]) = (self.dated_in(Era::Unsettled), Default::default());
         let repriced = BTreeMap::from_iter(self.repriced(dated));
+        // A price that goes by the waves before and after may still get a part that was another signal until wave time.
+        let is_undated = self.edited_from_ms().is_none();
+        for (reactor, _) in is_undated.then(|| self.repriced(self.dated_in(Era::Always))).into_iter().flatten() {
+            if !dated.restating().restated.contains_key(&reactor) {
+                self.each_new_price_need(reactor, clock_ms, &mut new_forms, each);
+            }
+        }
         for (&reactor, restated) in &dated.restating().restated {
             let amendment = self.dates.annals.amendments.get(&reactor);
             let goes_by_the_wave = amendment.is_some_and(|it| it.goes_by_the_wave);
@@ -132,14 +157,7 @@ impl Graph {
                 let is_left_out = |input: &SignalId| clock_ms == 0 || !inputs.contains(input);
                 need_no_undated(had.map(|wire| wire.input).filter(is_left_out).collect());
             }
-            self.dated_in(Era::Always).each_price_need(reactor, clock_ms, &mut new_forms, &mut |from_ms, of| {
-                let of = match of {
-                    Needed::Kept(id) => Needed::Ahead(id, Hindering::Unkept),
-                    Needed::Waves(id) => Needed::Ahead(id, Hindering::Unrecorded),
-                    of => of,
-                };
-                each(Need { reactor, from_ms, of });
-            });
+            self.each_new_price_need(reactor, clock_ms, &mut new_forms, each);
             if self.has_parts(reactor) {
                 continue;
             }
