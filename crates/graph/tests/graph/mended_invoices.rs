@@ -29,6 +29,14 @@ impl Meter {
         Self { rig, now_ms: day(40), per }
     }
 
+    /// Of a graph that version 5 has made, which later ones may refuse.
+    pub fn upgraded(signals: &[Json], per: Option<&'static str>) -> Self {
+        let signals = Vec::from_iter(signals.iter().map(|signal| with(signal.clone(), &json!({"per": per}))));
+        let first = graph(&Kinds::standard(), &[json!({"name": "dial", "per": per})]).unwrap().under(RuleSet::Five);
+        let rig = KeyedRig::of(first.successor(&crate::rig::spec(&signals)).unwrap().under(RuleSet::NEWEST));
+        Self { rig, now_ms: day(40), per }
+    }
+
     pub fn both(signals: &[Json]) -> [Self; 2] {
         [None, Some("meter")].map(|per| Self::new(signals, per, RuleSet::NEWEST))
     }

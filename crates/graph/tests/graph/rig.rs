@@ -17,10 +17,13 @@ pub fn reactor(name: &str, kind: &str, inputs: &[&str], params: Json) -> Json {
 }
 
 /// Sources and reactors may be mixed.
-pub fn graph(kinds: &Kinds, signals: &[Json]) -> Result<Graph, GraphError> {
+pub fn spec(signals: &[Json]) -> GraphSpec {
     let (reactors, sources): (Vec<_>, Vec<_>) = signals.iter().partition(|signal| signal.get("kind").is_some());
-    let spec: GraphSpec = serde_json::from_value(json!({"sources": sources, "reactors": reactors})).unwrap();
-    Graph::new(&spec, kinds)
+    serde_json::from_value(json!({"sources": sources, "reactors": reactors})).unwrap()
+}
+
+pub fn graph(kinds: &Kinds, signals: &[Json]) -> Result<Graph, GraphError> {
+    Graph::new(&spec(signals), kinds)
 }
 
 fn stored(graph: &Graph) -> Arc<Graph> {

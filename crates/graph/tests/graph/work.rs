@@ -298,7 +298,8 @@ fn percentages_of_subtotals_are_added_read_and_taken_back() {
         [reactor("sub0", "bill", &["spot", "dial"], Json::Null), reactor("sub0", "register", &["dial"], json!({}))];
     for (first, weight) in itertools::iproduct!(firsts, [json!(0.07), json!(2)]) {
         let steps = |layers| {
-            Meter::both(&surcharges(layers, first.clone(), &json!({"weights": [weight]}))).map(|mut meter| {
+            let signals = surcharges(layers, first.clone(), &json!({"weights": [weight]}));
+            [None, Some("meter")].map(|per| Meter::upgraded(&signals, per)).map(|mut meter| {
                 steps_of(|| {
                     meter.send("dial", &[(day(1), 0), (day(2), 100)]);
                     let right = (0..layers).fold(100.0, |subtotal, _| subtotal * (1.0 + weight.as_f64().unwrap()));
@@ -315,9 +316,24 @@ fn percentages_of_subtotals_are_added_read_and_taken_back() {
 }
 
 #[test]
+fn a_graph_of_version_5_keeps_its_float_paths_and_gets_no_more() {
+    let layers =
+        |count| surcharges(count, reactor("sub0", "register", &["dial"], json!({})), &json!({"weights": [0.07]}));
+    let meter = Meter::upgraded(&layers(6), None);
+    let edited = |edit| meter.rig.whole.graph().edited_from(&serde_json::from_value(edit).unwrap(), None);
+    assert!(edited(json!({"retune": [{"name": "fee0", "params": {"weights": [0.08]}}]})).is_ok());
+    let refusal = edited(json!({"reactors": [reactor("more", "sum", &["it", "fee5"], Json::Null)]})).err().unwrap();
+    assert!(refusal.to_string().contains("more than 32 times"), "{refusal}");
+}
+
+#[test]
 fn paths_that_cannot_be_joined_are_limited() {
     let register = reactor("sub0", "register", &["dial"], json!({}));
-    let cases = [(json!({"weights": [7], "divisor": 100}), "max"), (json!({"weights": [0.07]}), "count")];
+    let cases = [
+        (json!({"weights": [7], "divisor": 100}), "max"),
+        (json!({"weights": [2]}), "count"),
+        (json!({"weights": [0.07]}), "max"),
+    ];
     for ((share, reader), (layers, is_refused)) in itertools::iproduct!(cases, [(5, false), (6, true)]) {
         let signals =
             [surcharges(layers, register.clone(), &share), vec![reactor("reader", reader, &["it"], Json::Null)]];

@@ -1,10 +1,10 @@
 //! Finds the sums that one amount reaches along many paths, as when each subtotal gets a percentage of itself.
 //!
-//! An amount travels once along each path, so each such layer would double the work. Where that can be done, the sum
+//! An amount travels once along each path, so each such layer would double the work. Where that is exact, the sum
 //! [joins](crate::engine::plain::pieces::join) what has parted. Any other graph of too many paths is refused.
 
 use crate::{Graph, GraphError, RuleSet, SignalId, Sort};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -66,8 +66,8 @@ impl Graph {
         let overrun = (self.rule_set() >= RuleSet::Five).then(|| self.find_paths().overrun);
         let Some((id, origin)) = overrun.into_iter().flatten().find(|(id, _)| !had(*id)) else { return Ok(()) };
         let problem = format!(
-            "each amount of {:?} would reach it more than {UNJOINED_MAX} times, and a `divisor` of ints or a reader of \
-             single updates keeps those apart: add a percentage with one `linear`, such as of the weight 1.05",
+            "each amount of {:?} would reach it more than {UNJOINED_MAX} times, and float weights or prices, a `divisor` \
+             of ints or a reader of single updates keep those apart: add a percentage with one `linear`, such as of the weight 1.05",
             crate::types::error::excerpt(self.name(origin))
         );
         Err(GraphError::about("reactor", self.name(id), problem))
@@ -87,9 +87,15 @@ impl Graph {
         let mut ids = self.ids().skip(self.source_count());
         let counted = std::cell::LazyCell::new(|| self.read_one_by_one());
         let spares_floats = self.rule_set() >= RuleSet::Six && !self.lineage.joins_floats_early;
+        // The totals whose amounts have float factors. A sum of those is rounded.
+        let mut weighed = FxHashSet::default();
         self.each_reactor(|setup, inputs| {
-            let id = ids.next().expect("each has one");
-            if self.setups[setup].kind.traits.sort != Sort::Relaying || !self.is_total(id) || self.gathers(id) {
+            let (id, kind) = (ids.next().expect("each has one"), &self.setups[setup].kind);
+            let weighs = kind.traits.weights.is_some() || kind.ports.iter().any(|port| port.reads_past);
+            if self.setups[setup].takes_floats() && (weighs || inputs.iter().any(|it| weighed.contains(it))) {
+                weighed.extend(self.is_total(id).then_some(id));
+            }
+            if kind.traits.sort != Sort::Relaying || !self.is_total(id) || self.gathers(id) {
                 return;
             }
             let of = |nth: usize| together(inputs.iter().map(|it| origins.get(it).map_or((*it, 1), |own| own[nth])));
@@ -97,6 +103,9 @@ impl Graph {
             if meets && undivided.1 > APART_MAX && !counted.contains(&id) {
                 let is_spared = spares_floats && self.setups[setup].takes_floats() && undivided.1 <= UNJOINED_MAX;
                 paths.joining.extend((!is_spared).then_some(id));
+                // A graph that has such a sum keeps it, and takes its amounts back as it has added them.
+                let rounds = self.rule_set() >= RuleSet::Six && weighed.contains(&id) && undivided.1 > UNJOINED_MAX;
+                paths.overrun.extend(rounds.then_some((id, undivided.0)));
                 unjoined.1 = inputs.iter().filter_map(|it| origins.get(it)).map(|own| own[1].1).fold(1, u32::max);
             }
             paths.overrun.extend((unjoined.1 > UNJOINED_MAX).then_some((id, unjoined.0)));
