@@ -10,12 +10,25 @@ use xxhash_rust::xxh3::xxh3_64;
 /// By the name of each type, the hashes of its sources' names.
 pub(super) type Departed = BTreeMap<String, BTreeSet<u64>>;
 
+/// In place of a type's name: edits by earlier versions, which kept no such record, may have removed any.
+const UNRECORDED: &str = "";
+
 impl Graph {
-    /// Whether a source of this name has had a type that this program lacks.
+    /// Whether a source of this name may have had a type that this program lacks.
     #[doc(hidden)]
     pub fn has_lost_type_of(&self, source: &str) -> bool {
         let is_lost = |name: &str| !self.kinds.type_names().any(|known| known == name);
-        self.departed.iter().any(|(name, sources)| sources.contains(&xxh3_64(source.as_bytes())) && is_lost(name))
+        self.departed.contains_key(UNRECORDED)
+            || self
+                .departed
+                .iter()
+                .any(|(name, sources)| sources.contains(&xxh3_64(source.as_bytes())) && is_lost(name))
+    }
+
+    /// For a graph that has just come to version 6.
+    pub(super) fn noting_unrecorded_departures(mut self) -> Self {
+        self.departed.extend((self.lineage.edits > 0).then(|| (UNRECORDED.into(), BTreeSet::new())));
+        self
     }
 
     pub(super) fn with_departed_after(self, old: &Graph) -> Self {

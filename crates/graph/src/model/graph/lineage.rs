@@ -46,7 +46,11 @@ impl Graph {
         let comes_to_six = !before.is_past() && before < RuleSet::Six && rule_set >= RuleSet::Six;
         let graph = if leaves_four && comes_to_six { self.marking_the_readers_of_sums() } else { self };
         let graph = if leaves_four { graph.noting_replacements() } else { graph }.with_lineage(lineage);
-        if comes_to_six { graph.noting_former_levels().marking_the_untraced(before) } else { graph }
+        if comes_to_six {
+            graph.noting_former_levels().marking_the_untraced(before).noting_unrecorded_departures()
+        } else {
+            graph
+        }
     }
 
     /// Until an upgrade is finished, the release before must be able to run it.
