@@ -3,7 +3,7 @@
 use super::{HOUR, NOW, QUARTER, Site, plain};
 use crate::rig::{reactor, source};
 use serde_json::{Value as Json, json};
-use wavefront_graph::WaveTime;
+use wavefront_graph::{Kinds, RuleSet, WaveTime};
 
 fn so_far(input: &str, period: &str) -> Json {
     reactor("so_far", "so_far", &[input], json!({"zone": "UTC", "period": period}))
@@ -79,4 +79,38 @@ fn a_restored_bill_takes_its_first_price_as_its_twin_does() {
     let mut site = Site::new(&[], &[events, price, plain("bill", "bill", &["price", "events"])]);
     site.reading("events", 0, NOW - 2 * HOUR).reading("events", 0, NOW - HOUR).write("price", 7);
     assert_eq!(site.numbers(["bill"]), [0.0]);
+}
+
+/// What a first `register` counts and lists, from just after the last reading that has expired.
+fn after_an_expired_reading(expired: i64, kept: [i64; 3]) -> (f64, Vec<Json>) {
+    let mut site = Site::new(&[], &[json!({"name": "dial", "remember": 3})]);
+    for (hour, value) in (0..).zip([999_900, expired].into_iter().chain(kept)) {
+        site.reading("dial", value, NOW - (10 - hour) * HOUR);
+    }
+    site.edit(json!({"reactors": [plain("used", "register", &["dial"])]}), Some(NOW - 8 * HOUR - HOUR / 2));
+    let listed = site.0.engine.set_aside(site.0.id("used")).into_iter().flat_map(|list| &list.readings);
+    (site.numbers(["used"])[0], listed.map(|it| json!(it.value.as_json())).collect())
+}
+
+#[test]
+fn a_first_register_believes_an_expired_reading_only_if_a_later_one_goes_on_from_it() {
+    let sound = [1_000_100, 1_000_200, 1_000_300];
+    assert_eq!(after_an_expired_reading(1_000_000, sound), (250.0, vec![]));
+    assert_eq!(after_an_expired_reading(1_000_000, [0, sound[1], sound[2]]), (250.0, vec![]));
+    for glitch in [0, 99_999_999] {
+        assert_eq!(after_an_expired_reading(glitch, sound), (200.0, vec![json!(sound[0])]), "{glitch}");
+    }
+}
+
+#[test]
+fn any_source_may_have_left_with_its_type_if_version_5_has_edited_the_graph() {
+    for is_edited in [false, true] {
+        let mut site = Site::new(&["a", "b"], &[]);
+        let graph = crate::rig::graph(&Kinds::standard(), &[source("a", "last"), source("b", "last")]).unwrap();
+        site.0.switch_to(graph.under(RuleSet::Five).into());
+        if is_edited {
+            site.edit(json!({"remove": ["b"]}), None);
+        }
+        assert_eq!(site.raise().edit(json!({"remove": ["a"]}), None).0.engine.graph().has_lost_type_of("b"), is_edited);
+    }
 }

@@ -2,7 +2,7 @@
 
 use super::sources::Source;
 use crate::engine::metering::QUARTER_HOUR_MS;
-use crate::engine::metering::tracks::Tracks;
+use crate::engine::metering::tracks::{Doubt, Tracks};
 use crate::storage::store::{Sample, Series};
 use crate::{RuleSet, Value};
 use serde::{Deserialize, Serialize};
@@ -131,10 +131,10 @@ impl Readings<'_> {
         let (key, from_ms) = (newest.key, known.changed_ms.max(self.series.whole_from_ms(newest.key)));
         out.extend(known.doubted.iter().filter(|it| it.key == key && it.settled_ms < from_ms).cloned());
         let Some(tracks) = self.tracks else { return };
-        for (of, wired) in &source.trackings {
-            for Range { start, end } in tracks.doubted(*of, self.series, newest, from_ms) {
-                let times = start.max(wired.start)..end.min(wired.end);
-                out.extend((!times.is_empty()).then_some(Doubted { key, settled_ms: end, times }));
+        for (of, wired) in &source.needed {
+            for Doubt { times, settled_ms } in tracks.doubted(*of, self.series, newest, from_ms) {
+                let times = times.start.max(wired.start)..times.end.min(wired.end);
+                out.extend((!times.is_empty()).then_some(Doubted { key, settled_ms, times }));
             }
         }
     }

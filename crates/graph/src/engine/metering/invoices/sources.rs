@@ -18,6 +18,8 @@ pub(crate) struct Source {
     pub(super) no_meter: Option<f64>,
     /// What the totals behind the invoice make of its readings, each in its times.
     pub(super) trackings: Vec<(Tracking, Range<u64>)>,
+    /// The same, only for the times in which their amounts reach the invoice.
+    pub(super) needed: Vec<(Tracking, Range<u64>)>,
 }
 
 impl Source {
@@ -38,17 +40,28 @@ impl Source {
     }
 }
 
-/// See [`Source::trackings`].
-pub(super) fn trackings(graph: &Graph, invoice: SignalId, meter: SignalId) -> Vec<(Tracking, Range<u64>)> {
+/// Gives [`Source::trackings`], or else [`Source::needed`].
+pub(super) fn trackings(
+    graph: &Graph,
+    invoice: SignalId,
+    meter: SignalId,
+    if_needed: bool,
+) -> Vec<(Tracking, Range<u64>)> {
     if graph.rule_set() < RuleSet::Five || graph.tracks(meter).is_empty() {
         return Vec::new();
     }
-    let (mut found, mut removed_ms, mut seen, mut unvisited) = (Vec::new(), 0, BTreeSet::new(), vec![invoice]);
-    while let Some(id) = unvisited.pop() {
+    let (narrows, always) = (if_needed && graph.rule_set() >= RuleSet::Six, (0, u64::MAX));
+    let (mut found, mut removed_ms, mut seen, mut unvisited) =
+        (Vec::new(), 0, BTreeSet::new(), vec![(invoice, always)]);
+    while let Some((id, (from_ms, until_ms))) = unvisited.pop() {
         removed_ms = graph.dated().removed_until_ms(id).max(removed_ms);
-        for wire in graph.dated().wires(id).into_iter().filter(|wire| wire.from_ms < wire.until_ms) {
-            found.extend(wire.tracking.filter(|_| wire.input == meter).map(|of| (of, wire.from_ms..wire.until_ms)));
-            unvisited.extend((graph.has_dated_wiring(wire.input) && seen.insert(wire.input)).then_some(wire.input));
+        for wire in graph.dated().wires(id) {
+            let times = wire.from_ms.max(from_ms)..wire.until_ms.min(until_ms);
+            let next = (wire.input, if narrows { (times.start, times.end) } else { always });
+            if !times.is_empty() {
+                found.extend(wire.tracking.filter(|_| wire.input == meter).map(|of| (of, times)));
+                unvisited.extend((graph.has_dated_wiring(wire.input) && seen.insert(next)).then_some(next));
+            }
         }
     }
     // A reader that was removed has left its track.

@@ -158,8 +158,9 @@ impl<N: Number> Terms<N> {
             let (first, until_ms) = (sources.len(), times_of(name, all).end);
             for bearer in graph.bearers(name) {
                 let (id, times) = (bearer.id.filter(|it| held.contains(it)), bearer.from_ms..until_ms);
-                let trackings = id.map_or(Vec::new(), |id| trackings(graph, invoice, id));
-                sources.push(Source { hash: bearer.hash, id, times, no_meter, trackings });
+                let [trackings, needed] =
+                    [false, true].map(|if_needed| id.map_or(Vec::new(), |id| trackings(graph, invoice, id, if_needed)));
+                sources.push(Source { hash: bearer.hash, id, times, no_meter, trackings, needed });
             }
             places.insert(name, first..sources.len());
         }

@@ -76,18 +76,21 @@ pub(super) struct Dial<N: Number> {
     /// The last reading that was believed.
     high: Option<Shown<N>>,
     pace: Pace,
-    /// A value that waits for the next to go on from it, as it was shown first and last.
+    /// A value that waits for the next to go on from it, as it was shown first and last. Without a `high`, the dial is
+    /// [unproven](Self::unproven), and these are the two readings from which it may go on.
     doubt: Option<Box<[Shown<N>; 2]>>,
     former: Option<Box<FormerMeter<N>>>,
 }
 
-/// How the last reading was taken.
+/// How the last reading was taken. Stored, so variants may only be appended.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 enum Verdict {
     #[default]
     Believed,
     Doubted,
     Ignored,
+    /// It is believed, and shows that the reading with which an unproven dial began cannot be.
+    Restarted,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -216,6 +219,10 @@ impl Face {
         self.rollover.is_none_or(|rollover| (N::default()..N::from_int(rollover)).contains(&value))
     }
 
+    fn takes_for_a_reading<N: Number>(&self, value: N) -> bool {
+        self.can_show(value) && self.no_meter.code().is_none_or(|code| value != N::from_int(code))
+    }
+
     /// The limit, or one such part of the dial if that is less.
     fn capped<N: Number>(&self, limit: Size, parts: u8) -> Size {
         self.rollover.map_or(limit, |rollover| limit.min(Size::of(N::from_int(rollover)).part(parts)))
@@ -240,19 +247,37 @@ impl Face {
 impl<N: Number> Dial<N> {
     /// Whether it has believed no reading since it began, or since a meter was taken out.
     pub fn is_blank(&self) -> bool {
-        self.high.is_none() && self.verdict == Verdict::Ignored
+        self.anchor().is_none() && self.verdict == Verdict::Ignored
+    }
+
+    /// The reading from which its next rise may count.
+    fn anchor(&self) -> Option<Shown<N>> {
+        self.high.or(self.doubt.as_ref().map(|doubt| doubt[0]))
+    }
+
+    /// Its state after the `last` reading that has expired, if none of those was judged. That may be a glitch, so it counts
+    /// only once a later reading goes on from it.
+    pub fn unproven(face: &Face, last: &Sample) -> Self {
+        match Shown::of(last).filter(|shown| face.takes_for_a_reading(shown.value)) {
+            Some(shown) => Self { verdict: Verdict::Doubted, doubt: Some(Box::new([shown; 2])), ..Self::default() },
+            None => Self { verdict: Verdict::Ignored, ..Self::default() },
+        }
     }
 
     /// Its state on another face. That keeps the pace and the last believed reading, and judges the `last` one anew.
-    pub fn adopted(self, face: &Face, last: &Sample) -> Option<Self> {
-        let is_reading = |it: &Shown<N>| {
-            face.can_show(it.value) && face.no_meter.code().is_none_or(|code| it.value != N::from_int(code))
+    /// A meter that was taken out stays so.
+    pub fn adopted(self, [former, face]: [&Face; 2], last: &Sample) -> Self {
+        if is_no_meter(former.no_meter.code(), &last.value) {
+            return self;
+        }
+        let Some(high) = self.high.filter(|it| face.takes_for_a_reading(it.value)) else {
+            return Self::unproven(face, last);
         };
-        let mut adopted = Self { high: Some(self.high.filter(is_reading)?), pace: self.pace, ..Self::default() };
-        if self.verdict != Verdict::Believed {
+        let mut adopted = Self { high: Some(high), pace: self.pace, ..Self::default() };
+        if matches!(self.verdict, Verdict::Doubted | Verdict::Ignored) {
             adopted.step(face, last, &mut Made::default());
         }
-        Some(adopted)
+        adopted
     }
 
     /// Whether it had a doubt, and may have begun anew by the next state.
@@ -273,7 +298,8 @@ impl<N: Number> Dial<N> {
     /// Given its last reading: from when its rise is not known, if that reading is doubted or off the dial.
     pub fn doubted_from_ms(&self, face: &Face, last: &Sample) -> Option<u64> {
         let is_off = Shown::<N>::of(last).is_none_or(|shown| !face.can_show(shown.value));
-        self.high.filter(|_| is_off || self.doubt.is_some()).map(|high| high.at_ms)
+        let is_doubted = self.doubt.as_ref().is_some_and(|doubt| self.high.is_some() || doubt[0] != doubt[1]);
+        self.anchor().filter(|_| is_off || is_doubted).map(|anchor| anchor.at_ms)
     }
 
     /// What a removal that [confirms](NoMeter::confirms) adds: the doubted reading, if the dial can have got there.
@@ -306,17 +332,14 @@ impl<N: Number> Rule for Dial<N> {
             let rise = removed.last_rise(face).filter(|_| face.no_meter.confirms(doubt));
             return made.pieces.extend(rise.into_iter().flat_map(|rise| rise.pieces(sample.key)));
         }
-        self.verdict = match (Shown::of(sample).filter(|shown| face.can_show(shown.value)), self.high) {
+        self.verdict = match (Shown::of(sample).filter(|shown| face.can_show(shown.value)), self.anchor()) {
             (None, _) => Verdict::Ignored,
             (_, None) => Verdict::Believed,
-            // A code for "no value" comes again unchanged, so a repeat confirms nothing.
-            (Some(shown), _) if self.doubt.as_ref().is_some_and(|it| it[0].value == shown.value) => Verdict::Doubted,
             (Some(shown), Some(high)) => {
-                let doubt = self.doubt.take().map(|doubt| *doubt);
-                let mut judge = Judge { dial: self, face, high, doubt, shown, key: sample.key, made };
-                let verdict = if face.is_net { judge.both_ways() } else { judge.one_way() };
-                self.doubt = (verdict == Verdict::Doubted).then(|| Box::new([shown; 2]));
-                verdict
+                let (is_proven, doubt) = (self.high.is_some(), self.doubt.take().map(|doubt| *doubt));
+                let doubt = doubt.filter(|[first, last]| is_proven || first.value != last.value);
+                let mut judge = Judge { dial: self, face, high, is_proven, doubt, shown, key: sample.key, made };
+                judge.give_verdict()
             }
         };
         self.coast(sample);
@@ -364,6 +387,10 @@ impl<N: Number> Rule for Dial<N> {
         self.verdict == Verdict::Believed && self.high.is_some() && self.doubt.is_none()
     }
 
+    fn has_left_out(&self) -> bool {
+        self.verdict == Verdict::Restarted
+    }
+
     fn to_mark(&self) -> Self {
         Self { high: self.high.filter(|_| self.verdict != Verdict::Believed), ..self.clone() }
     }
@@ -388,20 +415,22 @@ impl<N: Number> Rule for Dial<N> {
     }
 
     fn open_from_ms(&self) -> u64 {
-        self.former.as_ref().map(|former| former.high).or(self.high).map_or(u64::MAX, |high| high.at_ms)
+        self.former.as_ref().map(|former| former.high).or(self.anchor()).map_or(u64::MAX, |high| high.at_ms)
     }
 
     fn final_ms(&self) -> u64 {
         let listed = self.former.as_ref().filter(|former| former.added.is_some());
-        listed.map(|former| former.start).or(self.high).map_or(u64::MAX, |since| since.at_ms)
+        listed.map(|former| former.start).or(self.anchor()).map_or(u64::MAX, |since| since.at_ms)
     }
 }
 
-/// Judges one reading of a dial that has believed an earlier one.
+/// Judges one reading of a dial that has had an earlier one.
 struct Judge<'a, N: Number> {
     dial: &'a mut Dial<N>,
     face: &'a Face,
     high: Shown<N>,
+    /// Whether that has been believed.
+    is_proven: bool,
     doubt: Option<[Shown<N>; 2]>,
     shown: Shown<N>,
     key: u64,
@@ -409,6 +438,34 @@ struct Judge<'a, N: Number> {
 }
 
 impl<N: Number> Judge<'_, N> {
+    fn give_verdict(&mut self) -> Verdict {
+        let &mut Self { high, shown, .. } = self;
+        self.doubt = self.doubt.map(|[first, last]| [if self.is_proven { first } else { last }, last]);
+        // A code for "no value" comes again unchanged, so a repeat confirms nothing.
+        let repeated = self.doubt.map(|[first, _]| first).filter(|first| first.value == shown.value);
+        let verdict = match repeated {
+            Some(_) => Verdict::Doubted,
+            None if self.face.is_net => self.both_ways(),
+            None => self.one_way(),
+        };
+        match verdict {
+            Verdict::Doubted => {
+                let first = if self.is_proven { repeated.unwrap_or(shown) } else { high };
+                self.dial.doubt = Some(Box::new([first, shown]));
+            }
+            Verdict::Restarted => self.dial.high = Some(shown),
+            // The way back to a former meter has set another.
+            Verdict::Believed | Verdict::Ignored => _ = self.dial.high.get_or_insert(high),
+        }
+        verdict
+    }
+
+    /// Of the two readings before this one, it goes on from the later. Nobody knows what the dial rose by up to that.
+    fn restart(&mut self, from: Shown<N>, turn: Turn<N>) -> Verdict {
+        self.advance(from, turn);
+        Verdict::Restarted
+    }
+
     fn one_way(&mut self) -> Verdict {
         let &mut Self { high, shown, .. } = self;
         let rise = self.rise_to(shown).filter(|_| shown.value >= high.value || shown.value != N::default());
@@ -429,6 +486,9 @@ impl<N: Number> Judge<'_, N> {
         let Some([first, last]) = self.doubt.filter(|[it, _]| it.value < shown.value).filter(goes_on) else {
             return Verdict::Doubted;
         };
+        if !self.is_proven {
+            return self.restart(last, last.up_to(shown));
+        }
         if let Some(jump) = (first.value > high.value).then(|| high.up_to(first)).or_else(|| self.rise_to(first)) {
             self.count(jump.between(high, first));
         } else {
@@ -447,6 +507,9 @@ impl<N: Number> Judge<'_, N> {
         }
         let is_nearer = |&[it, _]: &[Shown<N>; 2]| face.shortest(it, shown).size().abs() < turn.size().abs();
         let Some([first, last]) = self.doubt.filter(is_nearer) else { return Verdict::Doubted };
+        if !self.is_proven {
+            return self.restart(last, face.shortest(last, shown));
+        }
         // A fall beyond reach is a new meter.
         let jump = face.shortest(high, first);
         if jump.size() > Size::default() || jump.size().abs() <= self.reach(first) {

@@ -9,7 +9,21 @@ use itertools::Itertools;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+pub(crate) struct Doubt {
+    pub times: Range<u64>,
+    /// No reading after this time bears on it.
+    pub settled_ms: u64,
+}
+
 impl<N: Number> Landmarks<Dial<N>> {
+    /// For a new track. Expired readings stay as another track of the dial has judged them, if there is one.
+    pub fn take_over(&mut self, other: Option<&Self>, series: &Series) {
+        self.begin(series, |face, floor| match other {
+            Some(other) => other.state_after(floor).adopted([&other.params, face], floor),
+            None => Dial::unproven(face, floor),
+        });
+    }
+
     /// Leaves the rule of version 4 to the doubted readings that a removal has followed.
     pub fn stop_confirming(&mut self, series: &Series) {
         let NoMeter::Confirming(code) = self.params.no_meter else { return };
@@ -31,33 +45,37 @@ impl<N: Number> Landmarks<Dial<N>> {
         self.params.no_meter = NoMeter::ConfirmingOnly(code, confirmed);
     }
 
-    /// The last readings that do not count, of the meters that were taken out at this time or later.
+    /// The readings whose rises do not count, if that has shown at this time or later. Those are the last of meters that
+    /// were taken out, and the first that an [unproven](Dial::unproven) dial goes on from.
     pub fn unconfirmed(&self, series: &Series, key: u64, from_ms: u64, each: &mut dyn FnMut(Sample)) {
-        let Some(code) = self.params.no_meter.code() else { return };
+        let code = self.params.no_meter.code();
         // The undated samples of one wave share a mark, which need not show a removal among them.
-        for (at, _) in self.since(key, from_ms).filter(|(at, dial)| dial.is_blank() || at & 1 == 1) {
+        let may_end = |at: u64, dial: &Dial<N>| code.is_some() && (dial.is_blank() || at & 1 == 1);
+        for (at, _) in self.since(key, from_ms).filter(|(at, dial)| may_end(*at, dial) || dial.has_left_out()) {
             let (mut dial, mut last) = (self.state_before(series, key, at), last_before(series, key, at));
             for sample in since(series, key, at).take_while(|sample| stamp(sample) == at) {
-                let ends = is_no_meter(Some(code), &sample.value)
-                    && !self.params.no_meter.confirms(dial.doubt_before(key, at));
-                last.filter(|last| ends && dial.doubted_from_ms(&self.params, last).is_some())
-                    .into_iter()
-                    .for_each(&mut *each);
+                let ends = is_no_meter(code, &sample.value)
+                    && !self.params.no_meter.confirms(dial.doubt_before(key, at))
+                    && last.as_ref().is_some_and(|last| dial.doubted_from_ms(&self.params, last).is_some());
                 dial.step(&self.params, &sample, &mut Made::default());
-                last = Some(sample);
+                last.replace(sample).filter(|_| ends || dial.has_left_out()).into_iter().for_each(&mut *each);
             }
         }
     }
 
-    /// Those that end at this time or later. Each ends when its meter is taken out, or never.
-    pub fn doubted(&self, series: &Series, newest: &Sample, from_ms: u64) -> Vec<Range<u64>> {
+    /// Those that end at this time or later. Each ends when its meter is taken out, when its dial restarts, or never.
+    pub fn doubted(&self, series: &Series, newest: &Sample, from_ms: u64) -> Vec<Doubt> {
         let start_ms = |last: &Sample| self.state_after(last).doubted_from_ms(&self.params, last);
-        let removals = self.since(newest.key, from_ms).filter(|(_, state)| state.is_blank());
-        let ended = removals.filter_map(|(at, _)| {
-            let last = last_before(series, newest.key, at)?;
+        let ends = self.since(newest.key, from_ms).filter(|(_, state)| state.is_blank() || state.has_left_out());
+        let ended = ends.filter_map(|(at, state)| {
+            let (last, settled_ms) = (last_before(series, newest.key, at)?, at >> 1);
+            if state.has_left_out() {
+                return Some(Doubt { times: start_ms(&last)?..last.time_ms, settled_ms });
+            }
             let is_confirmed = self.params.no_meter.confirms(self.state_after(&last).doubt_before(newest.key, at));
-            Some(start_ms(&last).filter(|_| !is_confirmed)?..at >> 1)
+            Some(Doubt { times: start_ms(&last).filter(|_| !is_confirmed)?..settled_ms, settled_ms })
         });
-        ended.chain(start_ms(newest).map(|start_ms| start_ms..u64::MAX)).collect()
+        let open = start_ms(newest).map(|start_ms| Doubt { times: start_ms..u64::MAX, settled_ms: u64::MAX });
+        ended.chain(open).collect()
     }
 }

@@ -19,6 +19,7 @@ use crate::types::amounts::{Amounts, Run};
 use crate::types::piece::{Arrival, Piece};
 use crate::{Change, RuleSet, Tracking, Value};
 use dial::{Dial, Face, NoMeter};
+pub(crate) use doubted::Doubt;
 use itertools::Itertools;
 use newest::Added;
 pub(crate) use newest::Newest;
@@ -42,7 +43,7 @@ struct Track {
     pieces: Vec<Piece>,
     #[serde(skip)]
     left_out: Vec<Change<Value>>,
-    /// The keys of which it may have changed a dial's last reading, each from a time.
+    /// The keys of which it may have left a rise of a dial uncounted, each from a time.
     #[serde(skip)]
     ended: BTreeMap<u64, u64>,
 }
@@ -104,13 +105,18 @@ impl Tracks {
                     Notes::Newest(Newest::of(series, standing(), edit.filter(|_| rule_set >= RuleSet::Five)))
                 }
             };
-            // Expired readings have taught another track of this dial which of the kept ones to believe.
-            for other in self.0.iter().filter(|_| rule_set >= RuleSet::Six) {
-                match (&mut notes, &other.notes) {
-                    (Notes::IntDial(new), Notes::IntDial(old)) => new.take_over(old, series, Dial::adopted),
-                    (Notes::FloatDial(new), Notes::FloatDial(old)) => new.take_over(old, series, Dial::adopted),
-                    _ => {}
-                }
+            let others = || self.0.iter().rev().map(|track| &track.notes);
+            match &mut notes {
+                _ if rule_set < RuleSet::Six => {}
+                Notes::IntDial(new) => new.take_over(
+                    others().find_map(|it| if let Notes::IntDial(it) = it { Some(it) } else { None }),
+                    series,
+                ),
+                Notes::FloatDial(new) => new.take_over(
+                    others().find_map(|it| if let Notes::FloatDial(it) = it { Some(it) } else { None }),
+                    series,
+                ),
+                _ => {}
             }
             if_ordered!(&mut notes, |marks| marks.survey(series));
             self.0.reserve_exact(1);
@@ -147,6 +153,7 @@ impl Tracks {
                 if marks.params.no_meter.code().is_some_and(|code| !is_newest || run.ints.contains(&code)) {
                     track.note_ended(run.key, run.start_ms);
                 }
+                track.note_restarts();
                 continue;
             }
             is_sure &= !matches!(track.notes, Notes::FloatDial(_));
@@ -210,7 +217,7 @@ impl Tracks {
     }
 
     /// The times in which a dial's rise is in doubt, given its newest sample. It leaves out those that end before `from_ms`.
-    pub fn doubted(&self, of: Tracking, series: &Series, newest: &Sample, from_ms: u64) -> Vec<std::ops::Range<u64>> {
+    pub fn doubted(&self, of: Tracking, series: &Series, newest: &Sample, from_ms: u64) -> Vec<Doubt> {
         match self.notes(of) {
             Notes::IntDial(marks) => marks.doubted(series, newest, from_ms),
             Notes::FloatDial(marks) => marks.doubted(series, newest, from_ms),
@@ -240,7 +247,7 @@ impl Tracks {
         self.track(of).map_or(&[], |track| &track.left_out)
     }
 
-    /// The dials' last readings that do not count, as far as the open wave may have made them so. Those are all from
+    /// The dials' readings whose rises do not count, as far as the open wave may have made them so. Those are all from
     /// the time on from which an edit has its reader count anew. Version 5 tells none.
     pub fn unconfirmed(
         &self,
@@ -249,9 +256,7 @@ impl Tracks {
         recounted_ms: Option<u64>,
         rule_set: RuleSet,
     ) -> Vec<Sample> {
-        let (Some(track), Tracking::Dial { no_meter: Some(_), .. }, true) =
-            (self.track(of), of, rule_set >= RuleSet::Six)
-        else {
+        let (Some(track), Tracking::Dial { .. }, true) = (self.track(of), of, rule_set >= RuleSet::Six) else {
             return Vec::new();
         };
         let recounted = recounted_ms.into_iter().flat_map(|from_ms| series.keys().map(move |key| (key, from_ms)));
@@ -327,6 +332,12 @@ impl Track {
         self.ended.entry(key).and_modify(|first_ms| *first_ms = from_ms.min(*first_ms)).or_insert(from_ms);
     }
 
+    #[inline]
+    fn note_restarts(&mut self) {
+        let places: Vec<_> = if_ordered!(&mut self.notes, |marks| std::mem::take(&mut marks.left_out));
+        places.into_iter().for_each(|(key, stamp)| self.note_ended(key, stamp >> 1));
+    }
+
     fn follow(&mut self, series: &Series, changes: &[Change<Value>], entries: &[Entry], arrival: Arrival) {
         if let Tracking::Dial { no_meter: Some(_), .. } = self.of {
             entries.iter().for_each(|Entry { sample, .. }| self.note_ended(sample.key, sample.time_ms));
@@ -344,5 +355,6 @@ impl Track {
             let by_key = entries.chunk_by(|one, next| one.sample.key == next.sample.key);
             by_key.for_each(|entries| marks.follow(series, entries, pieces));
         });
+        self.note_restarts();
     }
 }

@@ -27,6 +27,11 @@ pub(crate) trait Rule: Clone + Default + PartialEq + Serialize + DeserializeOwne
         true
     }
 
+    /// Whether the last sample has shown that what the one before it added is not known.
+    fn has_left_out(&self) -> bool {
+        false
+    }
+
     /// As a mark has it, which may lack what coasting over the mark's own sample gives back.
     fn to_mark(&self) -> Self {
         self.clone()

@@ -87,11 +87,14 @@ pub(super) struct Landmarks<R: Rule> {
     /// For some keys, the state after the last sample. It only spares looking that up.
     #[serde(skip)]
     tips: RowMap<Tip>,
+    /// The keys and stamps that have been marked with a state that [has left something out](Rule::has_left_out).
+    #[serde(skip)]
+    pub left_out: Vec<(u64, u64)>,
 }
 
 impl<R: Rule> Landmarks<R> {
     pub fn new(params: R::Params) -> Self {
-        Self { params, marks: Table::default(), lag_ms: 0, tips: RowMap::default() }
+        Self { params, marks: Table::default(), lag_ms: 0, tips: RowMap::default(), left_out: Vec::new() }
     }
 
     /// Marks all that the series has. A key that has a mark already goes on from that.
@@ -105,14 +108,13 @@ impl<R: Rule> Landmarks<R> {
                 self.pass(&mut state, (key, stamp), &group, &mut Made::default());
             }
         }
+        self.left_out.clear();
     }
 
-    /// For a new track: gives each key that has expired samples the state after the last of those, if another track tells it.
-    pub fn take_over(&mut self, other: &Self, series: &Series, adopt: impl Fn(R, &R::Params, &Sample) -> Option<R>) {
+    /// For a new track: gives each key that has expired samples a state after the last of those.
+    pub fn begin(&mut self, series: &Series, state_after: impl Fn(&R::Params, &Sample) -> R) {
         for floor in series.keys().filter_map(|key| series.floor(key)) {
-            if let Some(state) = adopt(other.state_after(&floor), &self.params, &floor) {
-                self.marks.insert((floor.key, stamp(&floor)), state);
-            }
+            self.marks.insert((floor.key, stamp(&floor)), state_after(&self.params, &floor));
         }
     }
 
@@ -147,6 +149,7 @@ impl<R: Rule> Landmarks<R> {
             true => self.marks.insert(place, state.clone()),
             false => self.marks.remove(place),
         };
+        self.left_out.extend(state.has_left_out().then_some(place));
     }
 
     /// Steps through a group, and tells whether that needs a mark.
@@ -188,6 +191,7 @@ impl<R: Rule> Landmarks<R> {
             let place = (run.key, stamp(&sample));
             if Self::steps_beyond_coasting(&self.params, state, &[sample], made) {
                 self.marks.insert_new(place, state.to_mark());
+                self.left_out.extend(state.has_left_out().then_some(place));
             }
         });
         match state.to_tip().filter(|_| is_newest) {

@@ -57,9 +57,7 @@ impl Graph {
         let had = old.inputs(was).iter().map(|&input| old.name(input));
         let is_rewired = !self.inputs(id).iter().map(|&input| self.name(input)).eq(had);
         let is_retuned = self.params(id) != old.params(was) && amendment.is_none_or(|it| it.measure.is_none());
-        is_retuned
-            || (!self.has_dated_wiring(id) && is_rewired)
-            || amendment.is_some_and(|it| it.definition.is_some())
+        is_retuned || (!self.has_dated_wiring(id) && is_rewired) || amendment.is_some_and(|it| it.definition.is_some())
     }
 }
 
