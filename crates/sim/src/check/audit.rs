@@ -176,7 +176,12 @@ impl Auditor<'_> {
                 (self.edition, self.graph) = (self.edition + 1, &self.editions.graphs[self.edition + 1].0);
                 self.changed_in = wave;
                 let (edit, from_ms) = &self.editions.edits[self.edition - 1];
-                let from_ms = &ledger.advised_ms.get(&self.edition).copied().or(*from_ms);
+                let advised_ms = ledger.advised_ms.get(&self.edition).copied();
+                if let Some(advised_ms) = advised_ms.filter(|_| ledger.set_back.contains(&self.edition)) {
+                    let checked = oracle.check_advice(edit, *from_ms, advised_ms, time);
+                    checked.map_err(|message| violation(Promise::Running, at, message))?;
+                }
+                let from_ms = &advised_ms.or(*from_ms);
                 fresh = oracle
                     .edit(edit, *from_ms, wave, time)
                     .map_err(|message| violation(Promise::Running, at, message))?;

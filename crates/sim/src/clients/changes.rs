@@ -154,6 +154,7 @@ impl Clients<'_> {
                 if advised_ms(cause).is_some() && !env.health.clocks_trusted =>
             {
                 env.stage.counters.add("change_dated_as_advised");
+                env.ledger.set_back.insert(operator.applied + 1);
                 env.ledger.advised_ms.extend(advised_ms(cause).map(|ms| (operator.applied + 1, ms)));
             }
             // A new invoice needs a date if only some of its totals have had updates.

@@ -68,6 +68,16 @@ impl Books {
         self.is_recorded.fill(true);
     }
 
+    /// The ways in which registers read a signal.
+    pub fn dials_of(&self, id: SignalId) -> impl Iterator<Item = Metering> {
+        self.meterings[id.index()].iter().copied().filter(Metering::is_dial)
+    }
+
+    pub fn note_dials(&mut self, id: SignalId) {
+        let new = Vec::from_iter(self.dials_of(id).filter(|it| !self.facts.written[id.index()].dials.contains(it)));
+        self.facts.written[id.index()].dials.extend(new);
+    }
+
     fn resize(&mut self, len: usize) {
         let Facts { definitions, written, shown, first_values, .. } = &mut self.facts;
         definitions.resize_with(len, Definition::default);

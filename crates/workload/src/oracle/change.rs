@@ -1,11 +1,13 @@
 //! Carries the oracle across an edit of the graph.
 
 use super::doubts::{self, Doubt};
+use super::handovers::{first_kept_ms, hand_over};
 use super::kinds::{Model, is_forgotten, is_unknown};
 use super::number::Number;
 use super::rules::Facts;
 use super::rules::definition::{Definition, Listing, Role};
 use super::rules::edits::EditDate;
+use super::rules::readings::Meter;
 use super::rules::time::{Moment, Onset};
 use super::{Memory, Oracle, edited_engine, graph_under, raised_engine};
 use wavefront_graph::{Edit, Graph, RuleSet, SignalId, Value, WaveTime};
@@ -37,17 +39,21 @@ impl Oracle {
             (&new.settlement().expect("the witness has settled it").judgement.unused, Vec::new());
         let horizon_ms = self.keys.horizon_ms(&old);
         for (id, doubt) in old.ids().zip(&self.state.doubts) {
-            let may_lack_some = |it: &Listing| match it.takes_growth
-                && !books.facts.definitions[it.input.index()].is_source()
-            {
-                true => may_lack.get(it.input.index()) != Some(&false),
-                false => {
-                    let updates = books.facts.updates(it.input);
-                    let mut oldest = updates.meters.values().filter_map(|meter| meter.entries.items().first());
-                    let may_have_expired = old.per(it.input).is_some() && oldest.any(|it| it.at.time_ms < horizon_ms);
-                    updates.undated_count > 0 || updates.kept_from_ms > 0 || may_have_expired
-                }
-            };
+            let may_lack_some =
+                |it: &Listing| match it.takes_growth && !books.facts.definitions[it.input.index()].is_source() {
+                    true => may_lack.get(it.input.index()) != Some(&false),
+                    false => {
+                        let updates = books.facts.updates(it.input);
+                        let is_keyed_source = it.input.index() < old.source_count() && old.per(it.input).is_some();
+                        let has_expired = |(&key, meter): (_, &Meter)| {
+                            let first_ms = meter.entries.items().first().map_or(u64::MAX, |it| it.at.time_ms);
+                            first_ms < horizon_ms && first_ms < first_kept_ms(witness, it.input, key)
+                        };
+                        updates.undated_count > 0
+                            || updates.kept_from_ms > 0
+                            || (is_keyed_source && updates.meters.iter().any(has_expired))
+                    }
+                };
             let is_removed = |it: &Listing| heirs.get(it.input.index()).is_none_or(Option::is_none);
             let definition = &books.facts.definitions[id.index()];
             let is_partial =
@@ -69,7 +75,9 @@ impl Oracle {
         super::fresh::watched(&old, &books.facts)
             .iter()
             .for_each(|id| books.facts.written[id.index()].is_watched = true);
+        old.ids().for_each(|id| books.note_dials(id));
         let numbers = books.edit(&old, &new, &heirs, date);
+        hand_over(books, &new, witness);
         for id in super::fresh::watched(&new, &books.facts) {
             books.facts.written[id.index()].watch(Moment::of_wave(wave, time));
         }
@@ -126,6 +134,13 @@ impl Oracle {
         let all = self.state.doubts.iter().map(|doubt| doubt.kept_from_ms);
         all.chain(books.facts.written.iter().map(|it| it.kept_from_ms))
             .fold(if has_unkept { u64::MAX } else { 0 }, u64::max)
+    }
+
+    /// Whether a bill's price of this name is, at some time, no formula.
+    pub fn goes_by_the_waves(&self, price: &str) -> bool {
+        let Memory::Facts(books) = &self.state.memory else { return false };
+        let mut parts = books.facts.definitions.iter().flat_map(|reader| &reader.price_parts);
+        parts.any(|part| part.goes_by_waves && Some(part.signal) == self.state.graph.find(price))
     }
 
     fn carry_models(&mut self, old: &Graph, now: Moment) {
@@ -202,10 +217,4 @@ fn doubt_the_past(
         }
     }
     partial_tracks.into_iter().for_each(|(id, metering)| facts.definitions[id.index()].partial_tracks.push(metering));
-}
-
-/// The date that a refusal gives an edit because the clocks have been set back.
-pub fn advised_ms(refusal: &str) -> Option<u64> {
-    let advice = refusal.split_once("set back, so date it ")?.1;
-    Some(advice.split(' ').next()?.parse::<jiff::Timestamp>().ok()?.as_millisecond() as u64)
 }

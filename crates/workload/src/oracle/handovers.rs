@@ -12,6 +12,7 @@ pub fn hand_over(books: &mut Books, new: &Graph, witness: &Engine) {
         let written = &mut books.facts.written[id.index()];
         added.retain(|it| !written.dials.contains(it));
         added.sort_by(Metering::cmp_dials);
+        added.dedup();
         for metering in added {
             let former = written.dials.iter().copied().filter(|it| it.is_like(&metering)).max_by(Metering::cmp_dials);
             let was = new.predecessor(id, old).filter(|_| new.rule_set() >= RuleSet::Six);
@@ -23,7 +24,7 @@ pub fn hand_over(books: &mut Books, new: &Graph, witness: &Engine) {
     }
 }
 
-fn first_kept_ms(witness: &Engine, source: SignalId, key: u64) -> u64 {
+pub fn first_kept_ms(witness: &Engine, source: SignalId, key: u64) -> u64 {
     let query = SeriesQuery::new(witness.graph(), source, Some(key), 0..u64::MAX, None).expect("a source has a series");
     let (page, _) = witness.extract(&query).page(Default::default()).expect("the witness holds all");
     page.keys.iter().flat_map(|(_, rows)| rows).map(|row| row.at_ms).next().unwrap_or(u64::MAX)

@@ -8,6 +8,7 @@ mod by_key;
 mod change;
 mod doubts;
 mod fresh;
+mod handovers;
 mod invoices;
 mod keyed;
 mod kinds;
@@ -17,13 +18,14 @@ mod periods;
 mod recent;
 mod revised;
 mod rules;
+mod set_back;
 mod sources;
 mod successions;
 mod tallies;
 mod unconfirmed;
 mod witness;
 
-pub use change::advised_ms;
+pub use set_back::advised_ms;
 pub use witness::{edited_engine, graph_under, raised_engine, whole_engine};
 
 use books::Books;

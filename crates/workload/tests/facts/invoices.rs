@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use wavefront_graph::{Edit, Engine, Graph, GraphSpec, Kinds, Quality, SignalId, Update, Value, WaveTime};
 use wavefront_workload::{Oracle, edited_engine, whole_engine};
@@ -337,8 +338,8 @@ pub fn play_with_keys(case: &Case) -> Result<Figures, Failure> {
     Ok(Figures { invoices: oracle.invoices_judged(), ..figures })
 }
 
-fn check_all(count: u64, drawer: fn(u64) -> Drawer) {
-    let figures = sweep(0..count, |seed| {
+fn check_all(seeds: Range<u64>, drawer: fn(u64) -> Drawer) {
+    let figures = sweep(seeds, |seed| {
         let case = drawer(seed).case();
         play(&case).map(|(figures, _)| figures).map_err(|failure| Box::new((seed, case, failure)))
     });
@@ -347,21 +348,41 @@ fn check_all(count: u64, drawer: fn(u64) -> Drawer) {
 
 #[test]
 fn every_invoice_and_latch_is_what_its_facts_give() {
-    check_all(200, Drawer::new);
+    check_all(0..200, Drawer::new);
 }
 
 /// With exchanges, error codes, net meters, tiers below 0, and intervals of many lengths.
 #[test]
 fn so_is_every_invoice_of_odd_meters() {
-    check_all(200, |seed| Drawer::new(seed).with("odd_meters"));
+    check_all(0..200, |seed| Drawer::new(seed).with("odd_meters"));
 }
 
 #[test]
 fn so_is_every_invoice_of_estimates() {
-    check_all(200, |seed| Drawer::new(seed).with("estimates").with(if seed % 2 == 0 { "odd_meters" } else { "edits" }));
+    check_all(0..200, with_estimates);
+}
+
+fn with_estimates(seed: u64) -> Drawer {
+    Drawer::new(seed).with("estimates").with(if seed.is_multiple_of(2) { "odd_meters" } else { "edits" })
+}
+
+#[test]
+fn a_meter_stays_taken_out_for_a_register_that_forgets_its_code() {
+    check_all(842..843, with_estimates);
+}
+
+#[test]
+fn no_doubt_holds_up_a_period_from_before_the_invoice_had_that_register() {
+    check_all(1658..1659, with_estimates);
+}
+
+/// Their registers are retuned, and have lost readings by then.
+#[test]
+fn so_is_every_invoice_of_odd_meters_whose_readings_expire() {
+    check_all(0..100, |seed| Drawer::new(seed).with("keys").with("odd_meters").with("expiry").with("edits"));
 }
 
 #[test]
 fn so_is_every_invoice_of_percentages_of_subtotals() {
-    check_all(100, |seed| Drawer::new(seed).with("surcharges"));
+    check_all(0..100, |seed| Drawer::new(seed).with("surcharges"));
 }

@@ -110,3 +110,23 @@ fn a_retuned_register_doubts_a_glitch_by_the_readings_that_have_expired() {
     ];
     agree(json!({"name": "plan", "per": "meter"}), &[keyed("use", "register", &["dial"], json!({}))], &waves);
 }
+
+/// Each key has a glitch or a sound reading as the last that expires, and then readings in some order.
+#[test]
+fn a_first_register_goes_on_from_an_expired_reading_only_if_the_next_ones_do() {
+    let (first, added) = (-3 * DAY + 10, keyed("use", "register", &["dial"], json!({})));
+    let expiring = [(0, 0), (1, 99_999_999), (2, 1_000_000), (3, 1_000_000)].map(|(key, value)| (key, value, first));
+    let kept = |key| [(key, if key == 3 { 0 } else { 1_000_100 }, 0), (key, 1_000_200, 15), (key, 1_000_300, 30)];
+    for is_late in [false, true] {
+        let kept = Vec::from_iter((0..4).flat_map(kept));
+        let (early, late) = if is_late { (&[][..], &kept[..]) } else { (&kept[..], &[][..]) };
+        let waves = [
+            readings(0, &expiring),
+            readings(DAY, early),
+            readings(DAY + 1, &[]),
+            edit(DAY + 2, json!({"reactors": [added]}), Some(-DAY)),
+            readings(DAY + 3, late),
+        ];
+        agree(json!({"name": "plan", "per": "meter"}), &[keyed("sent", "total", &["dial"], json!({}))], &waves);
+    }
+}

@@ -78,9 +78,14 @@ impl<'a> Account<'a> {
         bounds.skip(1).take_while(|&end_ms| end_ms <= until_ms).collect()
     }
 
-    /// That of the readings of each source that has been its meter.
-    pub fn hulls(&self) -> Vec<Range<u64>> {
-        self.definition.form.all().map(|form| self.supply(&form.params["meter"]).hull()).collect()
+    /// The sources that are its meter at some time.
+    pub fn meters(&self) -> BTreeSet<String> {
+        self.definition.form.all().filter_map(|form| Some(form.params["meter"].as_str()?.to_owned())).collect()
+    }
+
+    /// That of a meter's readings.
+    pub fn hull(&self, meter: &str) -> Range<u64> {
+        self.supply(&meter.into()).hull()
     }
 
     fn source(&self, name: &Json) -> Option<SignalId> {

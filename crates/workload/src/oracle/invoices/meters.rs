@@ -9,7 +9,7 @@ use crate::oracle::rules::time::{Moment, NEVER};
 use crate::oracle::rules::tracks::Metering;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use wavefront_graph::SignalId;
+use wavefront_graph::{RuleSet, SignalId};
 
 const MINUTE_MS: u64 = 60_000;
 
@@ -20,6 +20,9 @@ pub struct Supply<'a> {
     /// The totals behind the invoice that read the source.
     readers: Vec<(&'a Definition, &'a Listing)>,
     no_meter: Option<f64>,
+    scene: Scene<'a>,
+    invoice: &'a Definition,
+    source: Option<SignalId>,
 }
 
 impl<'a> Supply<'a> {
@@ -35,7 +38,8 @@ impl<'a> Supply<'a> {
                 unvisited.extend(seen.insert(listing.input).then(|| &scene.facts.definitions[listing.input.index()]));
             }
         }
-        Self { meters: meters.collect(), readers, no_meter: invoice.form.newest().params["no_meter"].as_f64() }
+        let no_meter = invoice.form.newest().params["no_meter"].as_f64();
+        Self { meters: meters.collect(), readers, no_meter, scene, invoice, source }
     }
 
     pub fn readings(self) -> impl Iterator<Item = &'a Entry> {
@@ -45,10 +49,17 @@ impl<'a> Supply<'a> {
     /// All ways in which it is read at some of these times.
     fn meterings(&self, times: Range<u64>) -> impl Iterator<Item = &Metering> {
         self.readers.iter().flat_map(move |(reader, listing)| {
-            let next = |&ms: &u64| Some(listing.weights.next_step(ms).min(reader.form.next_step(ms)));
-            let steps = std::iter::successors(Some(times.start), next).take_while(move |&ms| ms < times.end);
-            let wired = steps.map(Moment::dated).filter(|&at| !listing.weights.at(at).is_empty());
-            wired.filter_map(|at| reader.form.at(at).metering())
+            wired(reader, listing, times.clone()).filter_map(|it| reader.form.at(Moment::dated(it.start)).metering())
+        })
+    }
+
+    /// Whether the reader has amounts of the source, metered in this way, at some of these times.
+    fn needs(&self, reader: &Definition, metering: &Metering, times: Range<u64>) -> bool {
+        reader.listings.iter().any(|listing| {
+            wired(reader, listing, times.clone()).any(|times| match Some(listing.input) == self.source {
+                true => reader.form.at(Moment::dated(times.start)).metering() == Some(metering),
+                false => self.needs(&self.scene.facts.definitions[listing.input.index()], metering, times),
+            })
         })
     }
 
@@ -106,9 +117,22 @@ impl<'a> Supply<'a> {
         };
         let is_doubted = |meter: &Meter| {
             let mut all = meter.tracks.iter().flat_map(|track| track.doubted().map(|times| (track.metering, times)));
-            all.any(|(own, it)| self.meterings(it.start.max(period.start)..it.end.min(period.end)).any(|it| *it == own))
+            all.any(|(own, it)| {
+                let times = it.start.max(period.start)..it.end.min(period.end);
+                match self.scene.graph.rule_set() >= RuleSet::Six {
+                    true => self.needs(self.invoice, &own, times),
+                    false => self.meterings(times).any(|it| *it == own),
+                }
+            })
         };
         !self.meters.is_empty()
             && self.meters.iter().all(|(meter, readings)| has_reported(readings) && !is_doubted(meter))
     }
+}
+
+/// The stretches of these times in which the reader has this input, and keeps its params.
+fn wired(reader: &Definition, listing: &Listing, times: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let from = move |ms: u64| Some(ms..listing.weights.next_step(ms).min(reader.form.next_step(ms)).min(times.end));
+    let stretches = std::iter::successors(from(times.start), move |it| from(it.end)).take_while(|it| !it.is_empty());
+    stretches.filter(|it| !listing.weights.at(Moment::dated(it.start)).is_empty())
 }

@@ -32,8 +32,9 @@ struct Issued {
     has_failed: bool,
     /// Those of the last wave.
     rule_set: Option<RuleSet>,
-    /// The times of its meters' readings from before version 6.
+    /// The times of its meters' readings from before version 6, or that may have expired before it had those meters.
     uncounted: Vec<Range<u64>>,
+    meters: BTreeSet<String>,
 }
 
 fn number(json: &Json) -> Number {
@@ -123,8 +124,12 @@ impl Invoices {
         let (account, shown) = (Account::of(&walk, id, key), scene.shown_of(id, key).ok_or("is absent")?);
         let issued = self.issued.entry((graph.name(id).into(), key)).or_default();
         if issued.rule_set.replace(graph.rule_set()).unwrap_or(graph.rule_set()) < RuleSet::Six {
-            issued.uncounted = account.hulls();
+            issued.uncounted = account.meters().iter().map(|name| account.hull(name)).collect();
         }
+        let kept_ms = scene.facts.written.iter().map(|it| it.kept_from_ms).fold(keys.horizon_ms(graph), u64::max);
+        let had = std::mem::replace(&mut issued.meters, account.meters());
+        let added = issued.meters.difference(&had).map(|name| account.hull(name));
+        issued.uncounted.extend(added.filter(|hull| hull.start < kept_ms).map(|_| 0..kept_ms));
         let is_new = issued.shown.replace(shown.clone()).as_ref() != Some(shown);
         issued.has_failed |= shown.is_error();
         let listings = scene.facts.definitions[id.index()].listings.iter().filter(|it| it.input.index() < graph.len());
@@ -144,7 +149,6 @@ impl Invoices {
         let rows = BTreeMap::from_iter(rows.map(|row| (end_of(&row), row)));
         let settle_after_ms = scene.facts.definitions[id.index()].form.newest().params["settle_after_ms"].as_u64();
         let due_ms = scene.now.date_ms.saturating_sub(settle_after_ms.unwrap_or(0));
-        let kept_ms = scene.facts.written.iter().map(|it| it.kept_from_ms).fold(keys.horizon_ms(graph), u64::max);
         for (&end_ms, row) in &rows {
             let is_excused = row["amount"].is_object() && row["start_ms"].as_u64() < Some(kept_ms);
             if end_ms > due_ms && !issued.last.contains_key(&end_ms) && !issued.has_failed {
@@ -153,7 +157,6 @@ impl Invoices {
                 let (start_ms, last) = (row["start_ms"].as_u64().unwrap_or(0), issued.last.get(&end_ms));
                 let may_lack_counts = |shortfall| {
                     graph.rule_set() < RuleSet::Six
-                        || start_ms < kept_ms
                         || issued.uncounted.iter().any(|it| it.start < end_ms && start_ms < it.end)
                         || (shortfall == [0; 2] && last == Some(row))
                 };

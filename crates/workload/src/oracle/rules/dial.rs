@@ -18,6 +18,10 @@ pub struct Face {
 }
 
 impl Face {
+    fn lacks(self, value: Number) -> bool {
+        self.rollover.is_some_and(|all| Number::ZERO.exceeds(value) || !all.exceeds(value))
+    }
+
     /// How far it turns forward from one value to the other.
     fn turn(self, from: Number, to: Number) -> Option<Number> {
         if from.exceeds(to) { Some(to - from + self.rollover?) } else { Some(to - from) }
@@ -75,6 +79,10 @@ pub struct Dial {
     is_off: bool,
     /// The meter before this one, this one's start, and how many rises there were then.
     former: Option<Box<(Belief, Quantity, usize)>>,
+    /// Its belief is in an expired reading that nothing has judged, and from which none has gone on.
+    is_unproven: bool,
+    /// The time of such a reading, once two others have gainsaid it.
+    pub given_up_ms: Option<u64>,
 }
 
 fn quarters(from: &Quantity, to: &Quantity) -> f64 {
@@ -94,7 +102,18 @@ fn add_rise(rises: &mut Rises, value: Number, from: &Quantity, to: &Quantity) {
 
 impl Dial {
     pub fn new() -> Self {
-        Self { belief: None, doubt: None, is_off: false, former: None }
+        Self { belief: None, doubt: None, is_off: false, former: None, is_unproven: false, given_up_ms: None }
+    }
+
+    /// After the `last` reading that has expired. Of what another face has made of those, it keeps only the belief.
+    pub fn after(former: Option<Self>, face: Face, last: Quantity, is_reading: impl Fn(Number) -> bool) -> Self {
+        let belief = former.filter(|it| !it.is_unproven).and_then(|it| it.belief);
+        let belief = belief.filter(|it| is_reading(it.high.value) && !face.lacks(it.high.value));
+        let mut dial = Self { belief, ..Self::new() };
+        if belief.is_none_or(|it| it.high.at != last.at) {
+            dial.read(face, last, &mut Rises::default());
+        }
+        Self { is_unproven: belief.is_none() && dial.belief.is_some(), ..dial }
     }
 
     /// The time of the last reading that was believed, if the newest is doubted or off the dial.
@@ -105,15 +124,16 @@ impl Dial {
     /// Gives how far this reading has advanced it, and in what time.
     pub fn read(&mut self, face: Face, reading: Quantity, rises: &mut Rises) -> (Number, u64) {
         let new = Quantity { value: reading.value.to_float_if(face.is_float), ..reading };
-        let is_outside = |all: Number| Number::ZERO.exceeds(new.value) || !all.exceeds(new.value);
-        self.is_off = face.rollover.is_some_and(is_outside);
+        self.is_off = face.lacks(new.value);
         match (self.belief, &mut self.doubt) {
             _ if self.is_off => {}
             (None, _) => self.belief = Some(Belief { high: new, pace: 0.0, step: f64::INFINITY }),
             (_, Some([_, last])) if (last.value - new.value).is_zero() => *last = new,
             (Some(belief), _) => {
                 let judge = if face.is_net { Self::judge_both_ways } else { Self::judge };
-                if let Some((from, rise)) = judge(self, face, belief, new, rises) {
+                let believed = judge(self, face, belief, new, rises);
+                self.is_unproven &= self.doubt.is_some();
+                if let Some((from, rise)) = believed {
                     self.advance(from, new, rise, rises);
                     return (rise, new.at.date_ms.saturating_sub(from.at.date_ms));
                 }
@@ -172,6 +192,7 @@ impl Dial {
         };
         let rollover = || face.turn_within(high, first.value, belief.reach(&first), 2.0);
         match first.value.exceeds(high).then(|| first.value - high).or_else(rollover) {
+            _ if self.is_unproven => self.given_up_ms = Some(belief.high.at.date_ms),
             Some(jump) => add_rise(rises, jump, &belief.high, &first),
             None => self.former = Some(Box::new((belief, last, rises.items().len()))),
         }
@@ -195,7 +216,9 @@ impl Dial {
             return None;
         };
         let jump = face.swing(belief.high.value, first.value);
-        if jump.exceeds(Number::ZERO) || size(jump) <= belief.reach(&first) {
+        if self.is_unproven {
+            self.given_up_ms = Some(belief.high.at.date_ms);
+        } else if jump.exceeds(Number::ZERO) || size(jump) <= belief.reach(&first) {
             add_rise(rises, jump, &belief.high, &first);
         }
         Some((last, face.swing(last.value, new.value)))

@@ -1,7 +1,7 @@
 //! Every update that a signal has had, as last revised, and which of them count.
 
 use super::time::{Moment, NEVER};
-use super::tracks::Track;
+use super::tracks::{Handover, Metering, Track};
 use crate::oracle::number::Number;
 use crate::oracle::revised::{Revised, Scope, count_early};
 use std::cmp::Reverse;
@@ -33,6 +33,7 @@ pub struct Entry {
 pub struct Meter {
     pub entries: Revised<Entry>,
     pub tracks: Vec<Track>,
+    pub handovers: Vec<Handover>,
     pub longest_ms: u64,
     /// Readings that begin before the first have expired, and none of those lasts beyond the second.
     expired_ms: (u64, u64),
@@ -71,6 +72,8 @@ pub struct Updates {
     pub has_intervals: bool,
     /// Some reactor has asked for the ages of its meters.
     pub is_watched: bool,
+    /// The ways in which registers have read it before the latest edit, or since, if it has keys.
+    pub dials: Vec<Metering>,
 }
 
 impl Entry {

@@ -6,6 +6,7 @@ use super::time::Moment;
 use crate::oracle::number::Number;
 use crate::oracle::revised::Revised;
 use serde_json::Value as Json;
+use std::cmp::Ordering;
 use std::ops::Range;
 
 const HOUR_MS: u64 = 3_600_000;
@@ -63,6 +64,24 @@ impl Metering {
         Self { method, no_meter: Number::of_json(&params["no_meter"]) }
     }
 
+    /// Whether it can go on from the other's judgements.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.face().map(|it| it.is_float) == other.face().map(|it| it.is_float)
+    }
+
+    /// Of several faces, a new one goes on from the last by this order.
+    pub fn cmp_dials(&self, other: &Self) -> Ordering {
+        let rank = |it: &Self| {
+            let face = it.face().map(|it| (it.rollover.map(Number::as_f64), it.is_net, it.is_float));
+            (face, it.no_meter.map(Number::as_f64))
+        };
+        rank(self).partial_cmp(&rank(other)).expect("params are numbers")
+    }
+
+    fn face(&self) -> Option<Face> {
+        if let Method::Dial(face) = self.method { Some(face) } else { None }
+    }
+
     pub fn retires(&self, value: Number) -> bool {
         self.no_meter.is_some_and(|code| (code - value).is_zero())
     }
@@ -80,9 +99,19 @@ pub struct Track {
     pub is_retired: bool,
     walked: usize,
     dial: Dial,
-    /// The last times of the dials that were taken out while in doubt.
+    /// The last times of the dials that were taken out while in doubt, and the first of one whose start was given up.
     unconfirmed: Vec<Range<u64>>,
     held: Option<Quantity>,
+    last_ms: u64,
+}
+
+/// How a track begins after the readings up to a time, which had expired when it was first needed.
+#[derive(Clone)]
+pub struct Handover {
+    metering: Metering,
+    until_ms: u64,
+    dial: Dial,
+    is_retired: bool,
 }
 
 impl Meter {
@@ -92,28 +121,64 @@ impl Meter {
 
     /// It starts from the first update again, unless the new ones all come last.
     pub fn walk(&mut self, metering: &Metering, is_afresh: bool) {
-        let start = |amounts| Track {
-            metering: *metering,
-            amounts,
-            newest: Number::ZERO,
-            newest_ms: 0,
-            is_retired: false,
-            walked: 0,
-            dial: Dial::new(),
-            unconfirmed: Vec::new(),
-            held: None,
-        };
         let place = self.tracks.iter().position(|track| track.metering == *metering).unwrap_or(self.tracks.len());
-        self.tracks.extend((place == self.tracks.len()).then(|| start(Revised::default())));
-        let track = &mut self.tracks[place];
-        if is_afresh || self.entries.untouched() < track.walked {
-            track.amounts.truncate(0);
-            *track = start(std::mem::take(&mut track.amounts));
+        if is_afresh || self.tracks.get(place).is_none_or(|track| self.entries.untouched() < track.walked) {
+            let mut track = self.start(metering);
+            match self.tracks.get_mut(place) {
+                Some(old) => {
+                    old.amounts.truncate(0);
+                    track.amounts = std::mem::take(&mut old.amounts);
+                    *old = track;
+                }
+                None => self.tracks.push(track),
+            }
         }
-        let samples = self.entries.items()[track.walked..].iter().filter_map(Quantity::of);
-        samples.filter(|sample| !sample.value.is_none()).for_each(|sample| track.take(sample));
+        let track = &mut self.tracks[place];
+        samples(&self.entries.items()[track.walked..]).for_each(|sample| track.take(sample));
         track.walked = self.entries.items().len();
     }
+
+    fn start(&self, metering: &Metering) -> Track {
+        let handover = self.handovers.iter().find(|it| it.metering == *metering);
+        Track {
+            metering: *metering,
+            amounts: Revised::default(),
+            newest: Number::ZERO,
+            newest_ms: 0,
+            is_retired: handover.is_some_and(|it| it.is_retired),
+            walked: handover.map_or(0, |it| self.count_before(it.until_ms + 1)),
+            dial: handover.map_or_else(Dial::new, |it| it.dial.clone()),
+            unconfirmed: Vec::new(),
+            held: None,
+            last_ms: handover.map_or(0, |it| it.until_ms),
+        }
+    }
+
+    fn count_before(&self, time_ms: u64) -> usize {
+        self.entries.items().partition_point(|it| it.at.time_ms < time_ms)
+    }
+
+    /// Has a dial's new track go on from what the `former` has made of the readings before this time.
+    pub fn hand_over(&mut self, former: Option<&Metering>, metering: &Metering, kept_ms: u64) {
+        let expired = &self.entries.items()[..self.count_before(kept_ms)];
+        let Some((last, face)) = samples(expired).last().zip(metering.face()) else { return };
+        let former = former.map(|former| {
+            let mut track = self.start(former);
+            samples(expired.get(track.walked..).unwrap_or_default()).for_each(|sample| track.take(sample));
+            track
+        });
+        let is_retired = metering.retires(last.value);
+        let dial = match former {
+            Some(former) if former.is_retired => Dial::new(),
+            _ if is_retired => Dial::new(),
+            former => Dial::after(former.map(|it| it.dial), face, last, |value| !metering.retires(value)),
+        };
+        self.handovers.push(Handover { metering: *metering, until_ms: last.at.time_ms, dial, is_retired });
+    }
+}
+
+fn samples(entries: &[Entry]) -> impl Iterator<Item = Quantity> {
+    entries.iter().filter_map(Quantity::of).filter(|sample| !sample.value.is_none())
 }
 
 impl Track {
@@ -125,6 +190,7 @@ impl Track {
     fn take(&mut self, sample: Quantity) {
         (self.newest, self.newest_ms) = (Number::ZERO, 0);
         self.is_retired = self.metering.retires(sample.value);
+        let last_ms = std::mem::replace(&mut self.last_ms, sample.at.time_ms);
         if let (Method::Held { gap_ms }, Some(held)) = (self.metering.method, self.held.take()) {
             self.add_energy(
                 held,
@@ -138,7 +204,10 @@ impl Track {
                 self.unconfirmed.extend(from_ms.map(|from_ms| from_ms..sample.at.time_ms));
             }
             _ if self.is_retired => {}
-            Method::Dial(face) => (self.newest, self.newest_ms) = self.dial.read(face, sample, &mut self.amounts),
+            Method::Dial(face) => {
+                (self.newest, self.newest_ms) = self.dial.read(face, sample, &mut self.amounts);
+                self.unconfirmed.extend(self.dial.given_up_ms.take().map(|from_ms| from_ms..last_ms));
+            }
             _ if sample.length_ms > 0 => self.add_energy(sample, sample.at, sample.length_ms),
             Method::Mean { interval_ms } => self.add_energy(sample, sample.at, interval_ms),
             Method::Held { .. } => self.held = Some(sample),
