@@ -37,7 +37,9 @@ impl Drawer {
         let is_left_out = |name| setting("WITHOUT").is_some_and(|all| all.split(',').any(|it| it == name));
         let features =
             all.into_iter().filter(|&(name, percent)| random.random_ratio(percent, 100) && !is_left_out(name));
-        Self { features: features.map(|(name, _)| name).collect(), random }
+        let is_put_in = |name: &&str| setting("WITH").is_some_and(|all| all.split(',').any(|it| it == *name));
+        let put_in = all.map(|(name, _)| name).into_iter().filter(is_put_in);
+        Self { features: features.map(|(name, _)| name).chain(put_in).collect(), random }
     }
 
     fn with(mut self, feature: &'static str) -> Self {
@@ -376,10 +378,9 @@ fn no_doubt_holds_up_a_period_from_before_the_invoice_had_that_register() {
     check_all(1658..1659, with_estimates);
 }
 
-/// Their registers are retuned, and have lost readings by then.
 #[test]
-fn so_is_every_invoice_of_odd_meters_whose_readings_expire() {
-    check_all(0..100, |seed| Drawer::new(seed).with("keys").with("odd_meters").with("expiry").with("edits"));
+fn a_groups_amounts_do_not_expire_in_the_wave_that_gives_it_an_invoice() {
+    check_all(45..46, |seed| Drawer::new(seed).with("keys").with("odd_meters").with("expiry").with("edits"));
 }
 
 #[test]

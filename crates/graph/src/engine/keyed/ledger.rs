@@ -173,7 +173,9 @@ impl Ledger {
         }
         let retain_ms = graph.retain_ms(id).max(graph.gathered_space(id).map(KeySpace::retain_ms));
         let first_day = arrival.clock_ms().saturating_sub(retain_ms.unwrap_or(u64::MAX)) / DAY_MS;
-        if first_day > self.first_day {
+        // An edit's readers have yet to pull what it has stated again.
+        let is_pulled = graph.edit_wave() == Some(arrival.wave) && graph.rule_set() >= RuleSet::Six;
+        if first_day > self.first_day && !is_pulled {
             self.expire(first_day, graph.gathers(id));
         }
     }
