@@ -66,7 +66,8 @@ impl Graph {
         self.recollecting(recollections)
     }
 
-    pub(super) fn raised_to(mut self, rule_set: RuleSet) -> Self {
+    #[doc(hidden)]
+    pub fn raised_to(mut self, rule_set: RuleSet) -> Self {
         let Traces { formers, former_prices, untraced, changed_ms, recollections, .. } = std::mem::take(&mut self.past);
         let edited_ms = changed_ms.filter(|_| self.edits() > 0).or(untraced.as_ref().map(|it| it.until_ms));
         let untraced_ms = untraced.as_ref().map_or(0, |it| it.until_ms);

@@ -81,8 +81,16 @@ fn a_mending_edit_keeps_the_undated_amounts_of_rule_set_two() {
     assert_eq!(edit(&mut rig, json!({}), 0), 301);
 }
 
-#[test]
-fn no_edit_rewires_the_times_whose_inputs_were_not_recorded() {
+/// As 0.5.0 did it. The changelog advises to mend under that version what version 6 refuses.
+fn raise_to_five(rig: &mut Rig, edited_ms: u64) -> &mut Rig {
+    let saved = BTreeMap::from_iter(rig.engine.save());
+    let edited = copy(rig).last_edited_by(Some(edited_ms)).recollecting_from(|id| saved.get(&id).cloned());
+    rig.unsettled = Some((edited.raised_to(RuleSet::Five), Default::default()));
+    rig
+}
+
+/// Rule set three has taken `other`, which had 20, out of the sum. It has had 300 since the upgrade.
+fn rewired_without_a_record(upgrade: impl Fn(&mut Rig)) -> Rig {
     let signals = |inputs: &[&str]| {
         let mut signals = chain(&["total", "sum"], &["a"]);
         signals[2]["inputs"] = json!(inputs);
@@ -90,8 +98,23 @@ fn no_edit_rewires_the_times_whose_inputs_were_not_recorded() {
     };
     let mut rig = under(RuleSet::Three, &signals(&["total", "other"]));
     rig.reading("a", 0, 1, Some(NOW + HOUR)).reading("b", 0, 20, Some(NOW + HOUR)).wave(NOW + 3 * HOUR);
-    raise_after_edits(rig.edit_to(&signals(&["total"])).wave(NOW + 4 * HOUR), Some(NOW + 4 * HOUR));
+    upgrade(rig.edit_to(&signals(&["total"])).wave(NOW + 4 * HOUR));
     rig.wave(NOW + 5 * HOUR).reading("b", 0, 300, Some(NOW + 5 * HOUR)).wave(NOW + 6 * HOUR);
+    rig
+}
+
+#[test]
+fn edits_that_describe_an_old_rewiring_under_version_5_count_nothing_twice() {
+    let mut rig = rewired_without_a_record(|rig| _ = raise_to_five(rig, NOW + 4 * HOUR));
+    let rewire = |how: &str| json!({"rewire": [{"name": "sum", how: ["other"]}]});
+    let edits = [(json!({}), 0), (rewire("add"), NOW), (rewire("remove"), NOW + 4 * HOUR)];
+    assert_eq!(edits.map(|(it, from_ms)| edit(&mut rig, it, from_ms)), [21, 321, 21]);
+    assert_eq!(finish(&mut rig).wave(NOW + 7 * HOUR).get("today"), 21);
+}
+
+#[test]
+fn no_edit_rewires_the_times_whose_inputs_were_not_recorded() {
+    let mut rig = rewired_without_a_record(|rig| _ = raise_after_edits(rig, Some(NOW + 4 * HOUR)));
     let rewire = json!({"rewire": [{"name": "sum", "add": ["other"]}]});
     assert_eq!(edit(&mut rig, json!({}), 0), 21);
     assert_refused(&mut rig, rewire.clone(), NOW);
@@ -133,6 +156,10 @@ fn note_statements(rig: &mut Rig, by_day: &mut BTreeMap<u64, i64>) {
 /// The twin has always had the present rules, and keeps the dial `b`. That one rises only where all rules agree.
 /// An invoice that `is_untraced` must be left alone, and one that is added anew takes its place.
 fn mends_as_without_an_upgrade(way: &[&str], removes_b: bool, is_untraced: bool) -> bool {
+    mends_after(|rig, now_ms| _ = raise_after_edits(rig, Some(now_ms)), way, removes_b, is_untraced)
+}
+
+fn mends_after(upgrade: impl Fn(&mut Rig, u64), way: &[&str], removes_b: bool, is_untraced: bool) -> bool {
     [1, 3, 5].into_iter().all(|step| {
         let (random, mut dial) = (&mut rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(step as u64), 5000);
         let mut rigs = [RuleSet::Three, RuleSet::NEWEST].map(|it| under(it, &invoiced(way, &["a", "b"])));
@@ -152,7 +179,8 @@ fn mends_as_without_an_upgrade(way: &[&str], removes_b: bool, is_untraced: bool)
         }
         let mut edited = invoiced(way, if removes_b { &["a"] } else { &["a", "b"] });
         edited.push(source("unrelated", "last"));
-        raise_after_edits(rigs[0].edit_to(&edited).wave(now_ms), Some(now_ms)).wave(now_ms + 1);
+        upgrade(rigs[0].edit_to(&edited).wave(now_ms), now_ms);
+        rigs[0].wave(now_ms + 1);
         for (nth, (rig, by_day)) in rigs.iter_mut().zip(&mut statements).enumerate() {
             rig.reading("a", 0, 4900, Some(NOW - 2 * HOUR)).reading("spot", 0, 5, Some(NOW + 30 * HOUR));
             note_statements(rig, by_day);
@@ -192,6 +220,10 @@ fn mended_invoices_keep_a_removed_dial_and_spread_the_rises_of_the_others() {
 fn invoices_that_went_by_the_values_of_a_sum_are_added_anew_after_an_old_edit() {
     for way in [&["tax"][..], &["spot", "double", "sum"], &["sum", "tariff"], &["sum", "spot"], &["double", "total"]] {
         assert!(mends_as_without_an_upgrade(way, false, true), "{way:?}");
+        assert!(
+            mends_after(|rig, now_ms| _ = raise_to_five(rig, now_ms), way, false, false),
+            "version 5 mends {way:?}"
+        );
     }
 }
 
@@ -208,6 +240,15 @@ fn a_mending_edit_fills_a_period_that_began_before_its_reactor() {
     rig.edit_to(&signals).wave(NOW + 3 * HOUR).reading("a", 0, 109, Some(NOW + 4 * HOUR)).wave(NOW + 4 * HOUR);
     raise_after_edits(&mut rig, Some(NOW + 3 * HOUR)).wave(NOW + 5 * HOUR);
     assert_eq!([rig.get("today"), edit(&mut rig, json!({}), 0)], [1, 5]);
+}
+
+#[test]
+fn a_mending_edit_that_gives_other_periods_under_version_5_spreads_each_rise_once() {
+    let mut rig = under(RuleSet::Three, &chain(&["register"], &["a", "b"]));
+    rig.reading("a", 0, 100, Some(NOW - HOUR)).reading("a", 0, 108, Some(NOW + HOUR)).wave(NOW + 2 * HOUR);
+    raise_to_five(rig.edit_to(&chain(&["register"], &["a"])).wave(NOW + 4 * HOUR), NOW + 4 * HOUR).wave(NOW + 5 * HOUR);
+    assert_eq!(edit(&mut rig, json!({"retune": [{"name": "today", "params": {"period": "month"}}]}), 0), 8);
+    assert_eq!(finish(&mut rig).wave(NOW + 7 * HOUR).get("today"), 8);
 }
 
 #[test]
@@ -286,6 +327,16 @@ fn late_prices_reach_all_meters_after_version_4_if_none_can_have_been_removed() 
         let mut rig = billed_after_version_4(kinds, None, way);
         let bills = [2, 3].map(|price| rig.reading("price", 0, price, Some(NOW)).wave(NOW + 7 * HOUR).get("bill"));
         assert_eq!(bills, [42, 63]);
+    }
+}
+
+#[test]
+fn late_prices_reach_all_kept_meters_after_version_4_until_the_upgrade_is_finished() {
+    for kinds in BILLS {
+        let mut rig = billed_after_version_4(kinds, Some(&["a", "b", "c"]), &[RuleSet::Five]);
+        let bills = [2, 3].map(|price| rig.reading("price", 0, price, Some(NOW)).wave(NOW + 7 * HOUR).get("bill"));
+        assert_eq!(bills, [42, 63]);
+        assert_eq!(finish(&mut rig).wave(NOW + 8 * HOUR).get("bill"), 63);
     }
 }
 
