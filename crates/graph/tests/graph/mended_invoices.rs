@@ -1,6 +1,6 @@
 //! Statements that version 4 got wrong, by key and plain: by its rules, by the present ones, and across the upgrade.
 
-use crate::keys::rig::{KeyedRig, graph};
+use crate::keys::rig::{KeyedRig, graph, spec};
 use crate::rig::{reactor, source};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
@@ -33,7 +33,7 @@ impl Meter {
     pub fn upgraded(signals: &[Json], per: Option<&'static str>) -> Self {
         let signals = Vec::from_iter(signals.iter().map(|signal| with(signal.clone(), &json!({"per": per}))));
         let first = graph(&Kinds::standard(), &[json!({"name": "dial", "per": per})]).unwrap().under(RuleSet::Five);
-        let rig = KeyedRig::of(first.successor(&crate::rig::spec(&signals)).unwrap().under(RuleSet::NEWEST));
+        let rig = KeyedRig::of(first.successor(&spec(&signals)).unwrap().under(RuleSet::NEWEST));
         Self { rig, now_ms: day(40), per }
     }
 

@@ -17,13 +17,10 @@ pub fn reactor(name: &str, kind: &str, inputs: &[&str], params: Json) -> Json {
 }
 
 /// Sources and reactors may be mixed.
-pub fn spec(signals: &[Json]) -> GraphSpec {
-    let (reactors, sources): (Vec<_>, Vec<_>) = signals.iter().partition(|signal| signal.get("kind").is_some());
-    serde_json::from_value(json!({"sources": sources, "reactors": reactors})).unwrap()
-}
-
 pub fn graph(kinds: &Kinds, signals: &[Json]) -> Result<Graph, GraphError> {
-    Graph::new(&spec(signals), kinds)
+    let (reactors, sources): (Vec<_>, Vec<_>) = signals.iter().partition(|signal| signal.get("kind").is_some());
+    let spec: GraphSpec = serde_json::from_value(json!({"sources": sources, "reactors": reactors})).unwrap();
+    Graph::new(&spec, kinds)
 }
 
 fn stored(graph: &Graph) -> Arc<Graph> {

@@ -10,11 +10,15 @@ use wavefront_graph::{
 };
 
 /// Has the spaces `meter` and `group`. Sources and reactors may be mixed.
-pub fn graph(kinds: &Kinds, signals: &[Json]) -> Result<Graph, GraphError> {
+pub fn spec(signals: &[Json]) -> GraphSpec {
     let (reactors, sources): (Vec<_>, Vec<_>) = signals.iter().partition(|signal| signal.get("kind").is_some());
     let space = |parts: u32| json!({"expected": 100, "retain_days": 60, "parts": parts});
     let spec = json!({"keys": {"meter": space(4), "group": space(2)}, "sources": sources, "reactors": reactors});
-    Graph::new(&serde_json::from_value::<GraphSpec>(spec).unwrap(), kinds)
+    serde_json::from_value(spec).unwrap()
+}
+
+pub fn graph(kinds: &Kinds, signals: &[Json]) -> Result<Graph, GraphError> {
+    Graph::new(&spec(signals), kinds)
 }
 
 /// Gives a source or a reactor a key space.
