@@ -8,7 +8,7 @@ use super::rules::definition::{Definition, Role};
 use super::rules::readings::Entry;
 use super::{Memory, Oracle, params, standard_kind};
 use std::collections::BTreeSet;
-use wavefront_graph::{Edit, Graph, SignalId, WaveTime};
+use wavefront_graph::{Edit, Graph, Merge, SignalId, WaveTime};
 
 /// The advice is the first whole minute that is two minutes after wave time.
 const ADVICE_LEAD_MS_MAX: u64 = 180_000;
@@ -68,7 +68,12 @@ impl Change<'_> {
                 true => (new.initial(id), new.options(id)) == (old.initial(was), old.options(was)),
                 false => {
                     let inputs = old.inputs(was).iter().map(|it| heirs[it.index()]);
-                    params(new, id) == params(old, was) && inputs.eq(new.inputs(id).iter().map(|&it| Some(it)))
+                    // A former input may still count for a time ahead.
+                    let mut listed = self.facts.definitions[was.index()].listings.iter();
+                    let loses_one = listed.any(|it| heirs.get(it.input.index()) == Some(&None));
+                    !loses_one
+                        && params(new, id) == params(old, was)
+                        && inputs.eq(new.inputs(id).iter().map(|&it| Some(it)))
                 }
             });
             let has_other_inputs = new.inputs(id).iter().any(|it| differs[it.index()]);
@@ -119,7 +124,8 @@ impl Change<'_> {
             is_any(id, &["so_far", "close", "invoice"]) || params(new, id).get("divisor").is_some_and(|it| it != 1)
         };
         let is_summed = changed.iter().any(sums) || definitions().any(Definition::divides);
-        let is_priced = |&id: &SignalId| is_any(id, &["bill", "group_sum", "invoice"]) || new.has_own_kind(id);
+        let is_priced =
+            |&id: &SignalId| is_any(id, &["bill", "group_sum", "invoice", "lookup"]) || new.has_own_kind(id);
         let is_priced = changed.iter().any(is_priced) || definitions().any(|it| it.price.is_some());
         let until_ms = |&was: &SignalId| {
             let (definition, written) = (&facts.definitions[was.index()], &facts.written[was.index()]);
@@ -134,8 +140,11 @@ impl Change<'_> {
             }
             let gone_ms = match definition.role {
                 Role::Source(_) if old.per(was).is_some() => {
-                    time.time_ms.saturating_sub(old.retain_ms(was).unwrap_or(0))
+                    let undated_ms = if is_summed || is_priced { end_ms(false) } else { 0 };
+                    time.time_ms.saturating_sub(old.retain_ms(was).unwrap_or(0)).max(undated_ms)
                 }
+                // As a price it goes by the waves, whose record may have yet to begin.
+                Role::Source(Merge::Sum) if is_priced => time.time_ms,
                 Role::Source(_) => {
                     [(true, written.kept_from_ms), (lets_go, end_ms(true)), (is_summed || is_priced, end_ms(false))]
                         .into_iter()

@@ -2,6 +2,7 @@
 
 use crate::oracle::rules::time::Moment;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use wavefront_graph::limits::DUE_LEAD_MS;
 use wavefront_graph::{Cause, Engine, Graph, RuleSet, SignalId, Update};
 
@@ -22,6 +23,8 @@ pub struct Retention {
     expiring: BTreeSet<String>,
     /// By source and key, the earliest time that an update has had.
     firsts_ms: BTreeMap<(String, u64), u64>,
+    /// By source and key, the times of its intervals.
+    spans: BTreeMap<(String, u64), Vec<Range<u64>>>,
 }
 
 impl Retention {
@@ -55,7 +58,12 @@ impl Retention {
                 listed.iter().position(|it| (it.key, it.at_ms, &it.value) == (key, at_ms, &update.written_value()));
             let is_listed = place.map(|place| listed.swap_remove(place)).is_some();
             let (is_old, is_price) = (at_ms < self.horizon_ms(graph, source), graph.is_price_source(source));
-            if is_listed && !is_old {
+            // An interval that overlaps an old one cannot be ranked.
+            let horizon_ms = self.horizon_ms(graph, source);
+            let spans = self.spans.entry((graph.name(source).into(), key)).or_default();
+            let meets_old = update.until_ms.is_some() && spans.iter().any(|it| it.start < horizon_ms && at_ms < it.end);
+            spans.extend(update.until_ms.map(|until_ms| at_ms..until_ms));
+            if is_listed && !is_old && !meets_old {
                 let name = graph.name(source);
                 fault.get_or_insert(format!("a young reading was set aside; key {key} of {name:?} at {at_ms}"));
             }
