@@ -47,3 +47,22 @@ none, and 17 of 2,000 seeds went wrong. It now tells the end of what it has lost
 ## What is left
 A `linear` that divides a `group_sum` can round an undated amount otherwise by one, since the group keeps one sum for a stretch that no reader cuts. It shows only in a reader that takes the undated amounts of a period
 and not its readings, as one that was added while the clocks were ahead. Sums by quarter hour would mend it, but a group keeps its sums for ever, so that costs 35,000 entries for each group and year.
+
+No other place in the order helps. At the end of time, each reading would round all such amounts anew. At its start, each of them would revise every closed period. At wave time, the group lacks the same cut.
+The keys still have the readings, so a group could be gathered anew when the clocks go back. That was not built: it is a pass over all meters for each quarter hour of the wrong time, to move a rounding by one.
+
+## A price that is recorded wave by wave
+Following the advice showed a bug that needs no wrong clock (2 of 2,000 seeds). Such a price has only the values that it showed, and it shows a new definition at once. So an edit that was dated ahead priced the time
+before its date by the new one. A date in the past was refused only if the edit named the price itself: a back-dated `tariff` inside it was accepted, and changed nothing.
+
+| Option | Outcome |
+|---|---|
+| Run the former definition beside the new one until the date | Not built. A replaced reactor would need its state, its inputs and its cell for that time |
+| Record the parts with state, and make a formula of the rest | Not built. It mends a retuned part, but not a replaced one, and changes what version 5 stores |
+| **Refuse any date for a change of any part** | Built, as one check for both directions. A new price under another name gives the same result |
+
+Under set-back clocks, an edit that needs the advised date and also changes such a price is now refused both ways, and must be split. The simulator's operator cannot split, and gives up in 75 of 2,000 seeds.
+
+Seed 1114 was another gap in the list of needs. That list came from the graph as if the edit lay far ahead, where a price by the waves looks the same before and after. Its new part had been another signal until wave time.
+
+**The oracle again bounds these refusals,** as it did the dates of version 5: something that the edit needs must be able to be gone after the clocks, and the advice lies within three minutes of wave time.

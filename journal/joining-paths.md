@@ -24,3 +24,15 @@ Counting all paths from all signals is quadratic in a chain. So each sum remembe
 
 **What is refused.** An int divisor nests its terms, so they cannot be joined. A `count` or `peak` tells updates apart, and a bill counts one doubt for each piece that has no price.
 Such graphs may have 32 paths. One that is running keeps what it has.
+
+## Floats are no longer joined in new graphs
+A joined factor is a rounded sum, so an amount is taken back exactly only if the same paths meet again. A back-dated weight restates only some of them, and over eight equal events in a wave are summed with each other.
+Either left about 1e-16 of an amount, which shows once a period should be 0.
+
+| Option | Why not |
+|---|---|
+| Restate all paths after an edit, and count equal events by their common divisor | It mends those two. But two prices of one amount can still share a factor by chance, and nothing in a piece says which amount it came from |
+| Exact factors and products | 53 more bits for each layer. Sums are exact only down to the smallest float, so a rest comes back at about 20 layers |
+| **Refuse over 32 paths that have a float weight or price** | Chosen, against the table above. `linear` with 1.07 is the same layer along one path, and its share can stand beside it |
+
+Sums that run already stay joined, since what they have added can only be taken back in that way.
