@@ -380,7 +380,16 @@ fn no_doubt_holds_up_a_period_from_before_the_invoice_had_that_register() {
 
 #[test]
 fn a_groups_amounts_do_not_expire_in_the_wave_that_gives_it_an_invoice() {
-    check_all(45..46, |seed| Drawer::new(seed).with("keys").with("odd_meters").with("expiry").with("edits"));
+    check_all(45..46, with_expiry);
+}
+
+#[test]
+fn an_expired_point_hides_no_interval_before_it() {
+    [156, 433].into_iter().for_each(|seed| check_all(seed..seed + 1, with_expiry));
+}
+
+fn with_expiry(seed: u64) -> Drawer {
+    Drawer::new(seed).with("keys").with("odd_meters").with("expiry").with("edits")
 }
 
 #[test]

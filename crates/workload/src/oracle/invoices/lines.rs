@@ -83,6 +83,16 @@ impl<'a> Account<'a> {
         self.definition.form.all().filter_map(|form| Some(form.params["meter"].as_str()?.to_owned())).collect()
     }
 
+    /// The times whose gaps nothing tells, if a meter's readings before this time have expired.
+    pub fn unknown(&self, meter: &str, kept_ms: u64) -> Option<Range<u64>> {
+        let (old, kept): (Vec<_>, Vec<_>) =
+            self.supply(&meter.into()).readings().partition(|it| it.at.time_ms < kept_ms);
+        // No point tells whether an interval came before it.
+        let has_points = old.iter().any(|it| it.length_ms == 0);
+        let intervals = kept.iter().filter(|it| has_points && it.length_ms > 0).map(|it| it.at.time_ms);
+        (!old.is_empty()).then(|| 0..intervals.min().unwrap_or(kept_ms))
+    }
+
     /// That of a meter's readings.
     pub fn hull(&self, meter: &str) -> Range<u64> {
         self.supply(&meter.into()).hull()

@@ -128,8 +128,7 @@ impl Invoices {
         }
         let kept_ms = scene.facts.written.iter().map(|it| it.kept_from_ms).fold(keys.horizon_ms(graph), u64::max);
         let had = std::mem::replace(&mut issued.meters, account.meters());
-        let added = issued.meters.difference(&had).map(|name| account.hull(name));
-        issued.uncounted.extend(added.filter(|hull| hull.start < kept_ms).map(|_| 0..kept_ms));
+        issued.uncounted.extend(issued.meters.difference(&had).filter_map(|name| account.unknown(name, kept_ms)));
         let is_new = issued.shown.replace(shown.clone()).as_ref() != Some(shown);
         issued.has_failed |= shown.is_error();
         let listings = scene.facts.definitions[id.index()].listings.iter().filter(|it| it.input.index() < graph.len());
