@@ -30,7 +30,6 @@ So an edit records the level's sources for each reader instead (`former_levels.r
 ## What has no trace
 
 - A graph does not say that it was ever on version 4. So once 0.5.0 has raised it, a reader of a division equals one that 0.5.0 founded. A test in `keys::lapsed` compares their bytes.
+- A replaced total with a state leaves only the fact that it is gone, as it does when version 5 replaces a total together with its sources. **That is no proof.** A test found 15 bytes that differ:
+  version 4 wired the successor to its readers for all times, and version 5 from the edit on. Marking by that (`has_a_holder`) caught the damaged graphs, but a sound one too, for a cause that was not traced.
 - A first period that has less than its kept readings began before its reactor did. The amount that it should have had is unknown, so nothing shows whether a removed meter is in it.
-
-**A wrong guess.** A total with a state that 0.4.0 replaced was on this list too, since version 5 also leaves only the fact that such a total is gone. The test that was to prove it found 15 bytes that differ:
-version 4 wired the successor to its readers for all times, and version 5 from the edit on. That now decides the mark.

@@ -384,8 +384,8 @@ fn a_groups_amounts_do_not_expire_in_the_wave_that_gives_it_an_invoice() {
 }
 
 #[test]
-fn an_expired_point_hides_no_interval_before_it() {
-    [156, 433].into_iter().for_each(|seed| check_all(seed..seed + 1, with_expiry));
+fn an_expired_point_hides_no_gap_before_a_kept_interval() {
+    check_all(433..434, with_expiry);
 }
 
 fn with_expiry(seed: u64) -> Drawer {

@@ -1,7 +1,7 @@
 //! What comes late for the time of a total whose past is gone is set aside.
 
 use super::replaced::{
-    DAY, HOUR, NOW, THEN, daily, days, each, edit, groups, invoice, meters_under, price, raised, raised_to, source,
+    DAY, HOUR, NOW, THEN, daily, days, each, edit, groups, invoice, meters_under, price, raised, source,
 };
 use super::rig::{KeyedRig, graph, per};
 use crate::rig::{Rig, reactor};
@@ -143,32 +143,6 @@ fn version_5_stores_a_reader_of_a_division_alike_whichever_version_began_it() {
         [json!({"name": "dial"}), own(None, "used", "register", "dial"), third, own(None, "top", "peak", "third")];
     let founded = |rule_set| crate::rig::graph(&kinds, &signals).unwrap().under(rule_set).under(RuleSet::Five).encode();
     assert_eq!(founded(RuleSet::Four), founded(RuleSet::Five), "the `peak` may have had sums of quarter hours");
-}
-
-/// `net` had this `meter` beside `shared` until it was replaced under these rules. Version 5 has edited the graph since.
-fn replaced_and_edited(rule_set: RuleSet, meter: &str, [kind, input]: [&str; 2]) -> KeyedRig {
-    let net = reactor("net", "drawn", &["shared", meter], Json::Null);
-    let sources = ["dial", "moved", "shared", "smart"].map(|name| json!({"name": name}));
-    let signals = [&sources[..], &[net, own(None, "other", "total", "moved"), daily("days", "net")]].concat();
-    let mut rig = KeyedRig::of(graph(&Kinds::standard().kind::<Drawn>("drawn"), &signals).unwrap().under(rule_set));
-    ["dial", "moved", "shared"].into_iter().for_each(|name| _ = rig.write(name, 0, 100, Some(THEN)));
-    let reactors = [own(None, "net", kind, input), own(None, "other", "total", "smart")];
-    let removed = if input == "shared" { &["dial"][..] } else { &["dial", "shared"] };
-    edit(rig.wave(NOW), json!({"reactors": reactors, "remove": removed}), NOW + 1);
-    let mut rig = raised_to(rig, RuleSet::Five);
-    edit(rig.wave(NOW + 2), json!({"sources": [{"name": "spare"}]}), NOW + 3);
-    rig
-}
-
-#[test]
-fn an_edit_by_version_5_does_not_hide_that_version_4_gave_a_total_other_meters() {
-    let totals = [["total", "smart"], ["total", "shared"]];
-    let damaged = totals.into_iter().chain([["max", "smart"]]).map(|successor| (RuleSet::Four, "moved", successor, 1));
-    for (rule_set, meter, successor, set_aside) in damaged.chain(totals.map(|it| (RuleSet::Five, "dial", it, 0))) {
-        let mut rig = raised(replaced_and_edited(rule_set, meter, successor));
-        rig.wave(NOW + 4).write("moved", 0, 5, Some(THEN + HOUR)).wave(NOW + 5);
-        assert_eq!(rig.whole.set_aside_count(), set_aside, "{meter} {successor:?}");
-    }
 }
 
 #[test]

@@ -92,17 +92,13 @@ impl Graph {
             let heard = BTreeSet::from_iter(self.lapse(id).into_iter().flat_map(|it| &it.wires).map(|it| it.input));
             // Version 5 leaves like traces of sound edits, but keeps the wires of a `sum` or `linear`.
             let is_by_four = |end_ms| was_edited_by_four || unwired.get(&id) == Some(&Some(end_ms));
-            // Only version 4 wired what replaced a total with a state to its readers for all times.
-            let is_cut_by_four = |part: &PricePart, end_ms| {
-                was_edited_by_four || (*part == PricePart::Gone && self.has_a_holder(id, end_ms))
-            };
             let may_have_had = |input: &SignalId| {
                 self.dated().parts(id).by(super::Axis::Clocks).stretches().any(|(from_ms, end_ms, part)| match part {
                     _ if from_ms >= until_ms => false,
                     PricePart::Reactor { inputs, .. } if inputs.iter().all(|it| it.index() < self.len()) => {
                         inputs.contains(input) && self.is_total(*input) && is_by_four(end_ms)
                     }
-                    _ => is_cut_by_four(part, end_ms) && (self.is_source(*input) || self.is_total(*input)),
+                    _ => was_edited_by_four && (self.is_source(*input) || self.is_total(*input)),
                 })
             };
             let unheard = lost.iter().filter(|it| **it != id && !heard.contains(it)).copied().filter(may_have_had);

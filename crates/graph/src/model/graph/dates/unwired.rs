@@ -100,7 +100,7 @@ impl Graph {
     }
 
     /// Whether a reader is wired to it for times of which it has what the former gave, maybe through others.
-    pub(super) fn has_a_holder(&self, id: SignalId, replaced_ms: u64) -> bool {
+    fn has_a_holder(&self, id: SignalId, replaced_ms: u64) -> bool {
         let dated = self.dated();
         let readers = |id| {
             let is_timeless = |&it: &_| dated.wires_by_one_time(it).iter().any(|it| it.input == id && it.from_ms == 0);
