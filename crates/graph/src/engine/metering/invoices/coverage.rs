@@ -121,7 +121,7 @@ impl<S: Spells> Coverage<S> {
         });
         let since_ms = (std::mem::replace(known, terms) != terms).then(|| news.first_ms.max(unknown.end));
         let kept = |key| Some(since_ms?.max(series.dated.head(key).first_ms)..OPEN_MS);
-        let whole = keys.iter().filter_map(|&key| Some(Changed::added(key, kept(key)?)));
+        let whole = keys.iter().filter_map(|&key| Some(Changed { has_loss: true, ..Changed::added(key, kept(key)?) }));
         let undated = keys.iter().filter(|&&key| series.has_undated_of(key));
         let undated = undated.map(|&key| Changed::added(key, news.time_ms..news.time_ms + 1));
         let follow =
@@ -246,10 +246,7 @@ impl Meter {
         let head = series.dated.head(key);
         let bare = (has_loss && head.span_ms_max > 0).then(|| {
             let (before, after) = (earlier().find_map(|it| span(&it)), later().find_map(|it| span(&it)));
-            // An expired interval may reach beyond the last expired reading.
-            let expired_ms =
-                Some(head.horizon_ms()).filter(|ms| ms + HOLE_MS_MAX >= times.start).unwrap_or(times.start);
-            let start_ms = before.as_ref().map_or(expired_ms, |it| it.end).min(times.start);
+            let start_ms = before.as_ref().map_or(head.horizon_ms(), |it| it.end).min(times.start);
             (start_ms..after.as_ref().map_or(OPEN_MS, |it| it.start), [before, after])
         });
         let seen = bare.iter().fold(read.clone(), |it, (bare, _)| it.start.min(bare.start)..it.end.max(bare.end));
