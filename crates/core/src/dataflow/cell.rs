@@ -139,6 +139,10 @@ impl Cell {
         self.engine.key_values(signal).map(|(_, values)| values)
     }
 
+    pub fn invariant(&self) -> crate::types::Invariant {
+        self.engine.invariant()
+    }
+
     pub fn extract(&self, query: &SeriesQuery) -> Extract {
         self.engine.extract(query)
     }

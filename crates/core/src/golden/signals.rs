@@ -154,7 +154,7 @@ fn outputs_and_states(rule_set: RuleSet, further: &[Wiring]) -> String {
         }
     }
     let line = |id| {
-        let (name, last) = (graph.name(id), engine.key_value(id, 1).or_else(|| engine.value(id)).unwrap());
+        let (name, last) = (graph.name(id), engine.key_value(id, 1).or_else(|| engine.value(id).cloned()).unwrap());
         let [outputs, states] = [&outputs, &states].map(|all| digest(all.get(&id).map_or(&[], Vec::as_slice)));
         format!("{name}: outputs {outputs}, states {states}, at last {:.60}\n", last.to_string())
     };

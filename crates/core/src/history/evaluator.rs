@@ -214,7 +214,7 @@ impl Evaluator {
         self.engine.key_values(signal).map(|(index, values)| (index, values.clone())).collect()
     }
 
-    pub fn key_value(&self, signal: SignalId, key: u64) -> Option<&Value> {
+    pub fn key_value(&self, signal: SignalId, key: u64) -> Option<Value> {
         self.engine.key_value(signal, key)
     }
 

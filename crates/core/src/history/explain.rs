@@ -60,8 +60,7 @@ impl Explainer {
                 found.unsearched = self.unsearched.filter(|&wave| wave > 0 && found.last_change.is_none());
             }
         } else {
-            let value =
-                |evaluator: &Evaluator| followed.and_then(|(signal, key)| evaluator.key_value(signal, key).cloned());
+            let value = |evaluator: &Evaluator| followed.and_then(|(signal, key)| evaluator.key_value(signal, key));
             let before = value(evaluator);
             evaluator.step(&block, bench, |_| {});
             self.last_change = (value(evaluator) != before).then_some(block.wave).or(self.last_change);

@@ -111,7 +111,7 @@ impl<'a> ByKey<'a> {
         }
         // Likewise, an old amount is priced by a former mapping.
         let is_cause = |&to: &u64| !self.is_repriced(input) || self.is_moved(evaluator, input, to, &[]);
-        let to = target(evaluator.key_value(mapping, key)).filter(is_cause)?;
+        let to = target(evaluator.key_value(mapping, key).as_ref()).filter(is_cause)?;
         if let Some(dated) = self.since_ms.get(&self.graph.per(input)) {
             let is_other =
                 |row: &SeriesRow| target(Some(&row.value)).is_some_and(|it| it != to && dated.contains_key(&it));
@@ -169,7 +169,8 @@ impl<'a> ByKey<'a> {
             Some(Focus::Key(own)) => key == own,
             Some(Focus::Group(mapping, group)) => {
                 let find = || self.former_members(evaluator, mapping, group);
-                let mapped = [self.before(mapping, key), evaluator.key_value(mapping, key)];
+                let present = evaluator.key_value(mapping, key);
+                let mapped = [self.before(mapping, key), present.as_ref()];
                 mapped.into_iter().any(|it| names(it.or(self.initial(mapping)), group))
                     || self.former.borrow_mut().entry((mapping, group)).or_insert_with(find).contains(&key)
             }
@@ -198,7 +199,7 @@ impl<'a> ByKey<'a> {
     }
 
     pub fn has_changed(&self, evaluator: &Evaluator, signal: SignalId, key: u64) -> bool {
-        self.before(signal, key) != evaluator.key_value(signal, key)
+        self.before(signal, key) != evaluator.key_value(signal, key).as_ref()
     }
 
     /// Whether the key has news, or any that it reads. Its past can change while its value stays.
@@ -226,7 +227,7 @@ impl<'a> ByKey<'a> {
     pub fn values(&self, evaluator: &Evaluator, signal: SignalId, focus: Option<Focus>) -> (Value, Value) {
         if let Some(Focus::Key(key)) = focus {
             let shown = |value: Option<&Value>| value.cloned().unwrap_or(Value::Json("null".into()));
-            return (shown(self.before(signal, key)), shown(evaluator.key_value(signal, key)));
+            return (shown(self.before(signal, key)), shown(evaluator.key_value(signal, key).as_ref()));
         }
         let changed = self.changes(evaluator, signal).filter(|&(key, _)| self.is_in(evaluator, focus, key));
         let changed = Vec::from_iter(changed.take(KEYS_MAX));

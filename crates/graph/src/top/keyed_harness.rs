@@ -131,7 +131,7 @@ impl<R: Reactor> KeyedHarness<R> {
 
     /// `None` if the key does not exist.
     pub fn output(&self, key: u64) -> Option<Result<R::Output>> {
-        self.copies[0].key_value(self.id, key).map(R::Output::from_value)
+        self.copies[0].key_value(self.id, key).as_ref().map(R::Output::from_value)
     }
 
     /// Of all keys.

@@ -293,6 +293,12 @@ impl Amounts {
         (self.pieces, self.doubts, self.numerators) = Default::default();
     }
 
+    /// For a list of all parts, which the next wave is likely to fill again.
+    pub fn empty_for_like_wave(&mut self) {
+        empty_for_like_wave(&mut self.heads);
+        empty_for_like_wave(&mut self.ints);
+    }
+
     pub fn extend(&mut self, other: &Self) {
         other.runs().for_each(|run| self.push(run));
         self.pieces.extend_from_slice(&other.pieces);
@@ -316,6 +322,12 @@ impl Amounts {
 pub(crate) fn empty_for_next_wave<T>(list: &mut Vec<T>) {
     const KEPT_BYTES_MAX: usize = 256;
     if list.capacity() * size_of::<T>() <= KEPT_BYTES_MAX { list.clear() } else { *list = Vec::new() }
+}
+
+/// Keeps room for a few times as much.
+pub(crate) fn empty_for_like_wave<T>(list: &mut Vec<T>) {
+    list.shrink_to(4 * list.len());
+    list.clear();
 }
 
 #[cfg(test)]

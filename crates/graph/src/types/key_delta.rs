@@ -180,7 +180,7 @@ impl KeyDelta {
 }
 
 /// A [`Value`] of one key, as it lies in the bytes.
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 enum Shown<'a> {
     Int(i64),
     Float(f64),
@@ -256,6 +256,11 @@ impl DeltaWriter {
 
     pub fn push(&mut self, key: u64, value: Option<&Value>) {
         append(&mut self.0, &(key, value)).expect("numbers and values encode");
+    }
+
+    #[inline]
+    pub fn push_int(&mut self, key: u64, int: i64) {
+        append(&mut self.0, &(key, Some(Shown::Int(int)))).expect("numbers encode");
     }
 
     pub fn bytes(&self) -> &[u8] {

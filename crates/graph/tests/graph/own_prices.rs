@@ -105,7 +105,10 @@ fn a_bar_of_one_key_and_price_leaves_all_other_bills_right() {
         engine.run(&mut |_, _| {});
     }
     assert!(engine.key_value(bill, 0).unwrap().is_error());
-    assert_eq!([(bill, 1), (other, 0)].map(|(id, key)| engine.key_value(id, key)), [Some(&Value::Int(30)); 2]);
+    assert_eq!(
+        [(bill, 1), (other, 0)].map(|(id, key)| engine.key_value(id, key)),
+        [30; 2].map(|int| Some(Value::Int(int)))
+    );
 
     // This key has only its source's initial value. That is no error, so the amount must not wait for a later price.
     let bar = PriceBar::new("price", "same", BarredKeys::All).to_string();

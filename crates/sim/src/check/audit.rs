@@ -146,8 +146,11 @@ impl Auditor<'_> {
         let rules_of = |wave| ledger.logged.rule_set(wave).map(|rule_set| rule_set.min(RuleSet::NEWEST));
         let earlier = ledger.logged.first_rule_set().filter(|&it| it < graph.rule_set());
         let first = earlier.map_or_else(|| graph.clone(), |rule_set| graph_under(graph, rule_set));
-        let mut oracle =
-            if is_large { Oracle::of_fixed_graph(first.clone(), false) } else { Oracle::new(first.clone()) };
+        let mut oracle = if is_large {
+            Oracle::of_fixed_graph(first.clone(), false)
+        } else {
+            Oracle::new(first.clone()).without_slots()
+        };
         let (mut shadows, own) = (Shadows::new(self.editions, &first), Vec::from_iter(own_reactors(graph)));
         shadows.check_start(0, &oracle).map_err(|message| violation(Promise::Deterministic, 0, message))?;
         self.trail.extend(own.iter().map(|&reactor| (0, reactor, oracle.value(reactor).clone())));

@@ -54,6 +54,7 @@ pub struct Oracle {
     state: State,
     models: Vec<Model>,
     witness: Option<Engine>,
+    declines_slots: bool,
     keys: KeyJudge,
     invoices: invoices::Invoices,
     latches: latches::Latches,
@@ -214,6 +215,12 @@ impl Oracle {
         Self { has_shortcuts: false, ..self }
     }
 
+    /// Its witness [declines slots](Engine::decline_slots), so an engine that agrees with it has the same values by both plans.
+    #[must_use]
+    pub fn without_slots(self) -> Self {
+        Self { declines_slots: true, ..self }
+    }
+
     fn start(graph: Arc<Graph>, memory: Memory, has_witness: bool) -> Self {
         let (now, time, values, shown, witnessed, doubts) = Default::default();
         let mut state =
@@ -230,6 +237,7 @@ impl Oracle {
             state,
             models,
             witness,
+            declines_slots: false,
             keys: KeyJudge::new(&graph),
             invoices: Default::default(),
             latches: Default::default(),
@@ -374,6 +382,7 @@ impl Oracle {
     ) -> &[SignalId] {
         (self.state.now, self.state.time) = (Moment::of_wave(wave, time), time);
         if let Some(witness) = &mut self.witness {
+            witness.decline_slots(self.declines_slots);
             witness.begin(wave, time);
             for update in batches.iter().flat_map(&updates) {
                 witness.write_update(witness.slot(update.source).expect("it has every signal"), update);

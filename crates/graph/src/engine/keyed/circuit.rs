@@ -4,19 +4,23 @@ use super::lapses;
 use super::operator::AnyOperator;
 use super::part::{Body, HeldPart};
 use super::queue::WriteQueue;
-use super::source::{SourceRules, Writing};
+use super::slots::{Declined, Given, Invariant, RowTable, SignalSlots, lay_out};
+use super::source::{SlotWriting, SourceRules, Writing};
 use super::{KeyDelta, KeyMap, KeyedWave, News, Output, PartView, Reach, Run, Shape, SourcePart, Starts, Told};
 use crate::engine::metering::prices::{Barred, add_bar, barring};
 use crate::engine::plain::Facts;
 use crate::model::graph::dates::Lapse;
 use crate::model::source::expiry::DAY_MS;
 use crate::storage::store::{Series, keeping_pages_open};
+use crate::types::amounts::empty_for_like_wave;
 use crate::types::key_delta::DeltaWriter;
 use crate::types::time::BY_CLOCKS;
 use crate::{Fact, Graph, KeySpace, Part, RuleSet, Sender, SetAside, SignalId, Value, WaveTime};
 use bytes::Bytes;
+use itertools::Itertools;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// A part often has only a key or two in a wave, so the rows of this many are fetched together.
 const PARTS_AHEAD: usize = 16;
@@ -33,6 +37,9 @@ pub(crate) struct KeyedCircuit {
     queue: WriteQueue,
     /// By signal, the bars of all its parts. Empty until it is needed, and after a quarantine.
     bars: Vec<Option<Barred>>,
+    /// By space. There are none before the first wave, in an edit's wave, and while it `declines_slots`.
+    pub(super) tables: Vec<RowTable>,
+    pub declines_slots: bool,
 }
 
 /// The parts of one signal, or of its partial side.
@@ -49,6 +56,9 @@ pub(super) struct KeyedSignal {
     /// Wake-ups, each with a part's number.
     pub wakes: BTreeSet<(u64, u32)>,
     pub role: Role,
+    /// Of all its parts together.
+    pub error_count: usize,
+    pub slots: SignalSlots,
 }
 
 pub(super) enum Role {
@@ -61,7 +71,7 @@ pub(super) struct Reactor {
     pub operator: Box<dyn AnyOperator>,
     /// The places of the signals that it reads part by part.
     pub aligned: Vec<usize>,
-    pub plain: Vec<SignalId>,
+    pub plain: Arc<[SignalId]>,
     /// Some part has never run.
     pub has_new_parts: bool,
 }
@@ -86,7 +96,7 @@ impl KeyedSignal {
     }
 
     /// `None` if the part is not held.
-    fn touch(&mut self, index: u32) -> Option<&mut HeldPart> {
+    pub fn touch(&mut self, index: u32) -> Option<&mut HeldPart> {
         let part = self.parts[index as usize].as_deref_mut()?;
         part.is_unsaved = true;
         if !std::mem::replace(&mut part.is_touched, true) {
@@ -128,7 +138,7 @@ impl KeyedSignal {
         index: u32,
         wave: u64,
         time: WaveTime,
-        meters: &[&Series],
+        (meters, tables): (&[&Series], &mut [RowTable]),
         write: impl FnOnce(&mut SourcePart, Writing),
     ) {
         if self.touch(index).is_none() {
@@ -140,7 +150,10 @@ impl KeyedSignal {
             unreachable!("only sources are written")
         };
         let (due_ms, expired_ms) = (part.due_ms(), part.expired_ms(source, time).unwrap_or(0));
-        write(part, Writing { source, wave, time, expired_ms, meters, news });
+        let slots = &mut self.slots;
+        let table = tables.get_mut(slots.table).filter(|_| slots.is_quiet);
+        let slots = table.map(|table| SlotWriting { index, table, slots });
+        write(part, Writing { source, wave, time, expired_ms, meters, news, slots });
         if part.due_ms() != due_ms {
             due_ms.map(|due_ms| self.wakes.remove(&(BY_CLOCKS + due_ms, index)));
             self.wakes.extend(part.due_ms().map(|due_ms| (BY_CLOCKS + due_ms, index)));
@@ -149,12 +162,13 @@ impl KeyedSignal {
 
     fn settle_source(
         &mut self,
-        wave: u64,
-        time: WaveTime,
+        (tables, wave, time): (&[RowTable], u64, WaveTime),
         given: &mut Vec<(u64, Option<Value>)>,
         delta: &mut DeltaWriter,
     ) {
         self.touched.sort_unstable();
+        let mut by_slots = self.take_given();
+        let mut rest = &mut by_slots[..];
         for nth in 0..self.touched.len() {
             let index = self.touched[nth];
             for &ahead in self.touched[nth..].iter().take(PARTS_AHEAD).take_while(|_| nth.is_multiple_of(PARTS_AHEAD)) {
@@ -162,9 +176,21 @@ impl KeyedSignal {
                     values.prefetch(news.amounts.run_keys().chain(news.changes.iter().map(|change| change.key)));
                 }
             }
-            self.write(index, wave, time, &[], |part, writing| part.settle(writing, given));
-            self.touch(index).expect("it has been written to").settle(given, wave, delta);
+            self.write(index, wave, time, (&[], &mut []), |part, writing| part.settle(writing, given));
+            self.settle(index, (split_part(&mut rest, index), given), (tables, wave), delta);
         }
+        self.return_given(by_slots);
+    }
+
+    /// The values that runs have left by slots, part by part.
+    fn take_given(&mut self) -> Vec<Given> {
+        self.slots.given.sort_by_key(|it| it.slot.part);
+        std::mem::take(&mut self.slots.given)
+    }
+
+    fn return_given(&mut self, mut room: Vec<Given>) {
+        empty_for_like_wave(&mut room);
+        self.slots.given = room;
     }
 
     /// Once all its parts, owned or mirrored, have their news.
@@ -184,26 +210,30 @@ impl KeyedSignal {
     }
 
     /// The side that reads the inputs has it.
-    fn lapse<'a>(&self, graph: &'a Graph) -> Option<&'a Lapse> {
+    pub fn lapse<'a>(&self, graph: &'a Graph) -> Option<&'a Lapse> {
         graph.lapse(self.id).filter(|_| self.is_partial == graph.gathers(self.id))
     }
 
     /// The owned parts that must run, rising.
-    fn parts_to_run(&mut self, before: &[Self], facts: Facts, time: WaveTime) -> Vec<u32> {
-        let (mut indexes, lapse) = (self.due(time), self.lapse(facts.graph()));
-        let Role::Reactor(Reactor { operator, aligned, plain, has_new_parts }) = &mut self.role else { return indexes };
-        match operator.begin(KeyedWave { facts, signals: before, plain }) {
+    fn parts_to_run(&mut self, wave @ KeyedWave { facts, signals: before, .. }: KeyedWave) -> Vec<u32> {
+        let (mut indexes, lapse) = (self.due(facts.time()), self.lapse(facts.graph()));
+        let goes_by_slots = self.goes_by_slots(facts.graph());
+        let Role::Reactor(Reactor { operator, aligned, has_new_parts, .. }) = &mut self.role else { return indexes };
+        match operator.begin(wave) {
             _ if std::mem::take(has_new_parts) || facts.is_edit_wave() => return self.owned.clone(),
             Reach::All => return self.owned.clone(),
             Reach::Parts(more) => indexes.extend(more),
             Reach::None => {}
         }
-        if lapse.is_some_and(|it| lapses::concerns_the_first(it, KeyedWave { facts, signals: before, plain })) {
+        if lapse.is_some_and(|it| lapses::concerns_the_first(it, wave)) {
             indexes.push(0);
         }
         for input in aligned.iter().map(|&place| &before[place]) {
             let has_news = |&&index: &&u32| input.parts[index as usize].as_ref().is_some_and(|it| !it.news.is_empty());
-            indexes.extend(input.touched.iter().filter(has_news));
+            match goes_by_slots && !input.slots.supplies.is_empty() {
+                true => indexes.extend(&input.slots.unusual),
+                false => indexes.extend(input.touched.iter().filter(has_news)),
+            }
         }
         indexes.sort_unstable();
         indexes.dedup();
@@ -226,16 +256,16 @@ impl KeyedSignal {
         matches!(body, Some(Body::Reactor(running)) if running.quarantine.is_stopping())
     }
 
-    fn prefetch(&self, index: u32, before: &[Self], facts: Facts) {
+    fn prefetch(&self, view @ PartView { index, .. }: PartView) {
         if let (Role::Reactor(reactor), Some(HeldPart { body: Body::Reactor(running), values, .. })) =
             (&self.role, self.parts[index as usize].as_deref())
         {
-            let wave = KeyedWave { facts, signals: before, plain: &reactor.plain };
-            reactor.operator.prefetch(&running.state, wave.part(index), values);
+            reactor.operator.prefetch(&running.state, view, values);
         }
     }
 
-    fn run_part(&mut self, index: u32, before: &[Self], facts: Facts, values: &mut Vec<(u64, Option<Value>)>) {
+    fn run_part(&mut self, view @ PartView { index, wave, .. }: PartView, values: &mut Vec<(u64, Option<Value>)>) {
+        let KeyedWave { facts, signals: before, tables, .. } = wave;
         self.touch(index);
         let lapse = self.lapse(facts.graph());
         let (Role::Reactor(reactor), Some(HeldPart { body: Body::Reactor(running), values: shown, ledger, news, .. })) =
@@ -243,11 +273,12 @@ impl KeyedSignal {
         else {
             unreachable!("only owned reactors run")
         };
-        let wave = KeyedWave { facts, signals: before, plain: &reactor.plain };
+        self.slots.catch_up(index, &mut running.state);
         let is_new = !std::mem::replace(&mut running.has_run, true);
         let is_added = is_new && facts.is_edit_wave() && !self.is_partial && facts.graph().rule_set() >= RuleSet::Five;
         let starts = is_added.then(RefCell::default);
-        let view = PartView { wave, index, is_new, quarantine: Some(&running.quarantine), starts: starts.as_ref() };
+        let own = self.slots.own(tables, index);
+        let view = PartView { is_new, quarantine: Some(&running.quarantine), starts: starts.as_ref(), own, ..view };
         let (News { amounts, changes, .. }, wakes) = (&mut *news, &mut Vec::new());
         if !running.quarantine.stops_all() {
             let out = &mut Output { shown, ledger: ledger.as_deref(), amounts, changes, values, wakes };
@@ -266,7 +297,74 @@ impl KeyedSignal {
             self.wakes.extend(wakes.iter().map(|&wake_ms| (wake_ms, index)));
             running.wakes = std::mem::take(wakes);
         }
+        self.slots.note_run(index, running, facts.arrival().clock_ms());
     }
+
+    /// Runs a reactor by slots, and then each part that needs it.
+    fn run_reactor(
+        &mut self,
+        wave: KeyedWave,
+        bars: &Option<Barred>,
+        given: &mut Vec<(u64, Option<Value>)>,
+    ) -> Option<Ran> {
+        let mut indexes = barring(bars, || self.parts_to_run(wave));
+        let declined = self.run_slots(wave, bars.is_some(), &mut indexes);
+        (declined.is_some() || !indexes.is_empty()).then_some(())?;
+        let view =
+            |index: u32| PartView { declined: declined.as_deref().map(|all| of_part(all, index)), ..wave.part(index) };
+        let (mut delta, mut ran, mut by_slots) = (DeltaWriter::new(false), Ran::default(), self.take_given());
+        let mut settled = Vec::from_iter(by_slots.iter().map(|it| it.slot.part).dedup().merge(indexes.iter().copied()));
+        settled.extend(&self.touched);
+        settled.sort();
+        settled.dedup();
+        let (mut rest, mut nth) = (&mut by_slots[..], 0);
+        for index in settled {
+            if indexes.get(nth) == Some(&index) {
+                if nth.is_multiple_of(PARTS_AHEAD) {
+                    indexes[nth..].iter().take(PARTS_AHEAD).for_each(|&index| self.prefetch(view(index)));
+                }
+                ran.has_stopped |= self.is_partial && self.is_stopping(index);
+                self.run_part(view(index), given);
+                nth += 1;
+            }
+            let number = wave.facts.arrival().wave;
+            self.settle(index, (split_part(&mut rest, index), given), (wave.tables, number), &mut delta);
+            if !self.slots.is_quiet {
+                self.tell(wave.part(index), &mut ran);
+            }
+        }
+        self.return_given(by_slots);
+        self.keep_ledgers(wave.facts);
+        let Role::Reactor(reactor) = &mut self.role else { unreachable!("only reactors run") };
+        ran.gathered = barring(bars, || reactor.operator.finish(wave));
+        Some(Ran { delta: Some(delta.finish()).filter(|delta| !delta.is_empty() && !self.is_partial), ..ran })
+    }
+
+    /// Adds what other engines need of a part that is settled.
+    fn tell(&mut self, view @ PartView { index, wave, .. }: PartView, ran: &mut Ran) {
+        let (Role::Reactor(reactor), Some(part)) = (&self.role, self.parts[index as usize].as_deref_mut()) else {
+            return;
+        };
+        ran.told.extend((part.is_told && part.news.has_dated()).then(|| part.news.told(index)));
+        ran.starts.extend(part.news.starts.iter().filter(|_| part.is_told).map(|starts| (index, starts.clone())));
+        if wave.facts.is_edit_wave() && wave.graph().can_jump(wave.facts.reactor()) {
+            let changed = part.news.changed.iter().map(|&(key, _)| key);
+            part.news.jumped = changed.filter(|&key| !reactor.operator.has_moved(view, key)).collect();
+            // Even a part that is not told may be looked up elsewhere.
+            ran.jumps.extend((!part.news.jumped.is_empty()).then(|| (index, part.news.jumped.clone())));
+        }
+    }
+}
+
+/// Takes a part's from the start of the rest.
+fn split_part<'a>(rest: &mut &'a mut [Given], index: u32) -> &'a mut [Given] {
+    let len = rest.iter().take_while(|it| it.slot.part == index).count();
+    rest.split_off_mut(..len).expect("it has so many")
+}
+
+fn of_part<'a>(all: &'a [Declined<'a>], index: u32) -> &'a [Declined<'a>] {
+    let rest = &all[all.partition_point(|it| it.slot.part < index)..];
+    &rest[..rest.partition_point(|it| it.slot.part == index)]
 }
 
 impl KeyedCircuit {
@@ -283,7 +381,14 @@ impl KeyedCircuit {
     }
 
     /// Opens a wave, and lets in the held readings whose time has come.
-    pub fn begin(&mut self, wave: u64, time: WaveTime) {
+    pub fn begin(&mut self, graph: &Graph, wave: u64, time: WaveTime) {
+        if self.declines_slots || graph.edit_wave() == Some(wave) {
+            self.write_back();
+            self.tables.clear();
+            self.signals.iter_mut().for_each(|signal| signal.slots = SignalSlots::default());
+        } else if self.tables.is_empty() {
+            self.tables = lay_out(&mut self.signals, graph);
+        }
         let before_ms = self.time.clock_ms();
         let is_same_day = (before_ms..(before_ms + 1).next_multiple_of(DAY_MS)).contains(&time.clock_ms());
         (self.next, self.wave, self.time) = (0, wave, time);
@@ -291,7 +396,10 @@ impl KeyedCircuit {
             if !is_same_day {
                 source.follow_clocks(time);
             }
-            source.due(time).into_iter().for_each(|index| source.write(index, wave, time, &[], SourcePart::release));
+            source
+                .due(time)
+                .into_iter()
+                .for_each(|index| source.write(index, wave, time, (&[], &mut []), SourcePart::release));
         }
     }
 
@@ -307,14 +415,14 @@ impl KeyedCircuit {
         let (before, [source, after @ ..]) = self.signals.split_at_mut(place) else { unreachable!("it is there") };
         let Role::Source(rules) = &source.role else { return };
         if rules.meters.is_empty() {
-            return source.write(index, wave, time, &[], write);
+            return source.write(index, wave, time, (&[], &mut self.tables), write);
         }
         let meters = before.iter().chain(&*after).filter(|signal| rules.meters.contains(&signal.id));
         let meters = Vec::from_iter(meters.filter_map(|signal| match &signal.parts[index as usize].as_ref()?.body {
             Body::Source(part) => Some(part.series()),
             _ => None,
         }));
-        source.write(index, wave, time, &meters, write);
+        source.write(index, wave, time, (&meters, &mut self.tables), write);
     }
 
     pub fn note_outage(&mut self, id: SignalId) {
@@ -355,10 +463,14 @@ impl KeyedCircuit {
         let mut queue = std::mem::take(&mut self.queue);
         for some in queue.by_part().chunks(PARTS_AHEAD) {
             for writes in some {
-                if let Some(HeldPart { body: Body::Source(part), .. }) =
-                    self.signals[writes.signal()].parts[writes.part() as usize].as_deref()
+                let signal = &self.signals[writes.signal()];
+                if let Some(HeldPart { body: Body::Source(part), .. }) = signal.parts[writes.part() as usize].as_deref()
                 {
                     part.prefetch(*writes);
+                    if !signal.slots.supplies.is_empty() {
+                        self.tables[signal.slots.table]
+                            .prefetch_keys(writes.part(), writes.iter().map(|(run, ..)| run.key));
+                    }
                 }
             }
             for &writes in some {
@@ -374,7 +486,9 @@ impl KeyedCircuit {
         let Some(signal) = self.signal_mut(id) else { return };
         for (key, value) in delta.iter() {
             if let Some(part) = signal.touch(signal.space.part_of(key)) {
+                let before = part.error_count;
                 part.set(key, value);
+                signal.error_count = part.error_count + signal.error_count - before;
             }
         }
     }
@@ -400,11 +514,12 @@ impl KeyedCircuit {
     /// Does nothing if the part is not owned. It runs in the open wave, or else in the next.
     pub fn quarantine(&mut self, part: Part, name: &str, key: Option<u64>, cause: &str) {
         let Some(place) = KeyedSignal::place(&self.signals, part.signal, part.is_partial) else { return };
-        let KeyedSignal { parts, wakes, .. } = &mut self.signals[place];
+        let KeyedSignal { parts, wakes, slots, .. } = &mut self.signals[place];
         if let Some(HeldPart { body: Body::Reactor(running), is_unsaved, .. }) =
             parts[part.index as usize].as_deref_mut()
         {
             running.quarantine.add(name, key, cause);
+            slots.note_quarantine(part.index);
             self.bars.clear();
             running.wakes.push(0);
             wakes.insert((0, part.index));
@@ -430,49 +545,39 @@ impl KeyedCircuit {
         if facts.is_edit_wave() && facts.graph().rule_set() >= RuleSet::Five {
             signal.touch_readings();
         }
-        let indexes = if matches!(signal.role, Role::Reactor(_)) {
-            barring(bars, || signal.parts_to_run(before, facts, self.time))
-        } else {
-            Vec::new()
+        let ran = match &signal.role {
+            Role::Reactor(Reactor { plain, .. }) => {
+                let wave = KeyedWave { facts, signals: before, plain: &plain.clone(), tables: &self.tables };
+                signal.run_reactor(wave, bars, &mut self.given)
+            }
+            Role::Source(_) if !signal.touched.is_empty() => {
+                let mut delta = DeltaWriter::new(false);
+                signal.settle_source((&self.tables, self.wave, self.time), &mut self.given, &mut delta);
+                Some(Ran { delta: Some(delta.finish()).filter(|delta| !delta.is_empty()), ..Ran::default() })
+            }
+            _ => None,
         };
-        if indexes.is_empty() && (signal.touched.is_empty() || !matches!(signal.role, Role::Source(_))) {
+        if ran.is_none() {
             signal.keep_ledgers(facts);
-            return Ran::default();
         }
-        let (mut delta, mut ran) = (DeltaWriter::new(false), Ran::default());
-        for (nth, &index) in indexes.iter().enumerate() {
-            if nth.is_multiple_of(PARTS_AHEAD) {
-                indexes[nth..].iter().take(PARTS_AHEAD).for_each(|&index| signal.prefetch(index, before, facts));
-            }
-            ran.has_stopped |= signal.is_partial && signal.is_stopping(index);
-            signal.run_part(index, before, facts, &mut self.given);
-            let part = signal.parts[index as usize].as_deref_mut().expect("it has run");
-            part.settle(&mut self.given, self.wave, &mut delta);
-            ran.told.extend((part.is_told && part.news.has_dated()).then(|| part.news.told(index)));
-            ran.starts.extend(part.news.starts.iter().filter(|_| part.is_told).map(|starts| (index, starts.clone())));
-            if facts.is_edit_wave()
-                && facts.graph().can_jump(facts.reactor())
-                && let Role::Reactor(Reactor { operator, plain, .. }) = &signal.role
-            {
-                let view = KeyedWave { facts, signals: before, plain }.part(index);
-                let changed = part.news.changed.iter().map(|&(key, _)| key);
-                part.news.jumped = changed.filter(|&key| !operator.has_moved(view, key)).collect();
-                // Even a part that is not told may be looked up elsewhere.
-                ran.jumps.extend((!part.news.jumped.is_empty()).then(|| (index, part.news.jumped.clone())));
-            }
-        }
-        signal.keep_ledgers(facts);
-        match &mut signal.role {
-            Role::Reactor(Reactor { operator, plain, .. }) => {
-                ran.gathered = barring(bars, || operator.finish(KeyedWave { facts, signals: before, plain }));
-            }
-            _ => signal.settle_source(self.wave, self.time, &mut self.given, &mut delta),
-        }
-        Ran { delta: Some(delta.finish()).filter(|delta| !delta.is_empty() && !signal.is_partial), ..ran }
+        signal.feed_news(&mut self.tables);
+        ran.unwrap_or_default()
+    }
+
+    /// Brings all maps up to the rows.
+    pub fn write_back(&mut self) {
+        self.signals.iter_mut().for_each(|signal| signal.write_back(&self.tables));
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        self.tables.iter().try_for_each(RowTable::invariant)?;
+        self.signals.iter().try_for_each(|signal| signal.invariant(&self.tables))
     }
 
     pub fn end_wave(&mut self) {
-        for KeyedSignal { parts, touched, role, .. } in &mut self.signals {
+        for signal in &mut self.signals {
+            signal.end_slotted_wave(&self.tables);
+            let KeyedSignal { parts, touched, role, .. } = signal;
             for index in touched.drain(..) {
                 let part = parts[index as usize].as_mut().expect("it has been touched");
                 part.news.end_wave();
@@ -487,13 +592,20 @@ impl KeyedCircuit {
 
     /// The values of each owned part of a signal. A clone costs little, and stays as it is.
     pub fn values(&self, id: SignalId) -> impl Iterator<Item = (u32, &KeyMap<Value>)> {
-        self.signal(id).into_iter().flat_map(KeyedSignal::owned_parts).map(|(index, part)| (index, &part.values))
+        self.signal(id).into_iter().flat_map(move |signal| {
+            signal.owned_parts().map(move |(index, part)| {
+                let patched = || signal.patched_values(&self.tables, index, part);
+                (index, part.current_values.get_or_init(patched).as_ref().unwrap_or(&part.values))
+            })
+        })
     }
 
     /// `None` too if the key's part is not owned.
-    pub fn value(&self, id: SignalId, key: u64) -> Option<&Value> {
+    pub fn value(&self, id: SignalId, key: u64) -> Option<Value> {
         let signal = self.signal(id)?;
-        signal.parts[signal.space.part_of(key) as usize].as_ref().filter(|part| part.is_owned)?.values.get(key)
+        let index = signal.space.part_of(key);
+        let part = signal.parts[index as usize].as_ref().filter(|part| part.is_owned)?;
+        signal.value_in_row(&self.tables, index, key).or_else(|| part.values.get(key).cloned())
     }
 
     /// What each owned part has set aside.

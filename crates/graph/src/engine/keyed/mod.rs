@@ -1,7 +1,8 @@
 //! Keyed signals, which have a value for each key of a space and are held part by part.
 //!
 //! A [`KeyedCircuit`] has the parts that one engine owns or reads. Each keyed reactor has an [`Operator`], which runs
-//! for each part with news. The frame around it keeps the values, and saves, mirrors and wakes the parts.
+//! for each part with news. The frame around it keeps the values, and saves, mirrors and wakes the parts. The usual
+//! runs of a wave go by [`slots`], once for all parts.
 
 mod circuit;
 mod generic;
@@ -16,6 +17,7 @@ mod quarantine;
 mod queue;
 mod rows;
 mod saved;
+mod slots;
 mod source;
 mod start;
 mod starts;
@@ -33,6 +35,7 @@ pub(crate) use operator::{Operator, Output, Reach};
 pub use operator::{Operators, Site};
 pub(crate) use part::{News, Told};
 pub(crate) use saved::{convert_part, has_grown, kept_by_part};
+pub(crate) use slots::{NewestMappings, Offer, PlacedKey, SlotPlan, Slotted};
 pub(crate) use source::SourcePart;
 pub(crate) use starts::Starts;
 pub(crate) use view::{KeyedWave, PartView};

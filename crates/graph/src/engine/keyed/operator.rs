@@ -1,6 +1,6 @@
 //! What a kind implements to run by key.
 
-use super::{Amounts, KeyMap, KeyedWave, Ledger, PartView};
+use super::{Amounts, KeyMap, KeyedWave, Ledger, PartView, SlotPlan};
 use crate::engine::rows::Asked;
 use crate::types::append::append;
 use crate::types::time::BY_CLOCKS;
@@ -27,6 +27,11 @@ pub(crate) trait Operator: Send + 'static {
     /// All run in their first wave, and in the first of an edit.
     fn begin(&mut self, wave: KeyedWave) -> Reach {
         if wave.has_plain_news() { Reach::All } else { Reach::None }
+    }
+
+    /// Of an operator that is [`Slotted`](super::Slotted), if that plan suits this reactor.
+    fn slot_plan(&self, _: &Graph, _: SignalId) -> Option<SlotPlan> {
+        None
     }
 
     /// Fetches the rows that a part's run is about to need, also those of the values that it will set.
@@ -77,7 +82,7 @@ pub(crate) enum Reach {
 
 /// What one part makes in a wave.
 pub(crate) struct Output<'a> {
-    /// The part's values before this wave.
+    /// The part's values before this wave. The ints of a [`Slotted`](super::Slotted) operator may be older.
     pub shown: &'a KeyMap<Value>,
     /// And its ledger, if it has one.
     pub ledger: Option<&'a Ledger>,
@@ -128,7 +133,8 @@ impl Operators {
 pub(super) type AnyState = Box<dyn Any + Send>;
 
 /// An [`Operator`] with its type erased.
-pub(super) trait AnyOperator: Send {
+pub(super) trait AnyOperator: Any + Send {
+    fn slot_plan(&self, graph: &Graph, id: SignalId) -> Option<SlotPlan>;
     fn begin(&mut self, wave: KeyedWave) -> Reach;
     fn prefetch(&self, state: &AnyState, part: PartView, shown: &KeyMap<Value>);
     fn run(&mut self, state: &mut AnyState, part: PartView, out: &mut Output);
@@ -145,6 +151,10 @@ pub(super) trait AnyOperator: Send {
 const OWN: &str = "an operator gets only its own states";
 
 impl<O: Operator> AnyOperator for O {
+    fn slot_plan(&self, graph: &Graph, id: SignalId) -> Option<SlotPlan> {
+        Operator::slot_plan(self, graph, id)
+    }
+
     fn begin(&mut self, wave: KeyedWave) -> Reach {
         Operator::begin(self, wave)
     }

@@ -8,10 +8,14 @@ use crate::types::amounts::empty_for_next_wave;
 use crate::types::key_delta::DeltaWriter;
 use crate::{Change, Outputs, SetAside, Value};
 use serde::{Deserialize, Serialize};
+use std::cell::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) struct HeldPart {
+    /// Its ints may lag behind the [rows](super::slots).
     pub values: KeyMap<Value>,
+    /// If so, a copy that does not, once it has been asked for.
+    pub current_values: OnceCell<Option<KeyMap<Value>>>,
     /// How many of those are errors.
     pub error_count: usize,
     /// Of a reactor whose past its inputs' facts do not tell.
@@ -59,6 +63,10 @@ pub(crate) struct News {
     /// These two have its dated news between them, and each only once. A source's runs are new readings.
     pub amounts: Amounts,
     pub changes: Vec<Change<Value>>,
+    /// A source's tracks have more to tell than runs.
+    pub(super) has_tracked: bool,
+    /// Slotted readers have got all of it by slots.
+    pub is_fed: bool,
 }
 
 /// A part's amounts and changes, for other engines.
@@ -72,11 +80,18 @@ pub(crate) struct Told {
 
 impl News {
     pub fn is_empty(&self) -> bool {
-        self.changed.is_empty() && !self.has_dated()
+        self.changed.is_empty() && !self.has_dated() && !self.has_tracked
     }
 
     pub fn has_dated(&self) -> bool {
         !self.amounts.is_empty() || !self.changes.is_empty()
+    }
+
+    /// Its [growth](Self::int_growth), if it has nothing else but runs.
+    pub(super) fn usual_growth(&self) -> Option<i128> {
+        let Amounts { pieces, doubts, numerators, .. } = &self.amounts;
+        let has_only_runs = pieces.is_empty() && doubts.is_empty() && numerators.is_empty() && self.changes.is_empty();
+        self.int_growth().filter(|_| has_only_runs && !self.has_tracked)
     }
 
     /// `None` if the key's value has not changed.
@@ -126,6 +141,7 @@ impl HeldPart {
         Self {
             error_count: values.unordered().filter(|(_, value)| value.is_error()).count(),
             values,
+            current_values: OnceCell::new(),
             ledger: None,
             body,
             news: News::default(),
@@ -142,10 +158,7 @@ impl HeldPart {
         if given.is_empty() {
             return;
         }
-        if !given.is_sorted_by(|one, next| one.0 < next.0) {
-            given.sort_by_key(|&(key, _)| key);
-            given.dedup_by(|later, earlier| (later.0 == earlier.0).then(|| std::mem::swap(later, earlier)).is_some());
-        }
+        keep_last(given);
         self.news.changed.reserve(given.len());
         let (start, mut values) = (delta.bytes().len(), self.values.rows_mut());
         for (key, value) in given.drain(..) {
@@ -156,8 +169,23 @@ impl HeldPart {
                 self.error_count = self.error_count.wrapping_add_signed(set(&mut values, &mut self.news, key, value));
             }
         }
-        if delta.bytes().len() > start {
-            self.outputs.note(wave, &Value::Int(xxh3_64(&delta.bytes()[start..]) as i64));
+        self.note_outputs(wave, &delta.bytes()[start..]);
+    }
+
+    /// The same for one key, without the outputs. Keys must come rising.
+    pub fn settle_key(&mut self, key: u64, value: Option<Value>, delta: &mut DeltaWriter) {
+        if self.values.get(key) != value.as_ref() {
+            if self.is_owned {
+                delta.push(key, value.as_ref());
+            }
+            self.set(key, value);
+        }
+    }
+
+    /// Takes its share of a wave's delta.
+    pub fn note_outputs(&mut self, wave: u64, delta: &[u8]) {
+        if !delta.is_empty() {
+            self.outputs.note(wave, &Value::Int(xxh3_64(delta) as i64));
         }
     }
 
@@ -165,6 +193,14 @@ impl HeldPart {
     pub fn set(&mut self, key: u64, value: Option<Value>) {
         let more_errors = set(&mut self.values.rows_mut(), &mut self.news, key, value);
         self.error_count = self.error_count.wrapping_add_signed(more_errors);
+    }
+}
+
+/// Leaves the last value that each key was given, rising.
+pub(super) fn keep_last(given: &mut Vec<(u64, Option<Value>)>) {
+    if !given.is_sorted_by(|one, next| one.0 < next.0) {
+        given.sort_by_key(|&(key, _)| key);
+        given.dedup_by(|later, earlier| (later.0 == earlier.0).then(|| std::mem::swap(later, earlier)).is_some());
     }
 }
 

@@ -29,6 +29,10 @@ impl Quarantine {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.all.is_none() && self.keys.is_empty() && self.price_kinds.is_none()
+    }
+
     pub fn stops_all(&self) -> bool {
         self.all.is_some()
     }

@@ -2,6 +2,7 @@
 
 use super::Run;
 use crate::Sender;
+use crate::types::amounts::empty_for_like_wave;
 use std::ops::Range;
 
 /// So many ints still fit the processor's cache.
@@ -76,14 +77,8 @@ impl WriteQueue {
     }
 
     pub fn clear(&mut self) {
-        empty(&mut self.writes);
-        empty(&mut self.ints);
-        empty(&mut self.order);
+        empty_for_like_wave(&mut self.writes);
+        empty_for_like_wave(&mut self.ints);
+        empty_for_like_wave(&mut self.order);
     }
-}
-
-/// Keeps room for a few times as much.
-fn empty<T>(list: &mut Vec<T>) {
-    list.shrink_to(4 * list.len());
-    list.clear();
 }

@@ -70,7 +70,11 @@ impl KeyedCircuit {
         let mut keys = Vec::from_iter(keys.into_iter().filter(is_known)).into_iter();
         let plain = if let Role::Reactor(reactor) = &signal.role { &reactor.plain[..] } else { &[] };
         // A group's own sums are among the parts that it sees.
-        let view = KeyedWave { facts, signals: &self.signals[..=place], plain }.part(part.index);
+        let view = KeyedWave { facts, signals: &self.signals[..=place], plain, tables: &self.tables }.part(part.index);
+        let state = std::cell::LazyCell::new(|| match &own.body {
+            Body::Reactor(running) => signal.patched_state(&self.tables, part.index, &running.state),
+            _ => None,
+        });
         let tabulator = std::cell::LazyCell::new(|| Tabulator::new(view));
         for key in keys.by_ref() {
             match (&signal.role, &own.body) {
@@ -82,12 +86,12 @@ impl KeyedCircuit {
                 (Role::Reactor(reactor), Body::Reactor(running)) if sheet.query.step_ms.is_none() => {
                     let name = facts.graph().name(part.signal);
                     let rows = reactor.operator.statements(
-                        &running.state,
+                        state.as_ref().unwrap_or(&running.state),
                         key,
                         sheet.query.asked(facts.arrival().clock_ms()),
                         name,
                     );
-                    sheet.push_statements(key, rows, own.values.get(key), name);
+                    sheet.push_statements(key, rows, self.value(part.signal, key).as_ref(), name);
                 }
                 (_, Body::Reactor(running)) => barring(&running.quarantine.price_kinds, || match part.is_partial {
                     true => tabulator.write_shares(key, sheet),

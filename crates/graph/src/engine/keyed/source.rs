@@ -1,10 +1,12 @@
 //! One part of a keyed source: its facts, its tracks, and which update gives each key its value.
 
 use super::queue::Writes;
+use super::slots::{Given, RowTable, SignalSlots};
 use super::{Amounts, KeyMap, News, Run};
 use crate::engine::metering::prices::NewestReadings;
 use crate::engine::metering::tracks::Tracks;
 use crate::engine::plain::source_rules;
+use crate::engine::plain::taps::Supply;
 use crate::model::source::Rules;
 use crate::model::source::dates::{stamp, time_of};
 use crate::model::source::expiry::expired_until_ms;
@@ -54,7 +56,7 @@ impl SourceRules {
     }
 
     /// Those who read prices and mappings go by their changes.
-    fn takes_runs(&self) -> bool {
+    pub fn takes_runs(&self) -> bool {
         self.merge == Merge::Last && self.retain_ms.is_some()
     }
 
@@ -73,6 +75,15 @@ pub(super) struct Writing<'a> {
     pub expired_ms: u64,
     pub meters: &'a [&'a Series],
     pub news: &'a mut News,
+    /// If all its readers take their runs by slots.
+    pub slots: Option<SlotWriting<'a>>,
+}
+
+pub(super) struct SlotWriting<'a> {
+    /// The part's number.
+    pub index: u32,
+    pub table: &'a mut RowTable,
+    pub slots: &'a mut SignalSlots,
 }
 
 impl Writing<'_> {
@@ -286,7 +297,10 @@ impl SourcePart {
     }
 
     pub(super) fn write_runs(&mut self, writes: Writes, mut writing: Writing) {
-        if writing.source.takes_runs() {
+        // A part keeps the tracks that no reader needs any more.
+        let sort = |&(of, _): &(Tracking, Amounts)| of;
+        writing.slots.take_if(|it| !it.slots.feed.tracked.iter().map(sort).eq(self.tracked.iter().map(sort)));
+        if writing.source.takes_runs() && writing.slots.is_none() {
             let (runs, steps) = (writes.iter().len(), writes.iter().map(|(run, ..)| run.ints.len()).sum());
             let lists = self.tracked.iter_mut().map(|(_, amounts)| amounts).chain([&mut writing.news.amounts]);
             lists.for_each(|amounts| amounts.reserve(runs, steps));
@@ -313,7 +327,7 @@ impl SourcePart {
 
     /// The usual case, which needs no work for each reading. Tells whether it applies.
     fn take_run(&mut self, run: Run, revision: u64, writing: &mut Writing) -> bool {
-        let Writing { source, wave, time, news, .. } = writing;
+        let Writing { source, wave, time, news, slots, .. } = writing;
         let revision = Revision::unpack(revision, source.rule_set);
         let is_usual = source.takes_runs() && run.start_ms >= source.horizon_ms(*time).max(source.rules.untraced_ms);
         let is_usual = is_usual && self.undated.get(run.key).is_none();
@@ -336,13 +350,32 @@ impl SourcePart {
             .extend((self.followed < news.changes.len()).then(|| (news.amounts.step_count(), news.changes.len())));
         self.follow(&news.changes, arrival);
         self.book.add_run(run, revision);
-        let is_sure =
-            self.tracks.add_run(&self.book.series, run, arrived == Arrived::Newest, arrival, &mut self.tracked);
+        let is_newest = arrived == Arrived::Newest;
+        let value = if is_newest { run.ints.last().copied().map(Value::Int) } else { self.newest(run.key) };
+        let tracked = slots.as_mut().map_or(&mut self.tracked, |it| &mut it.slots.feed.tracked);
+        let is_sure = self.tracks.add_run(&self.book.series, run, is_newest, arrival, tracked);
         self.unsure.extend((!is_sure || !revision.quality.is_actual()).then_some(run.key));
-        news.amounts.push(run);
-        let value =
-            if arrived == Arrived::Newest { run.ints.last().copied().map(Value::Int) } else { self.newest(run.key) };
-        self.given.push((run.key, value));
+        let Some(SlotWriting { index, table, slots }) = slots else {
+            news.amounts.push(run);
+            self.given.push((run.key, value));
+            return true;
+        };
+        let slot = table.slot(*index, run.key);
+        slots.feed.note_tracked(slot);
+        for ((_, own), (_, fed)) in self.tracked.iter_mut().zip(&mut slots.feed.tracked) {
+            own.pieces.append(&mut fed.pieces);
+        }
+        if slots.supplies.contains(&Supply::Own) {
+            slots.feed.push(Supply::Own, run, slot);
+        }
+        if slots.news.last().is_none_or(|last| last.0 != *index) {
+            slots.news.push((*index, 0));
+        }
+        match value {
+            // Its own values are settled after those.
+            Some(Value::Int(int)) if self.given.is_empty() => slots.given.push(Given { slot, key: run.key, int }),
+            value => self.given.push((run.key, value)),
+        }
         true
     }
 
@@ -374,6 +407,8 @@ impl SourcePart {
         for (of, amounts) in &mut self.tracked {
             self.tracks.pieces(*of).iter().for_each(|piece| amounts.push_piece(piece.clone()));
         }
+        news.has_tracked =
+            self.tracks.has_remarks() || self.tracked.iter().any(|(_, amounts)| !amounts.pieces.is_empty());
         if !news.jumped.is_empty() {
             let written = std::collections::BTreeSet::from_iter(news.changes.iter().map(|change| change.key));
             news.jumped.retain(|key| !written.contains(key));

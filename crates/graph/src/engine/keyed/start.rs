@@ -5,6 +5,7 @@
 use super::circuit::{KeyedSignal, Reactor, Role};
 use super::part::{Body, HeldPart, Running};
 use super::quarantine::Quarantine;
+use super::slots::RowTable;
 use super::source::SourceRules;
 use super::{KeyMap, KeyedCircuit, Ledger, Operators, Site, SourcePart};
 use crate::engine::metering::lapsed::{put_lapsed, split_lapsed};
@@ -55,6 +56,7 @@ impl KeyedCircuit {
                 held.is_told = graph.is_users(id)
                     || graph.gathers(id)
                     || readers.get(&id).into_iter().flatten().any(is_read_elsewhere);
+                signal.error_count += held.error_count;
                 signal.parts[index as usize] = Some(held.into());
             }
             circuit.signals.push(signal);
@@ -62,7 +64,8 @@ impl KeyedCircuit {
         Ok(circuit)
     }
 
-    /// Shows the state of each part that is held, rising. With `only_changed`, it may skip those that are [saved](Self::note_saved).
+    /// Shows the state of each part that is held, rising. A checkpoint comes after a [write-back](Self::write_back).
+    /// With `only_changed`, it may skip those that are [saved](Self::note_saved).
     pub fn save_each(&self, graph: &Graph, only_changed: bool, each: &mut dyn FnMut(SignalId, Borrowed)) {
         for_checkpoint(only_changed, || self.save_where(graph, |_, is_unsaved| is_unsaved || !only_changed, each));
     }
@@ -76,10 +79,10 @@ impl KeyedCircuit {
     ) {
         set_chunk_bytes(graph.kinds().chunk_bytes());
         let mut state = Vec::new();
-        for (id, signal, part) in self.parts(graph).into_iter().filter(|(id, _, part)| is_wanted(*id, part.is_unsaved))
-        {
+        let is_wanted = |&(id, .., part): &(_, _, _, &HeldPart)| is_wanted(id, part.is_unsaved);
+        for (id, signal, index, part) in self.parts(graph).into_iter().filter(is_wanted) {
             state.clear();
-            let ((), chunks) = scoped(&[], || signal.save_part(graph, part, &mut state));
+            let ((), chunks) = scoped(&[], || signal.save_part(graph, (index, part), &self.tables, &mut state));
             each(id, SignalState { value: &Value::Int(0), state: &state, outputs: part.outputs.clone(), chunks });
         }
     }
@@ -96,14 +99,16 @@ impl KeyedCircuit {
     /// Of each owned part of a reactor, rising.
     pub fn outputs(&self, graph: &Graph) -> impl Iterator<Item = (SignalId, &Outputs)> {
         let running = self.parts(graph).into_iter().filter(|(.., part)| matches!(part.body, Body::Reactor(_)));
-        running.map(|(id, _, part)| (id, &part.outputs))
+        running.map(|(id, .., part)| (id, &part.outputs))
     }
 
-    fn parts(&self, graph: &Graph) -> Vec<(SignalId, &KeyedSignal, &HeldPart)> {
+    fn parts(&self, graph: &Graph) -> Vec<(SignalId, &KeyedSignal, u32, &HeldPart)> {
         let mut parts = Vec::new();
         for signal @ &KeyedSignal { id, is_partial, .. } in &self.signals {
             let id = |index| graph.part_id(Part { signal: id, index, is_partial });
-            parts.extend((0..).zip(&signal.parts).filter_map(|(index, it)| Some((id(index), signal, it.as_deref()?))));
+            parts.extend(
+                (0..).zip(&signal.parts).filter_map(|(index, it)| Some((id(index), signal, index, it.as_deref()?))),
+            );
         }
         parts.sort_unstable_by_key(|&(id, ..)| id);
         parts
@@ -145,10 +150,21 @@ impl KeyedSignal {
             let operator = operator.ok_or_else(|| Error::new(format!("{} cannot run by key", graph.kind(id))))?;
             let (aligned, plain) = used_by(graph, first);
             let aligned = aligned.into_iter().filter_map(|input| Self::place(before, input, false)).collect();
-            Role::Reactor(Reactor { operator, aligned, plain: Vec::from_iter(plain), has_new_parts: false })
+            Role::Reactor(Reactor { operator, aligned, plain: plain.into_iter().collect(), has_new_parts: false })
         };
         let parts = (0..space.parts).map(|_| None).collect();
-        Ok(Self { id, is_partial, space, parts, owned, touched: Vec::new(), wakes: BTreeSet::new(), role })
+        Ok(Self {
+            id,
+            is_partial,
+            space,
+            parts,
+            owned,
+            touched: Vec::new(),
+            wakes: BTreeSet::new(),
+            role,
+            error_count: 0,
+            slots: Default::default(),
+        })
     }
 
     fn start_part(&mut self, graph: &Graph, index: u32, saved: Option<SignalState>) -> Result<HeldPart> {
@@ -206,8 +222,8 @@ impl KeyedSignal {
         })
     }
 
-    fn save_part(&self, graph: &Graph, part: &HeldPart, out: &mut Vec<u8>) {
-        append(out, &part.values).expect("values encode");
+    fn save_part(&self, graph: &Graph, (index, part): (u32, &HeldPart), tables: &[RowTable], out: &mut Vec<u8>) {
+        append(out, self.patched_values(tables, index, part).as_ref().unwrap_or(&part.values)).expect("values encode");
         if !graph.is_source(self.id) {
             append(out, &part.ledger).expect("numbers and values encode");
         }
@@ -222,7 +238,7 @@ impl KeyedSignal {
                     quarantine: quarantine.clone(),
                 };
                 append(out, &header).expect("a header encodes");
-                reactor.operator.save(state, out);
+                reactor.operator.save(self.patched_state(tables, index, state).as_ref().unwrap_or(state), out);
             }
             _ => {}
         }

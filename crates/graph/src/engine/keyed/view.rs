@@ -3,6 +3,7 @@
 use super::circuit::KeyedSignal;
 use super::part::{Body, HeldPart};
 use super::quarantine::Quarantine;
+use super::slots::{Declined, OwnWords, RowTable};
 use super::{KeyMap, Ledger, News, SourcePart};
 use crate::engine::metering::prices::{KeyedFacts, KeyedSource};
 use crate::engine::plain::Facts;
@@ -20,6 +21,7 @@ pub(crate) struct KeyedWave<'a> {
     /// Those that come before the reactor.
     pub(super) signals: &'a [KeyedSignal],
     pub(super) plain: &'a [SignalId],
+    pub(super) tables: &'a [RowTable],
 }
 
 impl<'a> KeyedWave<'a> {
@@ -53,10 +55,15 @@ impl<'a> KeyedWave<'a> {
     }
 
     pub fn part(self, index: u32) -> PartView<'a> {
-        PartView { wave: self, index, is_new: false, quarantine: None, starts: None }
+        PartView { wave: self, index, is_new: false, quarantine: None, starts: None, own: None, declined: None }
     }
 
-    fn signal(self, id: SignalId) -> &'a KeyedSignal {
+    /// Whether any key of a signal is in error here.
+    pub fn has_errors(self, id: SignalId) -> bool {
+        self.signal(id).error_count > 0
+    }
+
+    pub(super) fn signal(self, id: SignalId) -> &'a KeyedSignal {
         &self.signals[KeyedSignal::place(self.signals, id, false).expect("what a reactor uses is held")]
     }
 }
@@ -71,6 +78,10 @@ pub(crate) struct PartView<'a> {
     pub(super) quarantine: Option<&'a Quarantine>,
     /// If an edit adds it in this wave.
     pub(super) starts: Option<&'a RefCell<KeyMap<Value>>>,
+    /// Of the part that runs.
+    pub(super) own: Option<OwnWords<'a>>,
+    /// If its runs have been offered by slots, those that are left.
+    pub(super) declined: Option<&'a [Declined<'a>]>,
 }
 
 impl<'a> PartView<'a> {

@@ -261,8 +261,21 @@ impl Engine {
     }
 
     /// One key of a signal with `per`, if its part is owned.
-    pub fn key_value(&self, id: SignalId, key: u64) -> Option<&Value> {
+    pub fn key_value(&self, id: SignalId, key: u64) -> Option<Value> {
         self.keyed_circuit()?.value(id, key)
+    }
+
+    /// From the next wave on, the slotted plan declines every key, or ceases to. That changes no value and is several
+    /// times slower, so it serves only to compare the two plans. See `journal/slots.md`.
+    #[doc(hidden)]
+    pub fn decline_slots(&mut self, declines: bool) {
+        self.present().into_iter().for_each(|circuit| circuit.keyed.declines_slots = declines);
+    }
+
+    /// Between waves: whether the keys' rows agree with the rest of their state. It looks at each key.
+    #[doc(hidden)]
+    pub fn invariant(&self) -> Result<(), &'static str> {
+        self.keyed_circuit().into_iter().try_for_each(KeyedCircuit::invariant)
     }
 
     fn keyed_circuit(&self) -> Option<&KeyedCircuit> {
@@ -306,7 +319,10 @@ impl Engine {
     pub fn snapshot(&self, id: SignalId, keys: Option<&[u64]>) -> Option<Value> {
         if self.graph().space(id).is_some() {
             return Some(Value::Keys(match keys {
-                Some(keys) => KeyDelta::whole(keys.iter().filter_map(|&key| Some((key, self.key_value(id, key)?)))),
+                Some(keys) => {
+                    let values = Vec::from_iter(keys.iter().filter_map(|&key| Some((key, self.key_value(id, key)?))));
+                    KeyDelta::whole(values.iter().map(|(key, value)| (*key, value)))
+                }
                 None => KeyDelta::whole(self.key_values(id).flat_map(|(_, values)| values.iter())),
             }));
         }

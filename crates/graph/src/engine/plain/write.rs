@@ -15,7 +15,7 @@ impl Circuit {
         self.held.begin(wave, time.into());
         self.board.is_edit_wave = self.held.is_edit_wave;
         self.begin_facts();
-        self.keyed.begin(wave, self.held.time);
+        self.keyed.begin(&self.held.graph, wave, self.held.time);
         if self.held.time.outage_ms > 0 {
             self.note_outage();
         }

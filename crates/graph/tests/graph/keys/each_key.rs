@@ -220,7 +220,7 @@ impl Twins {
                 value => Ok(value.clone()),
             };
             assert_eq!(
-                cause(shown),
+                cause(&shown),
                 cause(self.plain.whole.value(self.plain.id(&name_of(name, key))).unwrap()),
                 "{place}"
             );

@@ -1,6 +1,7 @@
 //! A keyed graph, run both in one engine and with each half of each signal in an engine of its own.
 //!
-//! Every wave checks that the two report the same, and that each engine's state can be saved and restored.
+//! Every wave checks that the two report the same, and that each engine's state can be saved and restored. Further
+//! engines, whose keys have slots for longer or not at all, must report the same too.
 
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
@@ -40,6 +41,8 @@ pub struct KeyedRig {
     pub whole: Engine,
     /// Upstream first.
     apart: Vec<Engine>,
+    /// See [`compare_plans`](Self::compare_plans).
+    plans: Vec<Engine>,
     pub wave: u64,
     /// For the next wave.
     pub writes: Vec<Write>,
@@ -97,18 +100,19 @@ impl KeyedRig {
     }
 
     pub fn of(graph: Graph) -> Self {
-        let (whole, apart) = Self::engines(&graph.into(), &States::new());
-        Self { whole, apart, wave: 0, writes: Vec::new(), changes: Changes::new() }
+        let (whole, apart, plans) = Self::engines(&graph.into(), &States::new());
+        Self { whole, apart, plans, wave: 0, writes: Vec::new(), changes: Changes::new() }
     }
 
     /// Gives up the engines that are cut apart, for a large graph that only serves as a model.
     pub fn uncut(self) -> Self {
-        Self { apart: Vec::new(), ..self }
+        Self { apart: Vec::new(), plans: Vec::new(), ..self }
     }
 
-    fn engines(graph: &Arc<Graph>, states: &States) -> (Engine, Vec<Engine>) {
+    fn engines(graph: &Arc<Graph>, states: &States) -> (Engine, Vec<Engine>, Vec<Engine>) {
         let engine = |owned: Vec<_>| Engine::new(graph.clone(), &owned, &mut |id| states.get(&id).cloned()).unwrap();
-        (engine(all_ids(graph)), cut(graph).into_iter().map(engine).collect())
+        let plans = Vec::from_iter((0..4).map(|_| engine(all_ids(graph))));
+        (engine(all_ids(graph)), cut(graph).into_iter().map(engine).collect(), plans)
     }
 
     pub fn id(&self, name: &str) -> SignalId {
@@ -149,6 +153,7 @@ impl KeyedRig {
             return self;
         }
         assert_eq!(run(&mut self.apart, self.wave, time, &writes), self.changes, "the cut shows in wave {}", self.wave);
+        self.compare_plans(time, &writes);
         let saved = States::from_iter(self.whole.save());
         self.whole = Engine::new(graph.clone(), &all_ids(&graph), &mut |id| saved.get(&id).cloned()).unwrap();
         assert_eq!(States::from_iter(self.whole.save()), saved);
@@ -160,14 +165,44 @@ impl KeyedRig {
         self
     }
 
+    /// One engine keeps its rows, and its twin starts from each checkpoint and must save the same bytes. In the third the
+    /// keys go to and fro between the plans, and the last has no slots.
+    fn compare_plans(&mut self, time: WaveTime, writes: &[Write]) {
+        let (wave, graph) = (self.wave, self.whole.graph().clone());
+        let values = |engine: &Engine| Vec::from_iter(graph.ids().map(|id| engine.snapshot(id, None)));
+        let expected = values(&self.whole);
+        for (nth, (engine, declines)) in self.plans.iter_mut().zip([false, false, wave % 5 > 2, true]).enumerate() {
+            engine.decline_slots(declines);
+            assert_eq!(
+                run(std::slice::from_mut(engine), wave, time, writes),
+                self.changes,
+                "plan {nth} in wave {wave}"
+            );
+            assert_eq!((engine.invariant(), &values(engine)), (Ok(()), &expected), "plan {nth} in wave {wave}");
+        }
+        let is_checkpoint = wave % 4 == 3;
+        let [saved, other] = [0, 1].map(|nth| {
+            is_checkpoint.then(|| self.plans[nth].save_changed(|_, _| {}));
+            States::from_iter(self.plans[nth].save())
+        });
+        saved.iter().for_each(|(id, state)| assert_eq!(*state, other[id], "rows show in {:?}", graph.part(*id)));
+        if is_checkpoint {
+            self.plans[1] = Engine::new(graph.clone(), &all_ids(&graph), &mut |id| saved.get(&id).cloned()).unwrap();
+        }
+    }
+
     pub fn quarantine(&mut self, unit: SignalId, cause: &str) {
-        self.apart.iter_mut().chain([&mut self.whole]).for_each(|engine| engine.quarantine(unit, cause));
+        self.apart
+            .iter_mut()
+            .chain(&mut self.plans)
+            .chain([&mut self.whole])
+            .for_each(|engine| engine.quarantine(unit, cause));
     }
 
     /// Goes on in a program that has these kinds and zones.
     pub fn restart_with(&mut self, kinds: &Kinds) {
         let graph = Graph::decode(&self.whole.graph().encode(), kinds).unwrap();
-        (self.whole, self.apart) = Self::engines(&graph.into(), &States::from_iter(self.whole.save()));
+        (self.whole, self.apart, self.plans) = Self::engines(&graph.into(), &States::from_iter(self.whole.save()));
     }
 
     /// An edit whose first wave will be at this time.
@@ -185,8 +220,11 @@ impl KeyedRig {
             let was = new.predecessor(id, &old)?;
             Some((id, new.carry_state(id, &old, was, saved.get(&was)?.clone()).unwrap()))
         };
-        let (whole, apart) = Self::engines(&new, &all_ids(&new).into_iter().filter_map(carry).collect());
-        (self.whole, self.apart) = (whole, if self.apart.is_empty() { Vec::new() } else { apart });
+        let (whole, apart, plans) = Self::engines(&new, &all_ids(&new).into_iter().filter_map(carry).collect());
+        self.whole = whole;
+        if !self.apart.is_empty() {
+            (self.apart, self.plans) = (apart, plans);
+        }
         Ok(self)
     }
 

@@ -33,7 +33,7 @@ fn only_the_keys_in_quarantine_show_its_error_also_after_a_restore() {
                 false if key == single => Value::Error("used: it hung".into()),
                 false => Value::Int(i64::from(key < 20) + i64::from(key < written)),
             };
-            assert_eq!(engine.key_value(used, key), Some(&expected), "{key} in wave {wave}");
+            assert_eq!(engine.key_value(used, key).as_ref(), Some(&expected), "{key} in wave {wave}");
         }
     }
 }

@@ -4,7 +4,7 @@ use super::report::Report;
 use super::routing::{Routes, Routing};
 use super::strays::Strays;
 use crate::engine::keyed::metering::{Grain, Intake, KeyNews, Sought, common, doubt_in, doubts_of};
-use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, PartView, Run};
+use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Offer, PartView, Run, Slotted};
 use crate::engine::metering::batches::Batches;
 use crate::engine::metering::prices::Version;
 use crate::standard::NO_GROUP;
@@ -53,10 +53,19 @@ impl Grouping {
         groups
     }
 
-    pub fn prefetch(&self, part: PartView) {
-        if let Routing::Mapped(mapping, _) = &self.routing {
-            mapping.prefetch(part, self.intake.run_keys(part));
-        }
+    /// Reports the runs that lie in one group.
+    pub fn run_slots<N: Number>(&self, offer: Offer<impl Slotted>, report: &mut Report<N>) {
+        let mut summing = self.grain.summing(offer.wave());
+        let standing = if let Routing::Mapped(it, _) = &self.routing { Some(it.standing(offer.wave())) } else { None };
+        offer.each(&self.intake, |run, key, _, _| {
+            let group = match &standing {
+                Some(mapping) => mapping.of(key, run.start_ms)?.try_into().unwrap_or(NO_GROUP),
+                None => matches!(self.routing, Routing::All).then_some(0)?,
+            };
+            let sums = summing.of(key, run, |steps| Some(run.steps(steps).total()))?;
+            sums.iter().for_each(|&(time_ms, sum)| report.add_int(group, self.grain.stretch(time_ms).start, sum));
+            Some(())
+        });
     }
 
     /// Reports a part's news. Gives each key whose doubts have changed, with by how much.
@@ -79,18 +88,7 @@ impl Grouping {
         let mut remapped = Vec::from_iter(mappings.iter().flat_map(|&it| &part.news(it).changes).map(|it| it.key));
         remapped.retain(|&key| !self.intake.is_blank(part, key));
         remapped.sort_unstable();
-        let mut summing = self.grain.summing(part);
-        let standing = if let Routing::Mapped(it, _) = &self.routing { Some(it.standing(part)) } else { None };
-        let mut book = |run: Run| {
-            let group = match &standing {
-                Some(mapping) => mapping.of(run.key, run.start_ms)?.try_into().unwrap_or(NO_GROUP),
-                None => matches!(self.routing, Routing::All).then_some(0)?,
-            };
-            let sums = summing.of(run, |steps| Some(run.steps(steps).total()))?;
-            sums.iter().for_each(|&(time_ms, sum)| report.add_int(group, self.grain.stretch(time_ms).start, sum));
-            Some(())
-        };
-        let remaining = self.intake.skim(part, |run| N::IS_EXACT && book(run).is_some());
+        let remaining = self.intake.declined(part);
         let restated_ms = restated_ms(graph, id, wave.facts.is_edit_wave());
         let inputs = graph.restated(id).iter().take_while(|_| wave.facts.is_edit_wave());
         let more = inputs.flat_map(|&(input, _)| part.values(input).keys()).chain(remapped.iter().copied());

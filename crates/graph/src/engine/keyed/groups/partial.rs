@@ -5,9 +5,9 @@ use super::lookup::typed;
 use super::report::Report;
 use super::strays::Strays;
 use crate::engine::keyed::metering::{is_dated, value_of};
-use crate::engine::keyed::{KeyMap, KeyedWave, Operator, Output, PartView, Reach};
+use crate::engine::keyed::{KeyMap, KeyedWave, Offer, Operator, Output, PartView, Reach, SlotPlan, Slotted};
 use crate::standard::NO_GROUP;
-use crate::{Error, ExactSum, IntSum, Number, SignalId, Value};
+use crate::{Error, ExactSum, Graph, IntSum, Number, SignalId, Value};
 use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ pub(crate) struct PartialSum<N: Number> {
     moved: BTreeSet<u64>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Troubles {
     /// The sum of each key's doubts, unless that is 0.
     doubts: KeyMap<IntSum>,
@@ -130,6 +130,24 @@ fn number<N: Number>(value: &Value) -> N {
     N::from_value(value).unwrap_or_default()
 }
 
+impl<N: Number> Slotted for PartialSum<N> {
+    type Words = [i64; 0];
+
+    fn pack(_: &Troubles, _: u64) -> Option<Self::Words> {
+        Some([])
+    }
+
+    fn unpack(_: &mut Troubles, _: u64, []: Self::Words) {}
+
+    fn run_slots(&mut self, offer: Offer<Self>) {
+        let Inputs { mapping, summed, .. } = Inputs::of(offer.wave().part(0));
+        if let Some(growth) = mapping.is_none().then(|| N::sum_of_tally(|| offer.growth(summed))).flatten() {
+            self.report.of(0).level.add_sum(&growth);
+        }
+        self.grouping.as_ref().expect("the wave has begun").run_slots(offer, &mut self.report);
+    }
+}
+
 impl<N: Number> Operator for PartialSum<N> {
     type State = Troubles;
 
@@ -140,8 +158,8 @@ impl<N: Number> Operator for PartialSum<N> {
         Reach::None
     }
 
-    fn prefetch(&self, _: &Troubles, part: PartView, _: &KeyMap<Value>) {
-        self.grouping.iter().for_each(|grouping| grouping.prefetch(part));
+    fn slot_plan(&self, graph: &Graph, id: SignalId) -> Option<SlotPlan> {
+        (N::IS_EXACT && self.picked.is_none() && graph.is_total(id)).then(SlotPlan::of::<Self>)
     }
 
     fn run(&mut self, Troubles { doubts, errors, strays }: &mut Troubles, part: PartView, _: &mut Output) {
@@ -172,6 +190,9 @@ impl<N: Number> Operator for PartialSum<N> {
             (doubts.get(*key) == Some(&IntSum::default())).then(|| doubts.remove(*key));
         }
         if is_by_amounts && errors.is_empty() && !part.has_errors(inputs.summed) {
+            return;
+        }
+        if inputs.mapping.is_none() && part.has_offered_all(inputs.summed) {
             return;
         }
         if let Some(growth) = part.news(inputs.summed).int_growth().and_then(|growth| N::sum_of_tally(|| growth))

@@ -3,14 +3,16 @@
 use super::costs::{Charging, Costs, Unpriced};
 use super::doubts::{DoubtSums, doubt_in, doubts_of};
 use super::early::{Early, EarlyAmounts};
-use super::grain::{Summing, common};
+use super::grain::{Summing, as_int, common, sum_of};
 use super::intake::{first_error, value_of};
 use super::mapping::Standing;
 use super::plans::Plans;
 use super::pull::{ALWAYS, join};
 use super::waiting::{Waiting, Waits, kept_waiting};
 use super::{Grain, Intake, Sought, Teller};
-use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
+use crate::engine::keyed::{
+    Amounts, KeyMap, KeyedWave, Offer, Operator, Output, PartView, PlacedKey, Reach, Run, SlotPlan, Slotted,
+};
 use crate::engine::metering::pile::Pile;
 use crate::engine::metering::prices::{Barred, Price, Schedule, UnitCost, Version, barred, parts};
 use crate::engine::plain::widen;
@@ -19,7 +21,7 @@ use crate::standard::Bill;
 use crate::storage::store::Lost;
 use crate::types::exact::widened;
 use crate::types::piece::Piece;
-use crate::{Error, ExactSum, Number, Result, RuleSet, SignalId, Value};
+use crate::{Error, ExactSum, Graph, Number, Result, RuleSet, SignalId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -38,6 +40,8 @@ pub(crate) struct KeyedBill<N> {
     barred: Option<Barred>,
     /// By part, how far its amounts reach, as far as is known here.
     until_ms: Vec<u64>,
+    /// By part, whether it has no room for more early amounts in the open wave.
+    is_full: Vec<bool>,
     number: PhantomData<fn(N)>,
 }
 
@@ -57,7 +61,7 @@ struct Setup {
     shown_price: Option<SignalId>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(crate) struct Accounts<N: Number> {
     all: KeyMap<Account<N::Sum>>,
@@ -71,7 +75,7 @@ pub(crate) struct Accounts<N: Number> {
 }
 
 /// What it keeps of amounts that may need a price after they have expired. The sums serve the keys that lack room.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Outlasting {
     sums: KeyMap<Waiting>,
     early: EarlyAmounts,
@@ -90,7 +94,7 @@ struct Account<S> {
     times: Range<u64>,
 }
 
-/// Prices one part's keys where that takes nothing but a plan's column. Its sums are those that [`Charging`] would tell.
+/// Prices keys where that takes nothing but a plan's column. Its sums are those that [`Charging`] would tell.
 struct UsualCosts<'a> {
     wave: KeyedWave<'a>,
     plans: &'a mut Plans,
@@ -99,29 +103,34 @@ struct UsualCosts<'a> {
     sums: Vec<(u64, i64)>,
 }
 
-impl UsualCosts<'_> {
+impl<'a> UsualCosts<'a> {
+    fn new(wave: KeyedWave<'a>, plans: &'a mut Plans, grain: &'a Grain) -> Self {
+        let (mapping, summing) = (plans.mapping().map(|it| it.standing(wave)), grain.summing(wave));
+        Self { wave, plans, mapping, summing, sums: Vec::new() }
+    }
+
     /// By the former prices. If the part `keeps_early` amounts, it leaves those alone.
     #[inline]
-    fn of(&mut self, run: Run, keeps_early: bool) -> Option<&[(u64, i64)]> {
-        let plan = self.plans.of_key(self.wave, self.mapping.as_ref(), run.key, run.start_ms)?;
+    fn of(&mut self, key: PlacedKey, run: Run, keeps_early: bool) -> Option<&[(u64, i64)]> {
+        let plan = self.plans.of_key(self.wave, self.mapping.as_ref(), key, run.start_ms)?;
         plan.column(self.wave, run, false)?;
         (!(keeps_early && plan.borrows)).then_some(())?;
         let prices = plan.column(self.wave, run, false)?;
-        self.summing.of(run, |steps| run.steps(steps.clone()).weighed(&prices[steps]))
+        self.summing.of(key, run, |steps| run.steps(steps.clone()).weighed(&prices[steps]))
     }
 
     /// As [`Setup::reprice`], for a key whose mappings the wave has left alone.
     fn anew(&mut self, setup: &Setup, sought: &Sought, room: &mut Amounts) -> Option<&[(u64, i64)]> {
-        let wave = self.wave;
+        let (wave, key) = (self.wave, sought.part.placed(sought.key));
         (!setup.can_doubt && !wave.facts.is_edit_wave()).then_some(())?;
-        let plan = self.plans.of_key(wave, self.mapping.as_ref(), sought.key, sought.times.start)?;
+        let plan = self.plans.of_key(wave, self.mapping.as_ref(), key, sought.times.start)?;
         self.sums.clear();
         for times in
             plan.moved(wave).iter().map(|it| common(it.clone(), sought.times.clone())).filter(|it| !it.is_empty())
         {
             let mut add = |run: Run| {
                 let changes = plan.column(wave, run, true)?;
-                self.sums.extend(self.summing.of(run, |steps| run.steps(steps.clone()).weighed(&changes[steps]))?);
+                self.sums.extend(self.summing.of(key, run, |steps| run.steps(steps.clone()).weighed(&changes[steps]))?);
                 Some(())
             };
             let mut is_usual = true;
@@ -149,6 +158,11 @@ impl<S> Account<S> {
         }
     }
 
+    fn unpack<N: Number<Sum = S>>(&mut self, [owed, start_ms, end_ms, _]: Words, until_ms: &mut u64) {
+        *self = Self { owed: sum_of::<N>(owed), times: start_ms.cast_unsigned()..end_ms.cast_unsigned() };
+        *until_ms = self.times.end.max(*until_ms);
+    }
+
     /// Notes the times of new amounts, also for the part.
     #[inline]
     fn reach(&mut self, times: Range<u64>, until_ms: &mut u64) {
@@ -161,7 +175,7 @@ impl<S> Account<S> {
 }
 
 /// Why a key has no right value, whatever price comes.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 struct Unknown<N: Number> {
     /// The amounts whose price is forgotten.
@@ -187,6 +201,11 @@ impl Setup {
         let (intake, grain, shown_price) =
             (Intake::of(wave), Grain::of(wave, id), Some(price).filter(|&it| !graph.looks_up(it)));
         Self { intake, grain, costs, plans, has_only_plans, can_doubt, own, foreign, shown_price }
+    }
+
+    #[inline]
+    fn check_price(&self, part: PartView, key: u64) -> Result<()> {
+        first_error(self.shown_price.map(|it| value_of(part, it, key)).as_deref().into_iter())
     }
 
     /// From when the open wave may have changed the price of every key.
@@ -266,6 +285,65 @@ fn keep_waiting<'a, N: Number>(
     lost
 }
 
+impl<N: Number> Accounts<N> {
+    /// Tells whether it takes the early amounts of further keys.
+    fn make_room(&mut self, part: PartView) -> bool {
+        let (facts, graph) = (part.wave.facts, part.wave.graph());
+        let final_ms = || facts.arrival().clock_ms().saturating_sub(2 * graph.retain_ms(facts.reactor()).unwrap_or(0));
+        for key in self.waiting.early.make_room(final_ms) {
+            part.evict::<KeyedBill<N>>(key).into_iter().for_each(|words| KeyedBill::unpack(self, key, words));
+        }
+        self.waiting.early.has_room()
+    }
+}
+
+/// What is owed, the times of its amounts, and the end of the early ones.
+type Words = [i64; 4];
+
+impl<N: Number> Slotted for KeyedBill<N> {
+    type Words = Words;
+
+    fn pack(accounts: &Accounts<N>, key: u64) -> Option<Words> {
+        (!accounts.unknown.contains_key(&key) && !accounts.awaited.has(key) && !accounts.doubts.has(key))
+            .then_some(())?;
+        let Account { owed, times } = accounts.all.get(key).cloned().unwrap_or_default();
+        let early_ms = accounts.waiting.early.of(key).map_or(0, |early| early.until_ms);
+        Some([as_int::<N>(&owed)?, times.start.cast_signed(), times.end.cast_signed(), early_ms.cast_signed()])
+    }
+
+    fn unpack(accounts: &mut Accounts<N>, key: u64, words: Words) {
+        accounts.all.entry(key).unpack::<N>(words, &mut accounts.until_ms);
+    }
+
+    fn is_calm(accounts: &Accounts<N>) -> bool {
+        accounts.waiting.early.has_room()
+    }
+
+    fn open(&mut self, accounts: &mut Accounts<N>, part: PartView) -> bool {
+        self.is_full[part.index as usize] = !accounts.make_room(part);
+        true
+    }
+
+    fn run_slots(&mut self, offer: Offer<Self>) {
+        let (setup, plans) = self.setup.as_mut().expect("the wave has begun");
+        let wave = offer.wave();
+        let mut usual = UsualCosts::new(wave, plans, &setup.grain);
+        offer.each(&setup.intake, |run, key, [owed, start_ms, end_ms, early_ms], out| {
+            // A run whose price may have moved needs its key to be visited.
+            (run.times().end <= self.moved_ms && early_ms.cast_unsigned() <= run.start_ms).then_some(())?;
+            setup.check_price(wave.part(key.part), key.key).ok()?;
+            let costs = usual.of(key, run, !self.is_full[key.part as usize])?;
+            *owed = costs.iter().try_fold(*owed, |owed, &(_, cost)| owed.checked_add(cost))?;
+            let mut account = Account { owed: (), times: start_ms.cast_unsigned()..end_ms.cast_unsigned() };
+            account.reach(run.times(), &mut self.until_ms[key.part as usize]);
+            (*start_ms, *end_ms) = (account.times.start.cast_signed(), account.times.end.cast_signed());
+            setup.grain.is_wanted.then(|| out.push_sums(costs));
+            out.set(*owed);
+            Some(())
+        });
+    }
+}
+
 impl<N: Number> Operator for KeyedBill<N> {
     type State = Accounts<N>;
 
@@ -278,6 +356,7 @@ impl<N: Number> Operator for KeyedBill<N> {
         });
         if is_first {
             self.until_ms = vec![u64::MAX; wave.graph().parts_of(setup.intake.id, false).len()];
+            self.is_full = vec![false; self.until_ms.len()];
         }
         (self.moved_ms, self.barred) = (setup.moved_ms(wave, is_first), barred());
         // It begins with the bars of all its parts, and the price may move further for one that has fewer.
@@ -305,13 +384,8 @@ impl<N: Number> Operator for KeyedBill<N> {
         Ok(Accounts { all, until_ms, awaited, doubts, unknown: unknown.into_iter().map(widen).collect(), waiting })
     }
 
-    fn prefetch(&self, accounts: &Accounts<N>, part: PartView, shown: &KeyMap<Value>) {
-        let (Setup { intake, grain, .. }, plans) = self.setup.as_ref().expect("the wave has begun");
-        let keys = intake.run_keys(part);
-        accounts.all.prefetch(keys.clone());
-        shown.prefetch(keys.clone());
-        plans.mapping().into_iter().for_each(|mapping| mapping.prefetch(part, keys.clone()));
-        grain.prefetch(part, keys);
+    fn slot_plan(&self, _: &Graph, _: SignalId) -> Option<SlotPlan> {
+        N::IS_EXACT.then(SlotPlan::of::<Self>)
     }
 
     fn run(&mut self, accounts: &mut Accounts<N>, part: PartView, out: &mut Output) {
@@ -329,37 +403,22 @@ impl<N: Number> Operator for KeyedBill<N> {
         }
         remapped.sort_unstable();
         let has_errors = intake.has_plain_values(wave, true);
+        let known_ms = &mut self.until_ms[part.index as usize];
+        if has_errors || *known_ms >= self.moved_ms {
+            part.write_back::<Self>(accounts);
+            *known_ms = accounts.until_ms;
+        }
         let all = accounts.all.unordered().take_while(|_| has_errors || accounts.until_ms > self.moved_ms);
         let moved = all.filter(|(_, account)| has_errors || account.times.end > self.moved_ms).map(|(key, _)| key);
         let (more, [mut pulled, mut untold]) = (
             Vec::from_iter(moved.chain(remapped.iter().copied().filter(|&key| shown.get(key).is_some()))),
             <[Amounts; 2]>::default(),
         );
-        let runs = intake.run_keys(part).len();
-        out.amounts.reserve(2 * runs, 2 * runs);
-        let (mapping, summing) = (plans.mapping().map(|it| it.standing(part)), grain.summing(part));
-        let mut usual = UsualCosts { wave, plans, mapping, summing, sums: Vec::new() };
-        let check_price = |key| first_error(setup.shown_price.map(|it| value_of(part, it, key)).as_deref().into_iter());
-        let retain_ms = || wave.graph().retain_ms(intake.id).unwrap_or(0);
-        let has_room =
-            accounts.waiting.early.make_room(|| wave.facts.arrival().clock_ms().saturating_sub(2 * retain_ms()));
-        let mut rows = accounts.all.rows_mut();
-        let mut charge = |run @ Run { key, .. }: Run| {
-            let is_known =
-                !accounts.unknown.contains_key(&key) && !accounts.awaited.has(key) && !accounts.doubts.has(key);
-            // A run whose price may have moved needs its key to be visited.
-            (N::IS_EXACT && is_known && run.times().end <= self.moved_ms && check_price(key).is_ok()).then_some(())?;
-            accounts.waiting.early.of(key).is_none_or(|early| early.until_ms <= run.start_ms).then_some(())?;
-            let costs = usual.of(run, has_room)?;
-            let account = rows.entry(key);
-            account.reach(run.times(), &mut accounts.until_ms);
-            account.charge::<N>(key, costs, grain, out.amounts);
-            out.set(key, account.owed.get().and_then(N::into_value).unwrap_or_else(|error| error.into_value(name)));
-            Some(())
-        };
-        let remaining = intake.skim(part, |run| charge(run).is_some());
-        intake.each_key(part, remaining, shown, more, |mut news| {
+        let mut usual = UsualCosts::new(wave, plans, grain);
+        let has_room = accounts.make_room(part);
+        intake.each_key(part, intake.declined(part), shown, more, |mut news| {
             let (key, account) = (news.key, accounts.all.entry(news.key));
+            part.evict::<Self>(key).into_iter().for_each(|words| account.unpack::<N>(words, &mut accounts.until_ms));
             untold.clear();
             let told = if grain.is_wanted { &mut *out.amounts } else { &mut untold };
             let is_only_moved =
@@ -428,7 +487,7 @@ impl<N: Number> Operator for KeyedBill<N> {
             let value = || {
                 let price = || Price::new(wave.facts, &costs.schedule).of_key(&wave, key);
                 accounts.unknown.get(&key).map_or(Ok(()), |unknown| unknown.check(price()))?;
-                check_price(key)?;
+                setup.check_price(part, key)?;
                 intake.check(part, key)?;
                 match (accounts.awaited.has(key), accounts.doubts.has(key)) {
                     (true, _) => Err(price().unpriced()),
@@ -438,7 +497,7 @@ impl<N: Number> Operator for KeyedBill<N> {
             };
             out.set(key, value().unwrap_or_else(|error| error.into_value(name)));
         });
-        self.until_ms[part.index as usize] = accounts.until_ms;
+        (*known_ms, self.is_full[part.index as usize]) = (accounts.until_ms.max(*known_ms), false);
     }
 }
 

@@ -97,7 +97,7 @@ where
         Ok(Settled { value, due_ms, open: is_later.then_some(open), closed })
     }
 
-    fn grown(_: i64) -> Option<Value> {
+    fn grown(_: i64) -> Option<i64> {
         None
     }
 

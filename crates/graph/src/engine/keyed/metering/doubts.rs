@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// The sum of each key's doubts, for the keys that have some.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct DoubtSums(KeyMap<IntSum>);
 
 impl DoubtSums {

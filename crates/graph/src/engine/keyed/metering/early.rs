@@ -12,7 +12,7 @@ use std::ops::Range;
 const PIECES_MAX: usize = 8192;
 const DAY_MS: u64 = 86_400_000;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct EarlyAmounts {
     by_key: KeyMap<Early>,
     count: usize,
@@ -53,14 +53,18 @@ impl EarlyAmounts {
         self.by_key.get(key)
     }
 
-    /// Tells whether it takes further keys. If need be it drops those whose first price is from before this time.
-    pub fn make_room(&mut self, final_ms: impl FnOnce() -> u64) -> bool {
-        if self.count >= PIECES_MAX / 2 {
-            let final_ms = final_ms();
-            let spent = self.by_key.unordered().filter(|(_, it)| it.until_ms < final_ms).map(|(key, _)| key);
-            Vec::from_iter(spent).into_iter().for_each(|key| _ = self.remove(key));
-        }
+    /// Whether it takes further keys.
+    pub fn has_room(&self) -> bool {
         self.count < PIECES_MAX / 2
+    }
+
+    /// If need be, it drops the keys whose first price is from before this time, and gives them.
+    pub fn make_room(&mut self, final_ms: impl FnOnce() -> u64) -> Vec<u64> {
+        let final_ms = if self.has_room() { return Vec::new() } else { final_ms() };
+        let spent =
+            Vec::from_iter(self.by_key.unordered().filter(|(_, it)| it.until_ms < final_ms).map(|(key, _)| key));
+        spent.iter().for_each(|&key| _ = self.remove(key));
+        spent
     }
 
     pub fn remove(&mut self, key: u64) -> Option<Early> {

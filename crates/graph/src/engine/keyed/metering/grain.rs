@@ -2,7 +2,7 @@
 
 use super::Mapping;
 use super::mapping::Standing;
-use crate::engine::keyed::{Amounts, KeyedWave, PartView, Run};
+use crate::engine::keyed::{Amounts, KeyedWave, PlacedKey, Run};
 use crate::engine::metering::periods::Calendar;
 use crate::engine::metering::pile::quarter_hour_of;
 use crate::engine::metering::prices::Version;
@@ -40,7 +40,7 @@ pub(crate) struct Grain {
     sums: RefCell<Vec<(u64, i64)>>,
 }
 
-/// Tells one part's runs as sums, where that takes no search and cuts no step.
+/// Tells runs as sums, where that takes no search and cuts no step.
 pub(crate) struct Summing<'a> {
     grain: &'a Grain,
     mappings: Vec<Standing<'a>>,
@@ -51,8 +51,13 @@ pub(crate) struct Summing<'a> {
 impl Summing<'_> {
     /// `sum` gives that of some steps. The result has each with the time of its first.
     #[inline]
-    pub fn of(&mut self, run: Run, sum: impl Fn(Range<usize>) -> Option<i128>) -> Option<&[(u64, i64)]> {
-        if self.grain.is_each || self.mappings.iter().any(|mapping| mapping.of(run.key, run.start_ms).is_none()) {
+    pub fn of(
+        &mut self,
+        key: PlacedKey,
+        run: Run,
+        sum: impl Fn(Range<usize>) -> Option<i128>,
+    ) -> Option<&[(u64, i64)]> {
+        if self.grain.is_each || self.mappings.iter().any(|mapping| mapping.of(key, run.start_ms).is_none()) {
             return None;
         }
         self.sums.clear();
@@ -135,12 +140,8 @@ impl Grain {
         (stretch.start, stretch.end)
     }
 
-    pub fn prefetch(&self, part: PartView, keys: impl Iterator<Item = u64> + Clone) {
-        self.mappings.iter().take_while(|_| !self.is_each).for_each(|mapping| mapping.prefetch(part, keys.clone()));
-    }
-
-    pub fn summing<'a>(&'a self, part: PartView<'a>) -> Summing<'a> {
-        let mappings = self.mappings.iter().take_while(|_| !self.is_each).map(|it| it.standing(part)).collect();
+    pub fn summing<'a>(&'a self, wave: KeyedWave<'a>) -> Summing<'a> {
+        let mappings = self.mappings.iter().take_while(|_| !self.is_each).map(|it| it.standing(wave)).collect();
         Summing { grain: self, mappings, sums: self.sums.borrow_mut() }
     }
 
@@ -385,4 +386,9 @@ impl<'a, N: Number> Teller<'a, N> {
 pub(super) fn as_int<N: Number>(sum: &N::Sum) -> Option<i64> {
     let number = N::IS_EXACT.then(|| sum.get().ok())??;
     if let crate::types::piece::Scalar::Int(int) = number.into() { Some(int) } else { None }
+}
+
+/// The inverse of [`as_int`].
+pub(super) fn sum_of<N: Number>(int: i64) -> N::Sum {
+    N::sum_of_tally(|| int.into()).expect("only a sum of ints is an int")
 }

@@ -12,7 +12,6 @@ use crate::storage::store::{Lost, Sample};
 use crate::types::piece::Piece;
 use crate::{Change, Error, Result, SignalId, Sort, Value};
 use itertools::Itertools;
-use rustc_hash::FxHashSet;
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -104,7 +103,7 @@ impl Intake {
         sought.in_batches(room, take, |out| self.puller.pull_inputs(self.id, Version::Present, sought, out))
     }
 
-    fn leads(&self, wave: KeyedWave) -> &[Lead] {
+    pub fn leads(&self, wave: KeyedWave) -> &[Lead] {
         self.wiring.leads(if wave.facts.is_edit_wave() { Version::Former } else { Version::Present })
     }
 
@@ -124,45 +123,37 @@ impl Intake {
         values.filter(|(new, old)| new != old).any(|(new, old)| !only_errors || new.is_error() || old.is_error())
     }
 
-    /// The keys of the open wave's runs, whose rows are worth fetching ahead.
+    /// The keys of the open wave's runs, whose rows are worth fetching ahead. Few reactors have two leads with runs.
     pub fn run_keys<'a>(&'a self, part: PartView<'a>) -> impl ExactSizeIterator<Item = u64> + Clone + 'a {
-        self.first_amounts(part).run_keys()
+        let mut all = self.leads(part.wave).iter().filter_map(|lead| led_by(lead, part));
+        all.find(|amounts| amounts.step_count() > 0).unwrap_or(Amounts::NONE).run_keys()
     }
 
-    /// Those of the first lead that has runs. Few reactors have two.
-    pub fn first_amounts<'a>(&self, part: PartView<'a>) -> &'a Amounts {
-        let mut all = self.leads(part.wave).iter().filter_map(|lead| led_by(lead, part));
-        all.find(|amounts| amounts.step_count() > 0).unwrap_or(Amounts::NONE)
+    /// Whether any of its meters shows an error for any key.
+    pub fn has_errors(&self, wave: KeyedWave) -> bool {
+        self.fallible.iter().any(|&id| match self.plain.contains(&id) {
+            true => wave.facts.value(id).is_error(),
+            false => wave.has_errors(id),
+        })
+    }
+
+    /// The runs that were not taken by [slots](crate::engine::keyed::Slotted).
+    pub fn declined<'a>(&self, part: PartView<'a>) -> Remaining<'a> {
+        let items = match part.declined {
+            Some(declined) => declined.iter().map(|it| (it.run.key, Item::Run(it.lead, it.run))).collect(),
+            None => {
+                let leads = self.leads(part.wave).iter().enumerate();
+                let runs =
+                    |(place, lead)| led_by(lead, part).unwrap_or(Amounts::NONE).runs().map(move |run| (place, run));
+                leads.flat_map(runs).map(|(place, run)| (run.key, Item::Run(place, run))).collect()
+            }
+        };
+        Remaining { items, follows_values: false }
     }
 
     /// For a reactor whose value follows from those of its inputs.
     pub fn all<'a>(&self, part: PartView<'a>) -> Remaining<'a> {
-        Remaining { follows_values: true, ..self.skim(part, |_| false) }
-    }
-
-    /// Offers each run that the wiring leaves as it is to `take`, which counts it as it would be counted among all of its
-    /// key's news, or else declines it. No key of those has an input in error, and the wave is not an edit's.
-    #[inline]
-    pub fn skim<'a>(&self, part: PartView<'a>, mut take: impl FnMut(Run) -> bool) -> Remaining<'a> {
-        let (mut items, mut declined) = (Vec::new(), FxHashSet::default());
-        let has_errors = |&id: &SignalId| match self.plain.contains(&id) {
-            true => part.wave.facts.value(id).is_error(),
-            false => part.has_errors(id),
-        };
-        let has_errors = self.fallible.iter().any(has_errors);
-        // A key's first run also brings it all amounts of a plain input.
-        let is_calm = !part.wave.facts.is_edit_wave() && self.leads(part.wave).iter().all(|lead| lead.is_keyed);
-        for (place, lead) in self.leads(part.wave).iter().enumerate() {
-            for run in led_by(lead, part).unwrap_or(Amounts::NONE).runs() {
-                // A key's runs stay in order.
-                let is_usual = is_calm && lead.passes_whole(run) && !declined.contains(&run.key);
-                if !(is_usual && (!has_errors || self.check(part, run.key).is_ok()) && take(run)) {
-                    declined.insert(run.key);
-                    items.push((run.key, Item::Run(place, run)));
-                }
-            }
-        }
-        Remaining { items, follows_values: false }
+        Remaining { follows_values: true, ..self.declined(part) }
     }
 
     /// Whether the key can have had no amount, by any wiring.

@@ -1,7 +1,7 @@
 //! One key's history in a mapping.
 
 use crate::SignalId;
-use crate::engine::keyed::{KeyedWave, PartView, SourcePart};
+use crate::engine::keyed::{KeyedWave, NewestMappings, PlacedKey};
 use crate::engine::metering::prices::{Mapped, Price, Schedule, Version};
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,39 +9,24 @@ use std::sync::Arc;
 /// The mapping of a `lookup` or a `group_sum`, over all edits of that reactor. It may be kept from wave to wave.
 pub(crate) struct Mapping(Arc<Schedule>);
 
-/// One part's mappings as they stand from each key's newest reading on, which is where most amounts lie.
-pub(crate) struct Standing<'a> {
-    /// With the time from which it is the mapping.
-    source: Option<(&'a SourcePart, u64)>,
-    /// The keys that the open wave has written, rising.
-    written: Vec<u64>,
-}
+/// A mapping as it stands from each key's newest reading on, which is where most amounts lie. It comes with the time from
+/// which its source is the mapping.
+pub(crate) struct Standing<'a>(Option<(NewestMappings<'a>, u64)>);
 
 impl Standing<'_> {
     /// What the mapping says from this time on, before the open wave and after it. `None` if that takes a search.
     #[inline]
-    pub fn of(&self, key: u64, start_ms: u64) -> Option<i64> {
-        let (source, from_ms) = self.source.filter(|_| self.written.binary_search(&key).is_err())?;
-        let (since_ms, to) = source.newest.of(source.series(), key);
+    pub fn of(&self, key: PlacedKey, start_ms: u64) -> Option<i64> {
+        let (newest, from_ms) = self.0?;
+        let (since_ms, to) = newest.of(key);
         (since_ms.max(from_ms) <= start_ms).then_some(to)
     }
 }
 
 impl Mapping {
-    pub fn prefetch(&self, part: PartView, keys: impl Iterator<Item = u64>) {
-        if let Some(source) = self.0.last_source().filter(|_| self.0.is_keyed).and_then(|(id, _)| part.source(id)) {
-            source.newest.prefetch(keys);
-        }
-    }
-
-    pub fn standing<'a>(&self, part: PartView<'a>) -> Standing<'a> {
+    pub fn standing<'a>(&self, wave: KeyedWave<'a>) -> Standing<'a> {
         let last = self.0.last_source().filter(|_| self.0.is_keyed);
-        let Some((id, from_ms, source)) = last.and_then(|(id, from_ms)| Some((id, from_ms, part.source(id)?))) else {
-            return Standing { source: None, written: Vec::new() };
-        };
-        let mut written = Vec::from_iter(part.news(id).changes.iter().map(|change| change.key));
-        written.sort_unstable();
-        Standing { source: Some((source, from_ms)), written }
+        Standing(last.and_then(|(id, from_ms)| Some((wave.newest_mappings(id)?, from_ms))))
     }
 
     pub fn of(wave: KeyedWave, reader: SignalId) -> Self {

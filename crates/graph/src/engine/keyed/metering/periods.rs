@@ -5,7 +5,9 @@ use super::grain::{common, period_of};
 use super::intake::KeyNews;
 use super::pull::join;
 use super::{Intake, Sought, Teller};
-use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Operators, Output, PartView, Reach, Run};
+use crate::engine::keyed::{
+    Amounts, KeyMap, KeyedWave, Offer, Operator, Operators, Output, PartView, Reach, Run, SlotPlan, Slotted,
+};
 use crate::engine::metering::periods::{Booked, Calendar, Periods, Stated, book};
 use crate::engine::metering::prices::Version;
 use crate::engine::rows::Asked;
@@ -13,7 +15,7 @@ use crate::model::source::expiry::expired_until_ms;
 use crate::storage::store::Lost;
 use crate::types::append::append;
 use crate::types::piece::Phase;
-use crate::{Error, ExactSum, IntSum, Number, Result, RuleSet, SeriesRow, Value};
+use crate::{Error, ExactSum, Graph, IntSum, Number, Result, RuleSet, SeriesRow, SignalId, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,7 +33,7 @@ pub(crate) trait PeriodKind<N: Number>: Send + 'static {
     fn settle(&self, periods: &mut Self::Periods, doubts: &mut Doubts, now: Now) -> Result<Settled>;
 
     /// The key's value once its open period has grown to this sum. `None` if that changes nothing.
-    fn grown(sum: i64) -> Option<Value>;
+    fn grown(sum: i64) -> Option<i64>;
 
     /// These two are for a kind that names a period as [closed last](Settled::closed). They show a statement of that, and
     /// keep it.
@@ -93,7 +95,7 @@ fn take_packed<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Box<
     crate::types::append::take_bytes(deserializer).map(Vec::into_boxed_slice)
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Rows {
     pub(super) all: KeyMap<Row>,
     pub(super) doubts: KeyMap<Doubts>,
@@ -152,26 +154,21 @@ impl Row {
         }
     }
 
-    #[inline]
-    fn has(&self, run: Run) -> bool {
-        self.open.start <= run.start_ms && run.times().end <= self.open.end
-    }
-
     /// The usual case of late amounts, which are all of a wave. Tells whether the sum is another, if it applies.
     fn close_again(&mut self, amounts: &Amounts) -> Option<bool> {
         (self.closings > 0 && amounts.pieces.is_empty() && amounts.doubts.is_empty()).then_some(())?;
-        let sum = amounts.runs().try_fold(i128::from(self.sum), |sum, run| self.has(run).then(|| sum + run.total()))?;
+        let sum = amounts
+            .runs()
+            .try_fold(i128::from(self.sum), |sum, run| lies_in(run, &self.open).then(|| sum + run.total()))?;
         let has_grown = std::mem::replace(&mut self.sum, sum.try_into().ok()?) != self.sum;
         self.closings += u64::from(has_grown);
         Some(has_grown)
     }
+}
 
-    /// The usual case. Tells whether it applies.
-    #[inline]
-    fn grow(&mut self, run: Run) -> bool {
-        let is_open = self.closings == 0 && self.has(run);
-        is_open && i64::try_from(i128::from(self.sum) + run.total()).map(|sum| self.sum = sum).is_ok()
-    }
+#[inline]
+fn lies_in(run: Run, period: &Range<u64>) -> bool {
+    period.start <= run.start_ms && run.times().end <= period.end
 }
 
 /// Of the reactor that runs. A doubt without a beginning covers each period since 1970, and issues no first statement
@@ -240,6 +237,41 @@ impl<N: Number, K: PeriodKind<N>> ByPeriods<N, K> {
     }
 }
 
+impl<N: Number, K: PeriodKind<N>> Slotted for ByPeriods<N, K> {
+    /// The open period's sum and times, and when the key is due.
+    type Words = [i64; 4];
+
+    fn pack(rows: &Rows, key: u64) -> Option<Self::Words> {
+        let Row { due_ms, open, sum, .. } = rows.all.get(key).filter(|row| row.closings == 0)?;
+        Some([*sum, open.start.cast_signed(), open.end.cast_signed(), due_ms.cast_signed()])
+    }
+
+    fn unpack(rows: &mut Rows, key: u64, [sum, ..]: Self::Words) {
+        rows.all.entry(key).sum = sum;
+    }
+
+    /// All keys are due once the clocks have gone back.
+    fn open(&mut self, rows: &mut Rows, part: PartView) -> bool {
+        rows.clock_ms <= part.wave.facts.arrival().clock_ms()
+    }
+
+    fn note_skipped(rows: &mut Rows, clock_ms: u64) {
+        rows.clock_ms = clock_ms;
+    }
+
+    fn run_slots(&mut self, offer: Offer<Self>) {
+        let (intake, _) = self.setup.as_ref().expect("the wave has begun");
+        let clock_ms = offer.wave().facts.arrival().clock_ms();
+        offer.each(intake, |run, _, [sum, start_ms, end_ms, due_ms], out| {
+            let open = start_ms.cast_unsigned()..end_ms.cast_unsigned();
+            (clock_ms < due_ms.cast_unsigned() && lies_in(run, &open)).then_some(())?;
+            *sum = (i128::from(*sum) + run.total()).try_into().ok()?;
+            K::grown(*sum).into_iter().for_each(|int| out.set(int));
+            Some(())
+        });
+    }
+}
+
 impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
     type State = Rows;
 
@@ -257,10 +289,8 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
         rows.all.get(key).map(all).unwrap_or_default()
     }
 
-    fn prefetch(&self, rows: &Rows, part: PartView, shown: &KeyMap<Value>) {
-        let keys = self.setup.as_ref().expect("the wave has begun").0.run_keys(part);
-        rows.all.prefetch(keys.clone());
-        shown.prefetch(keys);
+    fn slot_plan(&self, _: &Graph, _: SignalId) -> Option<SlotPlan> {
+        N::IS_EXACT.then(SlotPlan::of::<Self>)
     }
 
     fn run(&mut self, rows: &mut Rows, part: PartView, out: &mut Output) {
@@ -276,15 +306,10 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
             rows.due_ms = later.min().unwrap_or(u64::MAX);
         }
         let (mut all, expired_ms) = (rows.all.rows_mut(), expired_ms(part.wave));
-        let remaining = intake.skim(part, |run| {
-            let row = all.entry(run.key);
-            let has_grown = !is_all_due && clock_ms < row.due_ms && row.grow(run);
-            K::grown(row.sum).filter(|_| has_grown).into_iter().for_each(|value| out.set(run.key, value));
-            has_grown
-        });
-        intake.each_key(part, remaining, shown, due, |mut news| {
+        intake.each_key(part, intake.declined(part), shown, due, |mut news| {
             let (key, input) = (news.key, intake.check(part, news.key));
             let row = all.entry(key);
+            part.evict::<Self>(key).into_iter().for_each(|[sum, ..]| row.sum = sum);
             let is_calm = !is_all_due && clock_ms < row.due_ms && input.is_ok() && news.lost == Lost::default();
             if let Some(has_grown) = is_calm.then(|| row.close_again(news.amounts)).flatten() {
                 let value = row.stated::<N>().filter(|_| has_grown).map(|stated| K::stated(row.open.end, stated));

@@ -3,7 +3,7 @@
 use super::Mapping;
 use super::costs::subtract;
 use super::mapping::Standing;
-use crate::engine::keyed::{KeyedWave, Run, Shape};
+use crate::engine::keyed::{KeyedWave, PlacedKey, Run, Shape};
 use crate::engine::metering::prices::{IRREGULAR, Price, Schedule, Version};
 use crate::{RuleSet, SignalId};
 use std::ops::Range;
@@ -115,7 +115,7 @@ impl Plans {
         &mut self,
         wave: KeyedWave,
         mapping: Option<&Standing>,
-        key: u64,
+        key: PlacedKey,
         start_ms: u64,
     ) -> Option<&mut Plan> {
         let plan = match self.lookup {

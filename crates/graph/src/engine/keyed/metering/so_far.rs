@@ -2,7 +2,7 @@
 
 use super::periods::{Doubts, Now, PeriodKind, Settled};
 use crate::engine::metering::periods::{Booked, RecentPeriods};
-use crate::{Error, ExactSum, Number, Result, Value};
+use crate::{Error, ExactSum, Number, Result};
 use std::collections::BTreeMap;
 
 pub(crate) struct KeyedSoFar;
@@ -22,7 +22,7 @@ impl<N: Number> PeriodKind<N> for KeyedSoFar {
         Ok(Settled { due_ms: present.end, open: value.is_ok().then_some(present), closed: None, value })
     }
 
-    fn grown(sum: i64) -> Option<Value> {
-        Some(Value::Int(sum))
+    fn grown(sum: i64) -> Option<i64> {
+        Some(sum)
     }
 }

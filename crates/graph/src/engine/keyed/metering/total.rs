@@ -1,10 +1,11 @@
 //! `total`, `register` and `energy`, by key.
 
 use super::doubts::{DoubtSums, doubts_of};
+use super::grain::{as_int, sum_of};
 use super::{Grain, Intake, Teller};
-use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
+use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Offer, Operator, Output, PartView, Reach, SlotPlan, Slotted};
 use crate::types::piece::Piece;
-use crate::{Aside, Cause, Data, Error, ExactSum, Number, SetAside, Value};
+use crate::{Aside, Cause, Data, Error, ExactSum, Graph, Number, SetAside, SignalId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -18,7 +19,7 @@ pub(crate) struct KeyedTotal<N> {
     number: PhantomData<fn(N)>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(crate) struct Totals<N: Number> {
     sums: KeyMap<N::Sum>,
@@ -35,6 +36,37 @@ impl<N> KeyedTotal<N> {
     }
 }
 
+impl<N: Number> Slotted for KeyedTotal<N> {
+    /// The sum.
+    type Words = [i64; 1];
+
+    fn pack(totals: &Totals<N>, key: u64) -> Option<Self::Words> {
+        (!totals.unknown.contains_key(&key) && !totals.doubts.has(key)).then_some(())?;
+        Some([totals.sums.get(key).map_or(Some(0), as_int::<N>)?])
+    }
+
+    fn unpack(totals: &mut Totals<N>, key: u64, [sum]: Self::Words) {
+        totals.sums.insert(key, sum_of::<N>(sum));
+    }
+
+    fn run_slots(&mut self, offer: Offer<Self>) {
+        let (intake, grain) = self.setup.as_ref().expect("the wave has begun");
+        let mut summing = grain.summing(offer.wave());
+        offer.each(intake, |run, key, [sum], out| {
+            if grain.is_each || !grain.is_wanted {
+                *sum = (i128::from(*sum) + run.total()).try_into().ok()?;
+                grain.is_each.then(|| out.push(run));
+            } else {
+                let sums = summing.of(key, run, |steps| Some(run.steps(steps).total()))?;
+                *sum = sums.iter().try_fold(*sum, |sum, &(_, more)| sum.checked_add(more))?;
+                out.push_sums(sums);
+            }
+            out.set(*sum);
+            Some(())
+        });
+    }
+}
+
 impl<N: Number> Operator for KeyedTotal<N> {
     type State = Totals<N>;
 
@@ -43,12 +75,8 @@ impl<N: Number> Operator for KeyedTotal<N> {
         if intake.has_plain_amounts(wave) || intake.has_plain_values(wave, true) { Reach::All } else { Reach::None }
     }
 
-    fn prefetch(&self, totals: &Totals<N>, part: PartView, shown: &KeyMap<Value>) {
-        let (intake, grain) = self.setup.as_ref().expect("the wave has begun");
-        let keys = intake.run_keys(part);
-        totals.sums.prefetch(keys.clone());
-        shown.prefetch(keys.clone());
-        grain.prefetch(part, keys);
+    fn slot_plan(&self, _: &Graph, _: SignalId) -> Option<SlotPlan> {
+        N::IS_EXACT.then(SlotPlan::of::<Self>)
     }
 
     fn run(&mut self, Totals { sums, unknown, doubts, aside }: &mut Totals<N>, part: PartView, out: &mut Output) {
@@ -69,28 +97,9 @@ impl<N: Number> Operator for KeyedTotal<N> {
         let has_errors = intake.has_plain_values(wave, true);
         let more = Vec::from_iter(shown.keys_if(has_errors).chain(left_out.keys().copied()));
         let mut untold = Amounts::default();
-        let amounts = intake.first_amounts(part);
-        if grain.is_each {
-            out.amounts.reserve(amounts.run_keys().len(), amounts.step_count());
-        }
-        let (mut summing, mut rows) = (grain.summing(part), sums.rows_mut());
-        let remaining = intake.skim(part, |run @ Run { key, .. }| {
-            if !N::IS_EXACT || unknown.contains_key(&key) || doubts.has(key) {
-                return false;
-            }
-            if grain.is_each {
-                out.amounts.push(run);
-            } else if grain.is_wanted {
-                let Some(sums) = summing.of(run, |steps| Some(run.steps(steps).total())) else { return false };
-                sums.iter().for_each(|&(time_ms, sum)| out.amounts.push_sum(key, time_ms, sum));
-            }
-            let sum = rows.entry(key);
-            run.add_to::<N>(sum);
-            out.set(key, sum.get().and_then(Data::into_value).unwrap_or_else(|error| error.into_value(name)));
-            true
-        });
-        intake.each_key(part, remaining, shown, more, |mut news| {
+        intake.each_key(part, intake.declined(part), shown, more, |mut news| {
             let (key, sum) = (news.key, sums.entry(news.key));
+            part.evict::<Self>(key).into_iter().for_each(|[int]| *sum = sum_of::<N>(int));
             grain.with_bounds(wave, key, |bounds| {
                 intake.rewire(part, bounds, &mut news);
                 doubts.add(key, &news.amounts.doubts);

@@ -55,6 +55,11 @@ fn leads(graph: &Graph, dated: Dated, id: SignalId) -> Vec<Lead> {
     leads
 }
 
+/// The present ones.
+pub(crate) fn leads_of(graph: &Graph, id: SignalId) -> Vec<Lead> {
+    leads(graph, graph.dated(), id)
+}
+
 /// Whether anything downstream of a total goes by the meters of its amounts. Prices of floats are rounded for each.
 fn tells_meters_apart(graph: &Graph, total: SignalId) -> bool {
     let (mut unvisited, mut seen) = (vec![total], BTreeSet::new());

@@ -39,15 +39,16 @@ impl NewestReadings {
         self.0.get_mut().insert(key, (time_ms, int));
     }
 
-    pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
-        self.0.borrow().prefetch(keys);
+    /// `None` unless it has been noted or looked up since the key last changed.
+    #[inline]
+    pub fn known(&self, key: u64) -> Option<(u64, i64)> {
+        self.0.borrow().get(key).copied()
     }
 
     /// The time is `u64::MAX` if there is none.
     #[inline]
     pub fn of(&self, series: &Series, key: u64) -> (u64, i64) {
-        let known = self.0.borrow().get(key).copied();
-        known.unwrap_or_else(|| self.find(series, key))
+        self.known(key).unwrap_or_else(|| self.find(series, key))
     }
 
     #[inline(never)]

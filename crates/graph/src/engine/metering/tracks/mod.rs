@@ -225,6 +225,11 @@ impl Tracks {
         }
     }
 
+    /// Whether the open wave has left out a change, or may have changed a dial's last reading.
+    pub fn has_remarks(&self) -> bool {
+        self.0.iter().any(|track| !track.left_out.is_empty() || !track.ended.is_empty())
+    }
+
     pub fn end_wave(&mut self) {
         self.0.iter_mut().for_each(|track| (track.pieces, track.left_out, track.ended) = Default::default());
     }

@@ -132,7 +132,7 @@ impl World {
                 add(0, None, shown(engine.value(id).unwrap()));
             } else {
                 let keys = KEYS.into_iter().chain([0, 1, u64::MAX]);
-                keys.for_each(|key| engine.key_value(id, key).into_iter().for_each(|it| add(key, None, shown(it))));
+                keys.for_each(|key| engine.key_value(id, key).iter().for_each(|it| add(key, None, shown(it))));
             }
         }
         // Whether a key or a period without amounts shows at all depends on when it was first heard of.

@@ -1,0 +1,76 @@
+//! The runs that a signal has for its slotted readers in one wave.
+
+use super::KeySlot;
+use crate::Tracking;
+use crate::engine::keyed::{Amounts, Run};
+use crate::engine::plain::taps::Supply;
+
+/// Of all parts. A key's runs are in their order. Pieces and doubts stay in the news of their parts.
+#[derive(Default)]
+pub(crate) struct Feed {
+    own: Amounts,
+    own_slots: Vec<KeySlot>,
+    /// Of a source.
+    pub tracked: Vec<(Tracking, Amounts)>,
+    tracked_slots: Vec<Vec<KeySlot>>,
+}
+
+impl Feed {
+    pub(super) fn of_tracks(sorts: impl Iterator<Item = Tracking>) -> Self {
+        let tracked = Vec::from_iter(sorts.map(|of| (of, Amounts::default())));
+        Self { tracked_slots: vec![Vec::new(); tracked.len()], tracked, ..Self::default() }
+    }
+
+    fn place(&self, of: Tracking) -> Option<usize> {
+        self.tracked.iter().position(|&(other, _)| other == of)
+    }
+
+    /// With the slot of each run.
+    pub(super) fn runs(&self, supply: Supply) -> (&Amounts, &[KeySlot]) {
+        match supply {
+            Supply::Track(of) => {
+                self.place(of).map_or((Amounts::NONE, &[]), |it| (&self.tracked[it].1, &self.tracked_slots[it]))
+            }
+            _ => (&self.own, &self.own_slots),
+        }
+    }
+
+    #[inline]
+    pub fn push(&mut self, supply: Supply, run: Run, slot: KeySlot) {
+        let (amounts, slots) = match supply {
+            Supply::Track(of) => {
+                let place = self.place(of).expect("it has each track that is read");
+                (&mut self.tracked[place].1, &mut self.tracked_slots[place])
+            }
+            _ => (&mut self.own, &mut self.own_slots),
+        };
+        amounts.push(run);
+        slots.resize(amounts.run_keys().len(), slot);
+    }
+
+    /// Tells whether it adds anything.
+    #[inline]
+    pub(super) fn push_sum(&mut self, key: u64, time_ms: u64, int: i64, slot: KeySlot) -> bool {
+        self.own.push_sum(key, time_ms, int);
+        if self.own_slots.len() < self.own.run_keys().len() {
+            self.own_slots.push(slot);
+        }
+        int != 0
+    }
+
+    /// The runs that have been added to `tracked` are of this slot.
+    #[inline]
+    pub fn note_tracked(&mut self, slot: KeySlot) {
+        for ((_, amounts), slots) in self.tracked.iter().zip(&mut self.tracked_slots) {
+            slots.resize(amounts.run_keys().len(), slot);
+        }
+    }
+
+    pub(super) fn clear(&mut self) {
+        let tracked = self.tracked.iter_mut().map(|(_, amounts)| amounts).zip(&mut self.tracked_slots);
+        for (amounts, slots) in tracked.chain([(&mut self.own, &mut self.own_slots)]) {
+            amounts.empty_for_like_wave();
+            crate::types::amounts::empty_for_like_wave(slots);
+        }
+    }
+}

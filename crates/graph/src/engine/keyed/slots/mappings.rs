@@ -1,0 +1,83 @@
+//! Each key's newest mappings, as its row has them.
+
+use super::{Column, Invariant, KeySlot, RowTable, holds};
+use crate::SignalId;
+use crate::engine::keyed::circuit::KeyedSignal;
+use crate::engine::keyed::part::Body;
+use crate::engine::keyed::{KeyedWave, PartView};
+
+/// A mapping's first word is 0 until it is looked up, and else 1 more than its time.
+pub(super) const UNKNOWN: i64 = 0;
+pub(super) const NEVER: i64 = -1;
+
+/// A mapping as it stands from each key's newest reading on, which is where most amounts lie.
+#[derive(Clone, Copy)]
+pub(crate) struct NewestMappings<'a> {
+    signal: &'a KeyedSignal,
+    table: &'a RowTable,
+    column: Column,
+}
+
+impl<'a> KeyedWave<'a> {
+    /// `None` unless the rows have this source's.
+    pub fn newest_mappings(self, id: SignalId) -> Option<NewestMappings<'a>> {
+        let signal = &self.signals[KeyedSignal::place(self.signals, id, false)?];
+        let column = signal.slots.mapping?;
+        Some(NewestMappings { signal, table: &self.tables[signal.slots.table], column })
+    }
+}
+
+/// A key with its part, and with its slot if it has one.
+#[derive(Clone, Copy)]
+pub(crate) struct PlacedKey {
+    pub key: u64,
+    pub part: u32,
+    pub(super) number: Option<u32>,
+}
+
+impl PartView<'_> {
+    pub fn placed(self, key: u64) -> PlacedKey {
+        let slot = self.own.and_then(|own| own.table.find(self.index, key));
+        PlacedKey { key, part: self.index, number: slot.map(|slot| slot.number) }
+    }
+}
+
+impl NewestMappings<'_> {
+    /// The key's, with the time from which it holds. That is `u64::MAX` if it has none, or if the open wave has written it.
+    #[inline]
+    pub fn of(self, key: PlacedKey) -> (u64, i64) {
+        // Each key that the open wave has written has a slot.
+        let Some(number) = key.number else { return self.find(key) };
+        let [since, to] = self.table.words(KeySlot { number, part: key.part }, self.column) else {
+            unreachable!("a mapping has two words")
+        };
+        if since.get() == UNKNOWN {
+            let found = self.find(key);
+            since.set(found.0.saturating_add(1).cast_signed());
+            to.set(found.1);
+        }
+        (if since.get() == NEVER { u64::MAX } else { since.get().cast_unsigned() - 1 }, to.get())
+    }
+
+    #[inline(never)]
+    fn find(self, PlacedKey { key, part, .. }: PlacedKey) -> (u64, i64) {
+        match self.signal.parts[part as usize].as_deref().map(|part| &part.body) {
+            Some(Body::Source(source)) => source.newest.of(source.series(), key),
+            _ => unreachable!("what a part uses is held"),
+        }
+    }
+
+    pub(super) fn invariant(signal: &KeyedSignal, table: &RowTable) -> Invariant {
+        let Some(column) = signal.slots.mapping else { return Ok(()) };
+        let all = NewestMappings { signal, table, column };
+        table.slots().filter(|&(_, slot)| table.words(slot, column)[0].get() != UNKNOWN).try_for_each(|(key, slot)| {
+            let Some(Body::Source(source)) = signal.parts[slot.part as usize].as_deref().map(|part| &part.body) else {
+                return Err("a row has only mappings that are held");
+            };
+            // A look at the series might need pages, which only a job may read.
+            let newest = source.newest.known(key);
+            let key = PlacedKey { key, part: slot.part, number: Some(slot.number) };
+            holds(Some(all.of(key)) == newest, "a row has its key's newest mapping")
+        })
+    }
+}

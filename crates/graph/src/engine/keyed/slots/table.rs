@@ -1,0 +1,137 @@
+//! The rows of one key space.
+
+use super::{Invariant, holds};
+use crate::storage::row_map::RowMap;
+use prefetch_index::prefetch_index;
+use std::cell::Cell;
+
+/// Rows are allocated so many at a time, and never move.
+const CHUNK_SLOTS: usize = 128;
+const LINE_WORDS: usize = 8;
+
+/// A key's place in the rows of its space. Each engine numbers its own.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct KeySlot {
+    pub(super) number: u32,
+    pub part: u32,
+}
+
+/// Some words of each row.
+#[derive(Clone, Copy)]
+pub(crate) struct Column {
+    start: usize,
+    len: usize,
+}
+
+pub(crate) struct RowTable {
+    /// By part, so that no wave rehashes all keys.
+    numbers: Vec<RowMap<u32>>,
+    chunks: Vec<Box<[Cell<i64>]>>,
+    len: u32,
+    width: usize,
+}
+
+/// A signal's column begins with these bits and the key's value. Its operator's words follow.
+pub(super) mod mark {
+    pub const HAS_VALUE: i64 = 1;
+    /// The part's map lags behind the row.
+    pub const NEW_VALUE: i64 = 2;
+    pub const HAS_WORDS: i64 = 4;
+    pub const NEW_WORDS: i64 = 8;
+    /// The slot is among its lane's `changed`.
+    pub const LISTED: i64 = 16;
+    /// A run of the open wave has been declined, so later ones must be too.
+    pub const DECLINED: i64 = 32;
+}
+
+/// The places of those in the column.
+pub(super) const MARK: usize = 0;
+pub(super) const VALUE: usize = 1;
+pub(super) const WORDS: usize = 2;
+
+const KEY: Column = Column { start: 0, len: 1 };
+
+impl RowTable {
+    pub(super) fn new(parts: u32) -> Self {
+        Self { numbers: (0..parts).map(|_| RowMap::default()).collect(), chunks: Vec::new(), len: 0, width: KEY.len }
+    }
+
+    /// Its words begin as 0. No key has a slot yet.
+    pub(super) fn add_column(&mut self, len: usize) -> Column {
+        assert_eq!(self.len, 0, "columns come before rows");
+        self.width += len;
+        Column { start: self.width - len, len }
+    }
+
+    #[inline]
+    pub fn find(&self, part: u32, key: u64) -> Option<KeySlot> {
+        Some(KeySlot { number: *self.numbers[part as usize].get(key)?, part })
+    }
+
+    /// Gives the key a slot if it has none, and starts to fetch its row.
+    #[inline]
+    pub fn slot(&mut self, part: u32, key: u64) -> KeySlot {
+        let slot = self.find(part, key).unwrap_or_else(|| self.add(part, key));
+        self.prefetch_row(slot);
+        slot
+    }
+
+    #[inline(never)]
+    fn add(&mut self, part: u32, key: u64) -> KeySlot {
+        let slot = KeySlot { number: self.len, part };
+        if (self.len as usize).is_multiple_of(CHUNK_SLOTS) {
+            self.chunks.push(vec![Cell::new(0); CHUNK_SLOTS * self.width].into());
+        }
+        self.len = self.len.checked_add(1).expect("an engine's keys fit its memory");
+        self.numbers[part as usize].insert(key, slot.number);
+        self.words(slot, KEY)[0].set(key.cast_signed());
+        slot
+    }
+
+    #[inline]
+    fn place(&self, slot: KeySlot, column: Column) -> (&[Cell<i64>], usize) {
+        let number = slot.number as usize;
+        (&self.chunks[number / CHUNK_SLOTS], number % CHUNK_SLOTS * self.width + column.start)
+    }
+
+    #[inline]
+    pub fn words(&self, slot: KeySlot, column: Column) -> &[Cell<i64>] {
+        let (chunk, start) = self.place(slot, column);
+        &chunk[start..start + column.len]
+    }
+
+    pub(super) fn key(&self, slot: KeySlot) -> u64 {
+        self.words(slot, KEY)[0].get().cast_unsigned()
+    }
+
+    #[inline]
+    pub(super) fn prefetch(&self, slot: KeySlot, column: Column) {
+        let (chunk, start) = self.place(slot, column);
+        (start..start + column.len - 1).step_by(LINE_WORDS).for_each(|place| prefetch_index(chunk, place));
+        prefetch_index(chunk, start + column.len - 1);
+    }
+
+    #[inline]
+    pub(super) fn prefetch_row(&self, slot: KeySlot) {
+        self.prefetch(slot, Column { start: 0, len: self.width });
+    }
+
+    /// Fetches what finding these keys will touch.
+    #[inline]
+    pub fn prefetch_keys(&self, part: u32, keys: impl Iterator<Item = u64>) {
+        self.numbers[part as usize].prefetch(keys);
+    }
+
+    /// In no order.
+    pub(super) fn slots(&self) -> impl Iterator<Item = (u64, KeySlot)> {
+        let parts = (0..).zip(&self.numbers);
+        parts.flat_map(|(part, numbers)| numbers.iter().map(move |(key, &number)| (key, KeySlot { number, part })))
+    }
+
+    /// Keys and slots are one to one.
+    pub fn invariant(&self) -> Invariant {
+        holds(self.slots().count() == self.len as usize, "each slot has one key")?;
+        holds(self.chunks.len() == (self.len as usize).div_ceil(CHUNK_SLOTS), "each slot has a row")?;
+        holds(self.slots().all(|(key, slot)| self.key(slot) == key), "a row has its slot's key")
+    }
+}
