@@ -59,7 +59,7 @@ The second run shared its cores with a build and a sweep, and stalled five times
 
 - The median of the nodes' timers still lengthens a silence. It warns before any answer is late.
 - `are_loading` stays. Nodes that unpack a program send no late answers either.
-- `is_slow_by_load` stays, for a few busy nodes below the median's notice.
+- `is_slow_by_load` stays, for a few busy nodes below the median's notice. On 150 machines the leader called two nodes a second slow while it allowed nothing for load.
 
 ## On 150 machines
 [The first trial](where-the-time-goes.md) had 4 wrong verdicts in 19 minutes, and 74 turns of over 200 ms in its first 8.
@@ -83,4 +83,21 @@ One run of `c703c80d`, with the storm for 60 s. Every frame was right. **There w
 | Past 200 nodes, a state's fragments go through one relay in each group | Some 700 writers each sent a fragment straight to every member. Each writer takes other relays, so none carries more than its share |
 | A node has at most 32 unanswered dials that follow a stuck or failed connection | Each probe of a stalled path dialled again. A budget in time would also slow the end of a cut, while answers free these places at once. A longer back-off for each peer would slow small clusters |
 
-On 60 simulated nodes with large states, the relays took the dials from 1,544 to 721. **The next question:** do they end the slow start on 40 machines?
+On 60 simulated nodes with large states, the relays took the dials from 1,544 to 721. On 40 machines **they did not end the slow start.** That run had other, worse hosts, which took 2 to 5 of the 8 cores on six machines, so it cannot say what the two changes gain in time.
+
+| One run each, 30 million updates a second for 60 s | `c703c80d` | with both changes |
+|---|---|---|
+| elections, wrong frames | 0, 0 | 0, 0 |
+| p50 | 5.5 s | 9.7 s |
+| sockets on a machine | 22,000 | 14,000 |
+| machines that never recovered, and the dials a second on one of them | 1, with 5,800 | 2, with 1,300 |
+| verdicts, all but one on those machines | 58 | 149 |
+
+The target of p99 500 ms is missed by far. What stands in the way:
+
+- **Searches for detours rebuild the mesh.** The second run took 145,000 detours, and each search dials members at random. A sick machine still got 18,000 small packets a second from 190 peers for each node, long after the storm. A detour cannot help where the peer itself is slow.
+  Next, ask only peers that have a session, and seek no way to a node that the view calls down.
+- **Sick nodes come back too easily.** 99 of the 149 answered again and could get cells. While both sick machines fell silent, no output came for 5 s.
+- **Even sound machines spend as much time in the kernel as in the nodes,** and each node syncs about 35 times a second for 32 shards.
+
+These runs have no express lane yet.

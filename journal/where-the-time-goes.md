@@ -55,3 +55,6 @@ The time of an idle processor has no label, so what it waits for comes from the 
 | it is back, empty | 3.0 s | 0.5.0 had 64 s |
 
 `can_lose` was 0 for 102 s in all, in six spells after the leader's machine was back. [The lazy repair](lazy-repair-of-history.md#on-150-machines) has the cause.
+
+## After the express lane, slots and the live nodes
+**The questions:** what do those gain on real machines, and what is the limit then? Do alarms need nodes of their own?
