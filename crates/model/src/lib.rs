@@ -14,6 +14,8 @@
 //!
 //! [`juries`] checks that a cell's outputs never change once two of its runners have agreed on them.
 //!
+//! [`loans`] checks that a batch counts once while its writer passes between the leader and the ingest shards.
+//!
 //! Each can drop one of the protocol's rules, to show that the rule is needed and that the check notices.
 //! They count with the node's own rules. `journal/model-checking.md` and `journal/cold-pages.md` list what they leave out.
 
@@ -22,6 +24,7 @@ mod check;
 pub mod expiry;
 pub mod history;
 pub mod juries;
+pub mod loans;
 mod nodes;
 pub mod recovery;
 pub mod rosters;

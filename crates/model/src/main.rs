@@ -4,8 +4,8 @@ use std::{num::NonZeroUsize, process::ExitCode};
 
 use clap::{Parser, Subcommand};
 use wavefront_model::{
-    catalog::Catalog, check, expiry::Expiry, history::History, juries::Juries, recovery::Recovery, rosters::Rosters,
-    stripes::Stripes,
+    catalog::Catalog, check, expiry::Expiry, history::History, juries::Juries, loans::Loans, recovery::Recovery,
+    rosters::Rosters, stripes::Stripes,
 };
 
 /// Searches every state of a model for a lost block or page, or a value that changes
@@ -27,6 +27,7 @@ enum Which {
     Expiry(Expiry),
     History(History),
     Juries(Juries),
+    Loans(Loans),
 }
 
 fn main() -> ExitCode {
@@ -39,6 +40,7 @@ fn main() -> ExitCode {
         Which::Expiry(model) => check(model, threads.get()),
         Which::History(model) => check(model, threads.get()),
         Which::Juries(model) => check(model, threads.get()),
+        Which::Loans(model) => check(model, threads.get()),
     };
     println!("{report}");
     if report.counterexample.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS }

@@ -1,0 +1,191 @@
+//! The hand-over of one writer between the leader and the shards, beside changes of the leader.
+//!
+//! Gateways are left out: a copy of any batch may reach any lane at any time. So may any report that a runner has made.
+
+use clap::{Parser, ValueEnum};
+use stateright::{Model, Property};
+
+pub const ONCE: &str = "a writer's batches count once each, and in order";
+
+/// The lending of a writer to ingest shards
+#[derive(Parser, Clone, Debug)]
+pub struct Loans {
+    /// Entries of the log
+    #[arg(long, default_value_t = 7)]
+    entries: usize,
+    #[arg(long, default_value_t = 2)]
+    batches: u8,
+    #[arg(long, default_value_t = 1)]
+    shards: u8,
+    /// Leaders after the first
+    #[arg(long, default_value_t = 1)]
+    elections: u8,
+    /// A rule to drop
+    #[arg(long)]
+    without: Option<Rule>,
+}
+
+/// A rule that can be dropped.
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    /// A loan carries the writer's row
+    Row,
+    /// The leader takes no batch of a writer that it has lent
+    LeaderRefrains,
+    /// A shard takes no batch of a writer that it was not lent
+    ShardRefrains,
+    /// A shard takes no batch from a recall on
+    Freeze,
+    /// A row counts only if it was reported for the open recall
+    OpenRecall,
+    /// And only if it was reported in the present term
+    Term,
+}
+
+/// A row is the number of the writer's last batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Entry {
+    Batch(u8),
+    Blob { shard: u8, seq: u8 },
+    Lend { shard: u8, row: u8 },
+    Recall,
+    Return { row: u8 },
+}
+
+/// A runner's word on the row, once it has run the recall at that place in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Report {
+    term: u8,
+    place: usize,
+    row: u8,
+}
+
+/// Any prefix of the log may be saved, so each must keep the claim.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    term: u8,
+    log: Vec<Entry>,
+    reports: Vec<Report>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    AskLeader { seq: u8 },
+    AskShard { shard: u8, seq: u8 },
+    Lend { shard: u8 },
+    Recall,
+    Return(Report),
+    Elect { kept: usize },
+}
+
+/// What the leader and the deduplicators make of a log.
+#[derive(Default)]
+struct Tables {
+    leader: u8,
+    shards: [u8; 4],
+    borrower: Option<u8>,
+    /// The place of the open recall.
+    recalled: Option<usize>,
+    counted: Vec<u8>,
+}
+
+impl Loans {
+    fn has(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn tables(&self, log: &[Entry]) -> Tables {
+        let mut it = Tables::default();
+        for (place, &entry) in log.iter().enumerate() {
+            match entry {
+                Entry::Batch(seq) => (it.leader, ()) = (seq, it.counted.push(seq)),
+                Entry::Blob { shard, seq } => {
+                    let is_owner = (it.borrower == Some(shard) || !self.has(Rule::ShardRefrains))
+                        && (it.recalled.is_none() || !self.has(Rule::Freeze));
+                    let row = &mut it.shards[usize::from(shard)];
+                    if is_owner && seq == *row + 1 {
+                        (*row, ()) = (seq, it.counted.push(seq));
+                    }
+                }
+                Entry::Lend { shard, row } => {
+                    (it.leader, it.shards[usize::from(shard)], it.borrower) = (0, row, Some(shard))
+                }
+                Entry::Recall => _ = it.recalled.get_or_insert(place),
+                Entry::Return { row } => it = Tables { leader: row, counted: it.counted, ..Tables::default() },
+            }
+        }
+        it
+    }
+}
+
+impl Model for Loans {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        if state.log.len() < self.entries {
+            for seq in 1..=self.batches {
+                steps.push(Step::AskLeader { seq });
+                steps.extend((0..self.shards).map(|shard| Step::AskShard { shard, seq }));
+            }
+            steps.extend((0..self.shards).map(|shard| Step::Lend { shard }));
+            steps.push(Step::Recall);
+            steps.extend(state.reports.iter().copied().map(Step::Return));
+        }
+        if state.term < self.elections {
+            steps.extend((0..=state.log.len()).map(|kept| Step::Elect { kept }));
+        }
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let (mut state, only_if) = (before.clone(), |is_possible: bool| is_possible.then_some(()));
+        let tables = self.tables(&state.log);
+        match step {
+            Step::AskLeader { seq } => {
+                only_if((tables.borrower.is_none() || !self.has(Rule::LeaderRefrains)) && seq == tables.leader + 1)?;
+                state.log.push(Entry::Batch(seq));
+            }
+            Step::AskShard { shard, seq } => {
+                state.log.push(Entry::Blob { shard, seq });
+                // A blob that changes nothing would only lengthen the search.
+                only_if(self.tables(&state.log).counted != tables.counted)?;
+            }
+            Step::Lend { shard } => {
+                only_if(tables.borrower.is_none())?;
+                state.log.push(Entry::Lend { shard, row: if self.has(Rule::Row) { tables.leader } else { 0 } });
+            }
+            Step::Recall => {
+                let row = tables.shards[usize::from(tables.borrower?)];
+                state.reports.push(Report { term: state.term, place: state.log.len(), row });
+                state.log.push(Entry::Recall);
+            }
+            Step::Return(Report { term, place, row }) => {
+                only_if(place >= tables.recalled? || !self.has(Rule::OpenRecall))?;
+                only_if(term == state.term || !self.has(Rule::Term))?;
+                state.log.push(Entry::Return { row });
+            }
+            Step::Elect { kept } => {
+                state.log.truncate(kept);
+                state.term += 1;
+            }
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONCE, |model: &Self, it: &State| {
+                model.tables(&it.log).counted.into_iter().zip(1..).all(|(seq, next)| seq == next)
+            }),
+            Property::sometimes("a later leader takes a writer back from a shard", |_, it: &State| {
+                it.term > 0
+                    && it.reports.iter().any(|report| report.term == 0)
+                    && matches!(it.log[..], [.., Entry::Return { row: 1 }, Entry::Batch(2)])
+            }),
+        ]
+    }
+}
