@@ -139,7 +139,8 @@ impl Context {
 
     pub fn tell_leader(&mut self, cluster_state: &ClusterState, message: FollowerMessage) {
         // Every write of its shard waits for an offer.
-        let route = if matches!(message, FollowerMessage::Offer(_)) { Route::Direct } else { Route::Root };
+        let is_offer = matches!(message, FollowerMessage::Offer(_) | FollowerMessage::LabelledOffer(..));
+        let route = if is_offer { Route::Direct } else { Route::Root };
         self.bus.send_by(route, cluster_state.view.leader, Message::ToLeader(cluster_state.view.term, message));
     }
 

@@ -179,7 +179,7 @@ impl Cell {
         self.freezer.encode_slice(&mut self.engine, work_ns);
     }
 
-    /// Runs one wave. `frames` has one from each cell upstream, and then a share from each ingest shard.
+    /// Runs one wave. `frames` has one from each cell upstream, and then a share from each ingest shard that feeds it.
     pub fn step(
         &mut self,
         wave: Wave,
@@ -236,7 +236,8 @@ impl Cell {
     }
 
     fn take_share(&mut self, share: &[u8]) {
-        for run in batch::runs(share) {
+        let feed_route = super::shares::feed_route(&self.program);
+        for run in batch::runs(share).skip_while(|run| run.route == feed_route) {
             let Some(slots) = self.routes.get(&run.route) else {
                 let (reactors, key, cause) = super::shares::read_quarantine(run.updates);
                 let reactors = reactors.to_vec();

@@ -25,6 +25,8 @@ pub struct Inlet {
     pub keys: Option<Arc<[u64]>>,
     /// The latest wave here. `None` until the values come that a snapshot starts from.
     received: Option<Wave>,
+    /// So many of the latest never came, as they are known to be empty.
+    skipped: Wave,
     /// If waves need a second runner: the last that has one, and the last that a checkpoint has put beyond doubt.
     seconded: Option<Wave>,
     checkpoint: Wave,
@@ -82,6 +84,7 @@ impl Inlet {
             signals,
             keys: None,
             received: after,
+            skipped: 0,
             seconded: None,
             checkpoint: 0,
             parts: None,
@@ -204,6 +207,27 @@ impl Inlet {
         Some(frame)
     }
 
+    /// The frames up to this wave are known to be empty, and are not waited for.
+    pub fn skip_through(&mut self, wave: Wave) {
+        while self.front().is_some_and(|front| front <= wave) && self.pop().is_some() {}
+        if let Some(received) = self.received.filter(|&received| received < wave) {
+            (self.received, self.skipped) = (Some(wave), self.skipped + wave - received);
+            for feed in self.feeds.iter_mut().filter(|feed| feed.state == FeedState::Gone) {
+                (feed.state, self.is_due) = (FeedState::Due, true);
+            }
+        }
+    }
+
+    /// Frames are due from now on. The silence before was no fault.
+    pub fn expect_frames(&mut self, cx: &Context) {
+        self.feeds.iter_mut().filter(|it| it.state == FeedState::Flowing).for_each(|it| it.since_us = cx.mono_us());
+    }
+
+    /// Those after this wave, which must not be later than the last here, nor earlier than the last that was taken.
+    pub fn frames_after(&self, wave: Wave) -> impl Iterator<Item = &Slice> {
+        self.queue.range(self.queue.len() - self.received.map_or(0, |received| received - wave) as usize..)
+    }
+
     pub fn bytes_at(&self, place: usize) -> usize {
         self.queue.get(place).map_or(0, |frame| frame.bytes.len())
     }
@@ -291,7 +315,7 @@ impl Inlet {
 
     fn push(&mut self, frame: Slice) {
         self.bytes += frame.bytes.len();
-        self.filled += usize::from(!frame.bytes.is_empty());
+        (self.filled, self.skipped) = (self.filled + usize::from(!frame.bytes.is_empty()), 0);
         self.queue.push_back(frame);
     }
 
@@ -302,8 +326,9 @@ impl Inlet {
     }
 
     /// Or every hiccup would double some shares for good.
-    fn release_spares(&mut self, cx: &mut Context) {
-        let is_current = |feed: &Feed| feed.state == FeedState::Flowing && Some(feed.reached) >= self.received;
+    pub fn release_spares(&mut self, cx: &mut Context) {
+        let is_current =
+            |feed: &Feed| feed.state == FeedState::Flowing && Some(feed.reached + self.skipped) >= self.received;
         if self.feeds.iter().any(|feed| feed.is_own_lane && is_current(feed)) {
             for feed in self.feeds.iter_mut().filter(|feed| !feed.is_own_lane && feed.state == FeedState::Flowing) {
                 if cx.since(feed.pulled_us) > GIVE_UP_US {
@@ -337,15 +362,10 @@ impl Inlet {
         }
     }
 
-    /// Sends the pulls that are due, for all inlets of one consumer.
-    pub fn flush_all(cx: &mut Context, inlets: &mut [Self]) {
-        Self::flush_among(cx, inlets, inlets.len());
-    }
-
-    /// For some of the inlets that end on this node together.
-    pub fn flush_among(cx: &mut Context, inlets: &mut [Self], all: usize) {
+    /// Sends the pulls that are due, for some of `all` inlets that end on this node together.
+    pub fn flush_among<'a>(cx: &mut Context, inlets: impl IntoIterator<Item = &'a mut Self>, all: usize) {
         let is_crowded = 2 * all > LINKS_MAX;
-        inlets.iter_mut().for_each(|inlet| inlet.flush(cx, is_crowded));
+        inlets.into_iter().for_each(|inlet| inlet.flush(cx, is_crowded));
     }
 
     /// Towards the producer.

@@ -16,6 +16,7 @@ pub mod record;
 pub mod run;
 mod runner;
 pub mod saves;
+mod shard_inlets;
 pub mod shares;
 pub mod snapshots;
 mod spare;

@@ -33,6 +33,8 @@ pub struct Outlet {
     pullers: BTreeMap<(NodeId, Consumer), Puller>,
     /// These consumers get no later wave.
     last_waves: BTreeMap<(NodeId, Consumer), Wave>,
+    /// If consumers wait for only some waves, the last of those. Later ones go out with the next that is awaited.
+    pub awaited: Option<Wave>,
     is_dirty: bool,
 }
 
@@ -93,7 +95,7 @@ fn none_after(pull: u16, sent: Wave, more: bool) -> Flow {
 impl Outlet {
     pub fn new(floor: Wave, is_hub: bool) -> Self {
         let (records, pullers, last_waves) = Default::default();
-        Self { floor, is_hub, lane: Some(0), records, bytes: 0, pullers, last_waves, is_dirty: false }
+        Self { floor, is_hub, lane: Some(0), records, bytes: 0, pullers, last_waves, awaited: None, is_dirty: false }
     }
 
     pub fn of_the_log(floor: Wave) -> Self {
@@ -102,6 +104,10 @@ impl Outlet {
 
     pub fn last(&self) -> Wave {
         self.floor + self.records.len() as Wave
+    }
+
+    fn last_due(&self) -> Wave {
+        self.last().min(self.awaited.unwrap_or(Wave::MAX))
     }
 
     pub fn bytes(&self) -> usize {
@@ -135,7 +141,7 @@ impl Outlet {
             Puller { stream, want, sent: after, is_crowded, is_paused: false, pull: pull.number, pulled_us, told_us };
         self.pullers.insert((from, stream.consumer), puller);
         (self.is_dirty, self.is_hub) = (true, self.is_hub || self.pullers.len() > LINKS_MAX);
-        if after >= self.last() {
+        if after >= self.last_due() {
             self.answer(cx, from, stream, pull, none_after(pull.number, after, false));
         }
     }
@@ -180,7 +186,7 @@ impl Outlet {
         if !std::mem::take(&mut self.is_dirty) {
             return;
         }
-        let last = self.last();
+        let last = self.last_due();
         let behind = self.pullers.values().filter(|puller| last.saturating_sub(puller.sent) > BURST_WAVES_MIN as Wave);
         let share = BURST_BYTES_MAX / behind.count().max(1);
         self.pullers.retain(|key @ &(node, _), puller| {

@@ -134,8 +134,10 @@ impl Task for Run {
                     let answers =
                         deduplicator.step((wave, share.time, program.epoch()), frames, |_, entry| admitted.push(entry));
                     *work_ns += frames.iter().map(|blob| blob.len() as u64).sum::<u64>();
-                    ran.records.push(shares::deal_batches(&program, share.time, admitted));
-                    let blob_refs = shares::blob_refs(&share.bytes);
+                    let record = shares::deal_batches(&program, share.time, admitted);
+                    shares::check_feeds(&program, &share.bytes, &record)?;
+                    ran.records.push(record);
+                    let blob_refs = shares::blob_refs(&program, &share.bytes);
                     ran.answers.extend(blob_refs.zip(answers).map(|(blob_ref, answers)| (wave, blob_ref.key, answers)));
                     ran.states.extend(share.checkpoint.then(|| (wave, Save::Whole(deduplicator.save()))));
                 }

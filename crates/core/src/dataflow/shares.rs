@@ -1,26 +1,50 @@
 //! Deals a block's updates out to the cells that read them.
 
 use super::record::Record;
+use crate::program::cell_set::CellSet;
 use crate::program::plan::CellId;
 use crate::program::{Program, batch, codec};
 use crate::protocol::blob::BlobRef;
-use crate::protocol::block::Block;
+use crate::protocol::block::{Block, LogCommand};
 use crate::protocol::quarantine::{Blow, Quarantine};
+use crate::protocol::sharding::Shard;
+use crate::types::{Version, encode};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use wavefront_graph::{IdRuns, SignalId, WaveTime};
 
-/// A record with one part for each cell, and then the references for each shard's deduplicator.
+/// The waves of a program name the cells that each shard feeds from version 6 on. Before, every shard feeds all in each.
+pub fn names_feeds(program: &Program) -> bool {
+    Version::of(program.graph()) >= Version::SIX
+}
+
+/// A deduplicator's part is a row of these. In version 5 it has only the references.
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    Blob(BlobRef),
+    Feed(CellSet),
+}
+
+/// A record with one part for each cell, and then one for each shard's deduplicator.
 pub fn deal(program: &Program, shards: usize, block: &Block, quarantines: &[Quarantine]) -> Record {
+    let mut extras: Vec<(Vec<CellId>, Vec<u8>)> = vec![];
+    let deduplicator = |shard: &Shard| vec![program.cells.len() as CellId + shard];
+    for log_command in &block.log_commands {
+        if let LogCommand::Feeds(shard, cells) = log_command {
+            extras.push((cells.iter().collect(), notice(feed_route(program), shard)));
+            extras.push((deduplicator(shard), encode(&Order::Feed(cells.clone()))));
+        }
+    }
     let blows = quarantines.iter().flat_map(|quarantine| quarantine.blows(program, block.wave, block.time_ms));
-    let notices = blows.flat_map(|blow| notices(program, blow));
-    let blob_refs = block
-        .blobs
-        .batches
+    extras.extend(blows.flat_map(|blow| notices(program, blow)));
+    extras.extend(block.blobs.batches.iter().map(|(shard, blob_ref)| {
+        let order = if names_feeds(program) { encode(&Order::Blob(blob_ref.clone())) } else { encode(blob_ref) };
+        (deduplicator(shard), order)
+    }));
+    let runs = extras
         .iter()
-        .map(|(shard, blob_ref)| ([program.cells.len() as CellId + shard], crate::types::encode(blob_ref)));
-    let extras: Vec<_> = notices.chain(blob_refs).collect();
-    let runs =
-        extras.iter().map(|(cell, bytes)| (&cell[..], &bytes[..])).chain(runs(program, batch::entries(&block.batches)));
+        .map(|(cells, bytes)| (&cells[..], &bytes[..]))
+        .chain(runs(program, batch::entries(&block.batches)));
     Record { checkpoint: block.checkpoint, ..sort(program.cells.len() + shards, block.time(), runs) }
 }
 
@@ -29,13 +53,44 @@ pub fn deal_batches(program: &Program, time: WaveTime, entries: Vec<batch::Entry
     sort(program.cells.len(), time, runs(program, entries.into_iter()))
 }
 
+/// A cell that does not wait for a deduplicator's record would miss whatever that has for it.
+pub fn check_feeds(program: &Program, part: &[u8], record: &Record) -> Result<(), String> {
+    let feed = |order| if let Order::Feed(cells) = order { Some(cells) } else { None };
+    let named = orders(program, part).find_map(feed).unwrap_or_default();
+    let is_missed = |&cell: &usize| !named.contains(cell as CellId) && !record.part(cell).is_empty();
+    match (0..record.ends.len()).filter(|_| names_feeds(program)).find(is_missed) {
+        Some(cell) => Err(format!("it has batches for cell {cell}, which their wave does not name")),
+        None => Ok(()),
+    }
+}
+
 /// Reads a deduplicator's part.
-pub fn blob_refs(mut part: &[u8]) -> impl Iterator<Item = BlobRef> {
+pub fn orders(program: &Program, mut part: &[u8]) -> impl Iterator<Item = Order> {
+    let has_orders = names_feeds(program);
     std::iter::from_fn(move || {
-        let (blob_ref, rest) = postcard::take_from_bytes(part).ok()?;
-        part = rest;
-        Some(blob_ref)
+        let order;
+        (order, part) = match has_orders {
+            true => postcard::take_from_bytes(part).ok()?,
+            false => postcard::take_from_bytes(part).map(|(blob_ref, rest)| (Order::Blob(blob_ref), rest)).ok()?,
+        };
+        Some(order)
     })
+}
+
+pub fn blob_refs(program: &Program, part: &[u8]) -> impl Iterator<Item = BlobRef> {
+    orders(program, part).filter_map(|order| if let Order::Blob(blob_ref) = order { Some(blob_ref) } else { None })
+}
+
+/// The shards that feed a cell in the wave of this share, in rising order. Their notices come first in it.
+pub fn feeding_shards(program: &Program, shards: usize, share: &[u8]) -> impl Iterator<Item = Shard> {
+    let route = feed_route(program);
+    let notices = batch::runs(share).take_while(move |run| run.route == route);
+    let named = notices.map(|run| postcard::from_bytes(run.updates).expect("the leader has encoded it"));
+    named.chain(0..if names_feeds(program) { 0 } else { shards as Shard })
+}
+
+pub fn feed_route(program: &Program) -> u64 {
+    program.routes.len() as u64 + 1
 }
 
 fn runs<'a>(
@@ -65,17 +120,21 @@ fn sort<'a>(parts: usize, time: WaveTime, runs: impl Iterator<Item = (&'a [CellI
     Record { time, checkpoint: false, bytes: bytes.into(), ends, disputed: None }
 }
 
-/// A quarantine travels as a run on a route that does not exist, so every runner meets it in the same wave.
-fn notices(program: &Program, Blow { struck, key, cause }: Blow) -> impl Iterator<Item = ([CellId; 1], Vec<u8>)> {
+/// A notice travels as a run on a route that does not exist, so every runner meets it in the same wave.
+fn notice(route: u64, content: &impl Serialize) -> Vec<u8> {
+    let mut run = vec![];
+    codec::put_varint(&mut run, route);
+    codec::put_bytes(&mut run, &encode(content));
+    run
+}
+
+fn notices(program: &Program, Blow { struck, key, cause }: Blow) -> impl Iterator<Item = (Vec<CellId>, Vec<u8>)> {
     let mut by_cell = BTreeMap::<CellId, Vec<SignalId>>::new();
     for reactor in struck {
         by_cell.entry(program.cell_of(reactor)).or_default().push(reactor);
     }
     by_cell.into_iter().map(move |(cell, reactors)| {
-        let mut run = vec![];
-        codec::put_varint(&mut run, program.routes.len() as u64);
-        codec::put_bytes(&mut run, &crate::types::encode(&(IdRuns::new(&reactors), key, &cause)));
-        ([cell], run)
+        (vec![cell], notice(program.routes.len() as u64, &(IdRuns::new(&reactors), key, &cause)))
     })
 }
 

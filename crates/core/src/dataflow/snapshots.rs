@@ -236,7 +236,7 @@ mod tests {
                 }
             }
             inlet.tick(&mut cx, false);
-            Inlet::flush_all(&mut cx, std::slice::from_mut(&mut inlet));
+            Inlet::flush_among(&mut cx, [&mut inlet], 1);
             link.push_back(cx.bus.local.drain(..).collect());
         }
         let slices = inlet.take_parts().into_iter().chain(inlet.pop());

@@ -257,7 +257,7 @@ impl Twins {
     pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         self.clerk.iter_mut().for_each(|clerk| clerk.flush(cx, cluster_state));
         self.outlet.flush(cx);
-        self.inlets.values_mut().for_each(|inlet| Inlet::flush_all(cx, std::slice::from_mut(inlet)));
+        self.inlets.values_mut().for_each(|inlet| Inlet::flush_among(cx, [inlet], 1));
     }
 
     pub fn queued_bytes(&self) -> usize {

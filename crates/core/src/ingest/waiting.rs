@@ -30,6 +30,8 @@ pub struct Waiting {
     pub open: Vec<Asked>,
     pub refusals: Refusals,
     pub inflows: Inflows,
+    /// Since the last blob.
+    pub has_refused: bool,
     unanswered: Unanswered<Whole>,
 }
 
@@ -153,6 +155,7 @@ impl Waiting {
     }
 
     pub fn refuse(&mut self, cx: &mut Context, asker: Asker, entries: &[u8]) {
+        self.has_refused = true;
         writers(entries).for_each(|writer| self.refusals.on_refused(cx, writer));
         self.answer(cx, asker, batch::entries(entries).map(|_| Answer::Refused(Refusal::Overloaded)).collect());
     }

@@ -2,6 +2,7 @@
 
 mod apply;
 pub mod batch;
+pub mod cell_set;
 pub mod cell_state;
 pub mod change;
 pub mod codec;

@@ -5,6 +5,7 @@ use super::bookmark::Bookmark;
 use super::fingerprints::Fingerprints;
 use super::quarantine::Quarantine;
 use super::sharding::Shard;
+use crate::program::cell_set::CellSet;
 use crate::program::plan::CellId;
 use crate::types::roster::Incarnation;
 use crate::types::{Term, Wave};
@@ -104,6 +105,8 @@ pub enum LogCommand {
     SetBack(SetBack),
     /// From version 5 on.
     Outputs(Fingerprints),
+    /// The cells that this shard's blobs in the block feed. No other waits for it. From version 6 on.
+    Feeds(Shard, CellSet),
 }
 
 /// A named sink, as one reader follows it.

@@ -202,7 +202,7 @@ impl DedupTable {
             LogCommand::Expire(_) | LogCommand::Forsake(_) | LogCommand::SetBack(_) => {}
             LogCommand::DropSink { sink } => _ = (self.sinks.remove(sink), self.quiet_sinks.remove(sink)),
             LogCommand::Quarantine(quarantine) => self.quarantines.push(quarantine.clone()),
-            LogCommand::Enrol(_) | LogCommand::Outputs(_) => {}
+            LogCommand::Enrol(_) | LogCommand::Outputs(_) | LogCommand::Feeds(..) => {}
         }
     }
 

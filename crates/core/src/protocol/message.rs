@@ -19,6 +19,7 @@ use super::stripe::{Audited, CodeOrder, Digest, Listing, Sealing, Verdict};
 use super::stripe_fragment::StripeMessage;
 use super::view::{DiskGrant, Footing, Marks, View};
 use crate::health::{MemoryUse, Symptoms};
+use crate::program::cell_set::CellSet;
 use crate::program::moves::Transfer;
 use crate::program::plan::CellId;
 use crate::program::regions::Regions;
@@ -238,6 +239,8 @@ pub enum FollowerMessage {
     Stock(Arc<Stock>),
     /// With the order's token. Since version 6.
     Repaired(u64, RepairOutcome),
+    /// It takes the place of `Offer` in version 6.
+    LabelledOffer(Offer, Label),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -343,6 +346,15 @@ pub struct Offer {
     pub incarnation: Incarnation,
     /// Of the regions that are apart, those that each batch reaches, without repeats. It is empty if none is apart.
     pub reaches: Vec<Regions>,
+}
+
+/// What version 6 adds to an [`Offer`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Label {
+    /// Those that the blob feeds.
+    pub cells: CellSet,
+    /// Whether the primary has refused batches since its last offer.
+    pub is_pressed: bool,
 }
 
 /// The longest that a cluster goes without a wave.

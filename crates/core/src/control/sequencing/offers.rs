@@ -4,7 +4,9 @@
 
 use super::backlogs::Backlogs;
 use crate::context::Context;
+use crate::program::cell_set::CellSet;
 use crate::protocol::blob::BlobRef;
+use crate::protocol::block::LogCommand;
 use crate::protocol::message::{IDLE_WAVE_US, Offer};
 use crate::protocol::sharding::{Shard, Stamp};
 use crate::types::roster::Incarnation;
@@ -17,7 +19,8 @@ const WAITING_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct Offers {
-    waiting: Vec<Offer>,
+    /// Each with the cells that it feeds, from version 6 on.
+    waiting: Vec<(Offer, Option<CellSet>)>,
     /// When the first of those came.
     since_us: Micros,
     /// The last blob of each primary under this stamp. One that was refused a batch must not come again and save it.
@@ -31,7 +34,7 @@ impl Offers {
     /// From when they are to go into this wave.
     pub fn due_us(&self, backlogs: &Backlogs, wave: Wave) -> Micros {
         let (mut due_us, mut bytes) = (Micros::MAX, 0);
-        for Offer { blob_ref, reaches, .. } in &self.waiting {
+        for (Offer { blob_ref, reaches, .. }, _) in &self.waiting {
             bytes += blob_ref.len;
             if reaches.is_empty() || bytes >= WAITING_BYTES_MAX || wave >= blob_ref.key.until {
                 return 0;
@@ -47,7 +50,7 @@ impl Offers {
         !self.missing.is_empty()
     }
 
-    pub fn push(&mut self, cx: &Context, from: NodeId, offer: Offer, present: Stamp) {
+    pub fn push(&mut self, cx: &Context, from: NodeId, (offer, cells): (Offer, Option<CellSet>), present: Stamp) {
         if self.stamp.replace(present) != Some(present) {
             self.last.clear();
         }
@@ -58,7 +61,7 @@ impl Offers {
             if self.waiting.is_empty() {
                 self.since_us = cx.mono_us();
             }
-            self.waiting.push(offer);
+            self.waiting.push((offer, cells));
         }
     }
 
@@ -68,13 +71,18 @@ impl Offers {
         cx: &Context,
         (wave, present): (Wave, Stamp),
         backlogs: &mut Backlogs,
+        log_commands: &mut Vec<LogCommand>,
     ) -> Vec<(Shard, BlobRef)> {
         let mut due = if self.due_us(backlogs, wave) <= cx.mono_us() { take(&mut self.waiting) } else { vec![] };
-        self.missing = due.iter().map(|offer| offer.shard).collect();
-        due.retain(|offer| offer.stamp == present && wave <= offer.blob_ref.key.until);
-        due.sort_by_key(|offer| offer.shard);
+        self.missing = due.iter().map(|(offer, _)| offer.shard).collect();
+        due.retain(|(offer, _)| offer.stamp == present && wave <= offer.blob_ref.key.until);
+        due.sort_by_key(|(offer, _)| offer.shard);
         // Its bytes are saved already, so only the pace counts.
-        backlogs.note_fed(due.iter().flat_map(|offer| &offer.reaches).copied().collect());
-        due.into_iter().map(|offer| (offer.shard, offer.blob_ref)).collect()
+        backlogs.note_fed(due.iter().flat_map(|(offer, _)| &offer.reaches).copied().collect());
+        for own in due.chunk_by(|(one, _), (next, _)| one.shard == next.shard).filter(|own| own[0].1.is_some()) {
+            let cells = own.iter().flat_map(|(_, cells)| cells).flat_map(CellSet::iter);
+            log_commands.push(LogCommand::Feeds(own[0].0.shard, cells.collect()));
+        }
+        due.into_iter().map(|(offer, _)| (offer.shard, offer.blob_ref)).collect()
     }
 }
