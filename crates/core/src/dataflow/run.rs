@@ -15,6 +15,7 @@ use crate::program::cell_state::StateSaver;
 use crate::program::plan::CellId;
 use crate::protocol::blob::Key;
 use crate::protocol::carry::{Basis, StoredCell};
+use crate::protocol::loans::LoanNews;
 use crate::protocol::scan::Sought;
 use crate::protocol::state::Found;
 use crate::protocol::stream::Slice;
@@ -26,6 +27,7 @@ use wavefront_graph::Unsaved;
 pub struct Run {
     pub program: Arc<Program>,
     pub id: CellId,
+    pub shards: usize,
     pub body: CellBody,
     pub first: Wave,
     /// For each wave, the share from the log, and the frames or else the blobs that the share names.
@@ -60,6 +62,7 @@ pub struct Ran {
     /// Why a state is missing from those. It must not be saved without them, as it would then replay otherwise.
     pub unsaved: Unsaved,
     pub answers: Vec<(Wave, Key, Answers)>,
+    pub loan_news: Vec<LoanNews>,
     pub snapshots: Vec<(Signals, Values)>,
     pub scanned: Vec<(Asker, Share)>,
 }
@@ -103,7 +106,7 @@ impl Task for Run {
                 }
                 Some(shard) => {
                     let (basis, _) = restored.insert((stored.basis(&found)?, StateSaver::default()));
-                    CellBody::Deduplicator(Deduplicator::restore(shard, &basis.saved)?.into())
+                    CellBody::Deduplicator(Deduplicator::restore(shard, self.shards, &basis.saved)?.into())
                 }
             };
         }
@@ -116,6 +119,7 @@ impl Task for Run {
             states: vec![],
             unsaved: vec![],
             answers: vec![],
+            loan_news: vec![],
             snapshots: vec![],
             scanned: vec![],
         };
@@ -130,9 +134,15 @@ impl Task for Run {
                     }
                 }
                 CellBody::Deduplicator(deduplicator) => {
+                    for order in shares::orders(&program, &share.bytes) {
+                        if let shares::Order::HandOver(handover) = order {
+                            ran.loan_news.extend(deduplicator.hand_over(&handover));
+                        }
+                    }
                     let mut admitted = vec![];
                     let answers =
-                        deduplicator.step((wave, share.time, program.epoch()), frames, |_, entry| admitted.push(entry));
+                        deduplicator.step((wave, share.time, &program), frames, |_, entry| admitted.push(entry));
+                    ran.loan_news.extend(deduplicator.traffic(share.time.time_ms));
                     *work_ns += frames.iter().map(|blob| blob.len() as u64).sum::<u64>();
                     let record = shares::deal_batches(&program, share.time, admitted);
                     shares::check_feeds(&program, &share.bytes, &record)?;

@@ -6,6 +6,7 @@ use crate::program::plan::CellId;
 use crate::program::{Program, batch, codec};
 use crate::protocol::blob::BlobRef;
 use crate::protocol::block::{Block, LogCommand};
+use crate::protocol::loans::Handover;
 use crate::protocol::quarantine::{Blow, Quarantine};
 use crate::protocol::sharding::Shard;
 use crate::types::{Version, encode};
@@ -23,6 +24,7 @@ pub fn names_feeds(program: &Program) -> bool {
 pub enum Order {
     Blob(BlobRef),
     Feed(CellSet),
+    HandOver(Handover),
 }
 
 /// A record with one part for each cell, and then one for each shard's deduplicator.
@@ -35,6 +37,7 @@ pub fn deal(program: &Program, shards: usize, block: &Block, quarantines: &[Quar
             extras.push((deduplicator(shard), encode(&Order::Feed(cells.clone()))));
         }
     }
+    extras.extend(block.handovers().map(|it| (deduplicator(&it.shard), encode(&Order::HandOver(it.clone())))));
     let blows = quarantines.iter().flat_map(|quarantine| quarantine.blows(program, block.wave, block.time_ms));
     extras.extend(blows.flat_map(|blow| notices(program, blow)));
     extras.extend(block.blobs.batches.iter().map(|(shard, blob_ref)| {

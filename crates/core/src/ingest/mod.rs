@@ -1,8 +1,9 @@
 //! The way of a write into the log: through a [`gateway`] to the leader, or to a shard.
 //!
-//! Shards are for a load that one leader cannot carry. Writers hash to shards, and the log holds only references.
+//! Shards are for a load that one leader cannot carry. The leader lends them its heaviest writers, or all
+//! writers hash to them, and the log holds only references.
 //!
-//! A shard is a cell upstream of all others, with runners like any cell. Its first runner, the [`primary`], saves
+//! A shard is a cell upstream of those that it feeds, with runners like any cell. Its first runner, the [`primary`], saves
 //! batches in blobs, knowing nothing about them. Once the leader has put a blob in a wave, the deduplicator on each
 //! runner drops the repeats and deals out the rest. So a primary has no state to lose.
 

@@ -3,6 +3,7 @@
 use super::blob::BlobRef;
 use super::bookmark::Bookmark;
 use super::fingerprints::Fingerprints;
+use super::loans::Handover;
 use super::quarantine::Quarantine;
 use super::sharding::Shard;
 use crate::program::cell_set::CellSet;
@@ -46,6 +47,10 @@ pub struct Block {
 }
 
 impl Block {
+    pub fn handovers(&self) -> impl Iterator<Item = &Handover> {
+        self.log_commands.iter().filter_map(|it| if let LogCommand::Handover(it) = it { Some(&**it) } else { None })
+    }
+
     pub fn time(&self) -> WaveTime {
         let mut time = WaveTime { time_ms: self.time_ms, ..WaveTime::default() };
         for log_command in &self.log_commands {
@@ -107,6 +112,8 @@ pub enum LogCommand {
     Outputs(Fingerprints),
     /// The cells that this shard's blobs in the block feed. No other waits for it. From version 6 on.
     Feeds(Shard, CellSet),
+    /// From version 6 on.
+    Handover(Box<Handover>),
 }
 
 /// A named sink, as one reader follows it.

@@ -33,7 +33,7 @@ pub struct Checkpoint {
     pub since: Wave,
     pub dedup_table: Bytes,
     pub cells: Vec<CellState>,
-    /// The writers of each ingest shard. With any, the deduplication table has none.
+    /// The writers of each ingest shard. The deduplication table has all others.
     pub deduplicators: Vec<CellState>,
     pub catalog: Arc<Catalog>,
     /// Only in a new program's first checkpoint.

@@ -2,9 +2,11 @@
 //! It is a function of the blocks, so a new leader arrives at the same.
 
 use super::block::{Block, LogCommand, NamedReader, Quiet};
+use super::loans::{ByWriter, Handover, Loan, Step};
 use super::message::Answer;
 use super::quarantine::Quarantine;
-use super::writers::{Busy, Kept, Writers, has_ended};
+use super::sharding::Sharding;
+use super::writers::{Busy, Kept, Row, Writers, has_ended};
 use crate::program::batch::{self, Entry};
 use crate::program::change::Bridge;
 use crate::types::{Micros, Receipt, Refusal, Wave};
@@ -25,6 +27,8 @@ pub const SINKS_MAX: usize = 10_000;
 #[derive(Clone, Default)]
 pub struct DedupTable {
     writers: Writers,
+    /// If the leader lends writers: all that it has lent, or in a shard's table those that were lent to the shard.
+    loans: Option<ByWriter<Loan>>,
     /// The wave after which each named sink is owed frames.
     pub sinks: BTreeMap<String, Wave>,
     /// For those that are past their last commit by being quiet: the reader's interest, and that commit.
@@ -111,6 +115,11 @@ impl DedupTable {
     /// Resting writers are slow to replay, so they need frequent checkpoints, and those are of a small table only.
     pub fn needs_a_shard(&self, own_bytes: usize, shards_bytes: usize) -> bool {
         let (writers, busy_max) = (self.writers.len(), self.writers.busy_max());
+        // Those that are lent may all come back.
+        let (writers, own_bytes, shards_bytes) = match &self.loans {
+            Some(loans) => (writers + loans.len(), own_bytes + shards_bytes, 0),
+            None => (writers, own_bytes, shards_bytes),
+        };
         let own = if writers > busy_max { writers.max(own_bytes / WRITER_BYTES_MIN) } else { writers };
         own + shards_bytes / WRITER_BYTES_MIN > LEADER_TIMES * busy_max
     }
@@ -127,12 +136,42 @@ impl DedupTable {
         }
     }
 
-    /// Format 1 ends before the resting writers, and a table without notes or quiet sinks before those.
+    pub fn sharding(&self, shards: usize) -> Sharding {
+        Sharding { shards, lends: self.loans.is_some() }
+    }
+
+    pub fn loans(&self) -> Option<&ByWriter<Loan>> {
+        self.loans.as_ref()
+    }
+
+    pub fn row(&self, writer: &[u8]) -> Row {
+        self.writers.row(writer)
+    }
+
+    /// The leader's table and the shard's take each step together. The row is in the shard's for as long as the loan.
+    pub fn hand_over(&mut self, Handover { writer, shard, step }: &Handover, is_shard: bool) {
+        let loans = self.loans.as_mut().expect("only a table with loans is handed writers");
+        match step {
+            Step::Lend(_) => _ = loans.insert(Bytes::copy_from_slice(writer), Loan { shard: *shard, recalled: None }),
+            Step::Recall(wave) => _ = loans[writer].recalled.get_or_insert(*wave),
+            Step::Return(_) => _ = loans.swap_remove(writer),
+        }
+        match (step, is_shard) {
+            (Step::Lend(row), true) | (Step::Return(row), false) => self.writers.insert(writer, row),
+            (Step::Lend(_), false) | (Step::Return(_), true) => self.writers.remove(writer),
+            (Step::Recall(_), _) => {}
+        }
+    }
+
+    /// Format 1 ends before the resting writers, a table without notes or quiet sinks before those, and one that lends
+    /// none before the loans.
     pub fn encode(&self) -> Bytes {
         let Writers { busy, resting, notes } = &self.writers;
-        let bytes = crate::types::encode(&(busy, &self.sinks, &self.quarantines, resting));
-        let is_plain = notes.is_empty() && self.quiet_sinks.is_empty();
-        if is_plain { bytes } else { crate::types::encode_onto(&(notes, &self.quiet_sinks), bytes) }.into()
+        let mut bytes = crate::types::encode(&(busy, &self.sinks, &self.quarantines, resting));
+        if !notes.is_empty() || !self.quiet_sinks.is_empty() || self.loans.is_some() {
+            bytes = crate::types::encode_onto(&(notes, &self.quiet_sinks), bytes);
+        }
+        self.loans.iter().fold(bytes, |bytes, loans| crate::types::encode_onto(loans, bytes)).into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
@@ -141,10 +180,11 @@ impl DedupTable {
             postcard::take_from_bytes(bytes).map_err(unreadable)?;
         let (resting, rest) =
             if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest).map_err(unreadable)? };
-        let (notes, quiet_sinks) =
-            if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest).map_err(unreadable)? };
+        let ((notes, quiet_sinks), rest) =
+            if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest).map_err(unreadable)? };
+        let loans = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose().map_err(unreadable)?;
         let writers = Writers { busy, resting, notes };
-        Ok(Self { writers, sinks, quiet_sinks, quarantines, has_old_rules: false, work_us: 0 })
+        Ok(Self { writers, loans, sinks, quiet_sinks, quarantines, has_old_rules: false, work_us: 0 })
     }
 
     /// As a deduplicator's state, with the resting writers in chunks.
@@ -157,15 +197,23 @@ impl DedupTable {
         scoped(&saved.chunks, || Self::decode(&saved.root)).0
     }
 
-    /// Takes the writers over from the deduplicators with these states.
+    /// Takes the writers over from the deduplicators with these states, which ends all loans.
     pub fn absorb(&mut self, deduplicators: &[SavedState]) -> Result<(), String> {
+        self.loans = None;
         deduplicators.iter().try_for_each(|state| Self::restore(state).map(|shard| self.writers.absorb(shard.writers)))
     }
 
-    /// Hands the writers to this many deduplicators, if any, and gives their states.
-    pub fn share_out(&mut self, shards: usize) -> Vec<SavedState> {
-        let shares = if shards > 0 { self.writers.share_out(shards) } else { vec![] };
-        shares.into_iter().map(|writers| Self { writers, ..Self::default() }.save()).collect()
+    /// For a table that has all writers. Gives the states of the new deduplicators, with the writers that hash to them.
+    pub fn share_out(&mut self, sharding: Sharding) -> Vec<SavedState> {
+        self.loans = sharding.lends.then(ByWriter::default);
+        let shares = match sharding.is_hashed() {
+            true => self.writers.share_out(sharding.shards),
+            false => vec![Writers::new(self.writers.busy_max()); sharding.shards],
+        };
+        shares
+            .into_iter()
+            .map(|writers| Self { writers, loans: self.loans.clone(), ..Self::default() }.save())
+            .collect()
     }
 
     /// Where a named sink goes on. What was quiet for one reader may not be for another, who gets the last commit.
@@ -198,6 +246,7 @@ impl DedupTable {
                 self.quiet_sinks.entry(sink.clone()).or_insert((*interest, before)).0 = *interest;
             }
             LogCommand::QuietSink(_) => {}
+            LogCommand::Handover(handover) => self.hand_over(handover, false),
             LogCommand::Clocks(_) | LogCommand::Signpost(_) | LogCommand::Outage(_) | LogCommand::Homes(_) => {}
             LogCommand::Expire(_) | LogCommand::Forsake(_) | LogCommand::SetBack(_) => {}
             LogCommand::DropSink { sink } => _ = (self.sinks.remove(sink), self.quiet_sinks.remove(sink)),
@@ -315,7 +364,7 @@ mod tests {
                 send(&mut table, "import", seq, note, 0);
             }
             send(&mut table, "cron@until-5", 1, "brief", 0);
-            let shards = table.share_out(3);
+            let shards = table.share_out(Sharding { shards: 3, lends: false });
             table.absorb(&shards).unwrap();
             let mut table = DedupTable::decode(&table.encode()).unwrap();
             assert_eq!(table.writers.notes.len(), 2);
@@ -339,7 +388,7 @@ mod tests {
         assert!((0..1_050_000).all(|number| is_new(&mut dedup_table, number)));
         assert!(dedup_table.needs_a_shard(0, 0));
 
-        let shards = dedup_table.share_out(3);
+        let shards = dedup_table.share_out(Sharding { shards: 3, lends: false });
         dedup_table.absorb(&shards).unwrap();
         for number in (0..1_050_000).step_by(997) {
             let verdict = first_batch(&mut dedup_table, &name(number), 2_000_000);

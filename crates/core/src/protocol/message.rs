@@ -10,6 +10,7 @@ use super::erasure;
 use super::fingerprints::{Fingerprints, Recorded};
 use super::fragment::Fragment;
 use super::holdings::Holdings;
+use super::loans::{LoanNews, Owner};
 use super::repair::{RepairMessage, RepairOrder, RepairOutcome, Stock};
 use super::scan::{ScanId, ScanReply, ScanRequest};
 use super::sharding::{Shard, Stamp};
@@ -241,6 +242,8 @@ pub enum FollowerMessage {
     Repaired(u64, RepairOutcome),
     /// It takes the place of `Offer` in version 6.
     LabelledOffer(Offer, Label),
+    /// Since version 6.
+    Loans(LoanNews),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -727,6 +730,8 @@ pub enum Answer {
     /// The node that asked turns this into one of those two, by reading the log.
     Near(Box<Bracket>),
     Refused(Refusal),
+    /// The batch has changed nothing, as its writer belongs elsewhere. Since version 6.
+    Moved(Owner),
 }
 
 /// A wave on its way through a group's root, with a list of who is owed what.

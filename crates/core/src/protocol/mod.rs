@@ -19,6 +19,7 @@ pub mod fragment;
 mod frame;
 pub mod holdings;
 pub mod jury;
+pub mod loans;
 pub mod message;
 pub mod quarantine;
 pub mod repair;

@@ -48,14 +48,21 @@ pub(super) struct Resting {
     busy_max: usize,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// All that is known of one writer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Row {
+    pub writer: Writer,
+    note: Option<Bytes>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Writer {
     pub seq: u64,
     /// Of the latest batches, ending with `seq`.
     pub receipts: VecDeque<Kept>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Kept {
     pub receipt: Receipt,
     #[serde(with = "postcard::fixint::le")]
@@ -120,6 +127,24 @@ impl Writers {
     pub fn set_note(&mut self, name: &[u8], note: &[u8]) {
         use_default_chunks();
         self.notes.insert(hash(name), Bytes::copy_from_slice(note));
+    }
+
+    pub fn row(&self, name: &[u8]) -> Row {
+        Row { writer: self.get(name).map(|(_, writer)| writer.into_owned()).unwrap_or_default(), note: self.note(name) }
+    }
+
+    /// For a writer that it does not know. One that has ended and was forgotten stays so.
+    pub fn insert(&mut self, name: &Bytes, Row { writer, note }: &Row) {
+        self.busy.extend((writer.seq > 0).then(|| (Bytes::copy_from_slice(name), writer.clone().into())));
+        note.iter().for_each(|note| self.set_note(name, note));
+    }
+
+    pub fn remove(&mut self, name: &[u8]) {
+        use_default_chunks();
+        if self.busy.swap_remove(name).is_none() {
+            self.resting.table.remove(hash(name));
+        }
+        self.notes.remove(hash(name));
     }
 
     /// Forgets some busy writers that have ended. A new one calls it.

@@ -57,11 +57,17 @@ pub struct Settings {
     pub patient_from_nodes: usize,
     /// How much a node takes in for writers while earlier writes are held up. It refuses the rest.
     pub queue_bytes: usize,
-    /// How many shards take in the writes, from the founding or the next change of the graph. With 0 the leader does.
-    /// By default it follows the size of the graph and of the cluster.
+    /// How many shards take in all writes, from the founding or the next change of the graph. With 0 the leader does.
+    /// By default the leader takes them, and lends heavy writers to spare shards.
     pub ingest_shards: Option<usize>,
+    /// How many shards stand by for that. By default it follows the size of the cluster.
+    pub spare_shards: Option<usize>,
+    /// The bytes of batches a second past which the leader, or a spare shard, hands some writers on.
+    pub lane_bytes_per_s: u64,
+    /// Ends each loan of a writer after this long, instead of by its traffic.
+    pub fixed_loan_ms: Option<u64>,
     /// How many writers the leader, or a shard, keeps at hand. Others take a few microseconds longer for a batch. With
-    /// 16 times as many writers, or fewer that have many receipts, a cluster without shards gets one. It is fixed at the founding.
+    /// 16 times as many writers, or fewer that have many receipts, all are hashed to shards. It is fixed at the founding.
     pub busy_writers: usize,
     /// A block with this many bytes of batches is cut into pieces for the keepers too. That halves what five nodes
     /// write, and makes the next leader collect the pieces.
@@ -133,6 +139,9 @@ impl Default for Settings {
             patient_from_nodes: 200,
             queue_bytes: 1 << 20,
             ingest_shards: None,
+            spare_shards: None,
+            lane_bytes_per_s: 8 << 20,
+            fixed_loan_ms: None,
             busy_writers: 8192,
             bulky_block_bytes: 256 << 10,
             huge_pages: false,

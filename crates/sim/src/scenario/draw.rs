@@ -14,6 +14,7 @@ mod disks;
 mod hardware;
 mod history;
 mod keys;
+mod lanes;
 mod old_copies;
 mod pages;
 mod reactors;
@@ -45,9 +46,14 @@ const SEEDS_PER_HALVARD: u32 = 4_000;
 const FAULTS_MIN: usize = 3;
 
 /// Each of these seeds gets the pattern of that name, so that a sweep can keep to it.
-const SURE_SEEDS: [(&str, std::ops::Range<u64>); 3] =
-    [(SLEWS, 700_000_000..800_000_000), (STRIPES, 800_000_000..900_000_000), (KEYS, 900_000_000..1_000_000_000)];
+const SURE_SEEDS: [(&str, std::ops::Range<u64>); 4] = [
+    (LOANS, 600_000_000..700_000_000),
+    (SLEWS, 700_000_000..800_000_000),
+    (STRIPES, 800_000_000..900_000_000),
+    (KEYS, 900_000_000..1_000_000_000),
+];
 const KEYS: &str = "graph with keys";
+const LOANS: &str = "lent writers";
 const SLEWS: &str = "slewing clocks";
 const STRIPES: &str = "stripes of many days";
 
@@ -103,6 +109,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("reactors that differ beside drains", 15, reactors::that_differ_beside_drains),
     ("estimates", 50, billing::with_estimates),
     ("live nodes", 12, hardware::with_live_nodes),
+    (LOANS, 20, lanes::with_lent_writers),
 ];
 
 struct Draw(Random);

@@ -9,6 +9,7 @@ mod excuses;
 mod failover;
 mod juries;
 mod keys;
+mod lanes;
 mod lateness;
 mod live_nodes;
 mod meters;

@@ -1,5 +1,6 @@
 //! The checks can fail: each bug planted in the node is found.
 
+use crate::lanes::WITH_LOANS;
 use rayon::prelude::*;
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
@@ -11,6 +12,7 @@ const SEEDS: u64 = 1_000;
 const OF_STRIPES: [Bug; 4] =
     [Bug::LackingNodesAreReplicas, Bug::StripesNotHandedOver, Bug::EarlierRunsHold, Bug::UnsavedCatalogSweeps];
 const OF_HISTORY: [Bug; 2] = [Bug::OldCodeFreedEarly, Bug::UncoveredHistoryExcused];
+const OF_LOANS: [Bug; 2] = [Bug::MovedBatchCounted, Bug::ReceiptsNotLent];
 /// Every seed from here on has stripes.
 const WITH_STRIPES: u64 = 800_000_000;
 
@@ -40,6 +42,7 @@ fn each_is_found_within_a_thousand_seeds() {
     let is_drawn = |bug: &Bug| {
         !OF_STRIPES.contains(bug)
             && !OF_HISTORY.contains(bug)
+            && !OF_LOANS.contains(bug)
             && ![Bug::OwedHistoryDeleted, Bug::NewcomerVotesOnThePast, Bug::NoRetrial].contains(bug)
     };
     find(Bug::ALL.iter().copied().filter(is_drawn), 0..SEEDS, None);
@@ -82,6 +85,11 @@ fn scenario(name: &str) -> Scenario {
 #[test]
 fn so_is_each_that_puts_stripes_at_risk() {
     find(OF_STRIPES, WITH_STRIPES..WITH_STRIPES + SEEDS, None);
+}
+
+#[test]
+fn so_is_each_in_the_lending_of_writers() {
+    find(OF_LOANS, WITH_LOANS..WITH_LOANS + 100, None);
 }
 
 /// Most bugs show within a few seeds, so a search on all cores would play many for nothing.

@@ -30,6 +30,7 @@ mod lagging_node;
 mod large_state;
 mod latches;
 mod late_copies;
+mod loans;
 mod losing_nodes;
 mod machines;
 mod meters;

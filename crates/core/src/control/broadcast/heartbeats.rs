@@ -59,7 +59,7 @@ impl Heartbeats {
         self.due_us = 0;
     }
 
-    /// Returns whether this one also calls the absent. `wave_gap_us` is given in a cluster with shards.
+    /// Returns whether this one also calls the absent. `wave_gap_us` is given while shards are awake.
     fn on_sending(&mut self, cx: &Context, to_all: bool, wave_gap_us: Option<Micros>) -> bool {
         self.must_announce = false;
         if to_all {
@@ -108,11 +108,10 @@ impl Leader {
             save_us: self.replicator.latency_us,
             ..Tempo::default()
         };
+        let waited_for = backlogs.full.values().copied().chain([backlogs.apart, backlogs.inflows.pressed]);
+        let apart = if self.sharding().is_hashed() { backlogs.apart } else { waited_for.collect() };
         if self.shards() == 0 {
-            return Tempo {
-                apart: backlogs.full.values().copied().chain([backlogs.apart, backlogs.inflows.pressed]).collect(),
-                ..tempo
-            };
+            return Tempo { apart, ..tempo };
         }
         let overdue_us = cx.allow(OVERDUE);
         let full = [
@@ -122,10 +121,10 @@ impl Leader {
         ];
         let k = usize::from(audience!(self).code(cx, usize::MAX).k);
         let k = if cx.bus.net.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };
-        let credit = if self.pace.has_room { self.credit.left().div_ceil(self.shards()) } else { 0 };
+        let credit = if self.pace.have_shards_room { self.credit_of_each_lane().div_ceil(self.shards()) } else { 0 };
         Tempo {
             full,
-            apart: backlogs.apart,
+            apart,
             credit: credit.try_into().unwrap_or(u32::MAX),
             k,
             disk_waves: self.checkpoints.disk_waves,
@@ -188,7 +187,7 @@ impl Leader {
 
     /// Tells everyone how far the log is saved, or only the nodes whose sinks wait to hear.
     pub(in crate::control) fn heartbeat(&mut self, cx: &mut Context, to_all: bool) {
-        let wave_gap_us = (self.shards() > 0).then_some(self.pace.gap_us);
+        let wave_gap_us = self.lanes(cx).has_shards.then_some(self.pace.gap_us);
         let calls_the_absent = self.heartbeats.on_sending(cx, to_all, wave_gap_us);
         if to_all {
             self.peers.expect_answers(cx);

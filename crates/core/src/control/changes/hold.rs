@@ -13,6 +13,7 @@ use crate::program::change::Bridge;
 use crate::program::moves::{Purpose, Transfer};
 use crate::protocol::blob::{BlobRef, Kept};
 use crate::protocol::message::TransferNews;
+use crate::protocol::sharding::Sharding;
 use crate::protocol::state::{CellState, Found};
 use crate::protocol::view::View;
 use crate::store::StateFetch;
@@ -30,7 +31,8 @@ pub struct Hold {
     pub wave: Wave,
     pub time: WaveTime,
     bridge: Arc<Bridge>,
-    shards: usize,
+    /// The new program's.
+    pub sharding: Sharding,
     transfers: Vec<Option<CellState>>,
     /// The large transfers, each with the first runner that has asked to write it, and its size. They are allowed
     /// together, so that none is written for a change that cannot fit.
@@ -52,14 +54,13 @@ enum Step {
 }
 
 impl Hold {
-    /// `shards` is how many the new program has.
-    pub fn new(cx: &Context, (wave, time): (Wave, WaveTime), bridge: Arc<Bridge>, shards: usize) -> Self {
+    pub fn new(cx: &Context, (wave, time): (Wave, WaveTime), bridge: Arc<Bridge>, sharding: Sharding) -> Self {
         let (transfers, advanced_us) = (vec![None; bridge.moves.transfers.len()], cx.mono_us());
         Self {
             wave,
             time,
             bridge,
-            shards,
+            sharding,
             transfers,
             asked: BTreeMap::new(),
             blob_refs: vec![],
@@ -129,8 +130,7 @@ impl Hold {
     pub fn advance(&mut self, cx: &mut Context, view: &View, roster: &Arc<Roster>) -> bool {
         self.step = match replace(&mut self.step, Step::Collecting) {
             Step::Collected(pack) if self.transfers.iter().all(Option::is_some) => {
-                let reshared =
-                    pack.draft.deduplicators.iter().filter(|_| pack.draft.deduplicators.len() != self.shards);
+                let reshared = pack.draft.deduplicators.iter().filter(|_| pack.sharding() != self.sharding);
                 let read = self.read_transfers().filter(|(_, is_read)| *is_read).map(|(state, _)| state);
                 let home = Home { states: read.chain(reshared.cloned()).collect(), wave: self.wave, owner: None };
                 let fetch = StateFetch::hot(cx, home.into(), Found::default());
@@ -170,7 +170,7 @@ impl Hold {
         Step::Carrying(cx.work(CarryOver {
             pack,
             bridge,
-            shards: self.shards,
+            sharding: self.sharding,
             time: self.time,
             transfers,
             found,

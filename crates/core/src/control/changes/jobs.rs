@@ -7,6 +7,7 @@ use crate::program::moves::{Evidence, Patch};
 use crate::program::prepare::Prepare;
 use crate::protocol::carry::Carry;
 use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::sharding::Sharding;
 use crate::protocol::state::{CellState, Found};
 use crate::store::state_write::{StatePacker, StateWrite};
 use crate::types::Progress;
@@ -19,11 +20,11 @@ const PREPARE_NS_PER_SIGNAL: u64 = 300;
 /// A migration gets one more `reactor_timeout_ms` for each so many bytes of state.
 const MIGRATED_BYTES_PER_TIMEOUT: usize = 128 << 10;
 
-/// Turns the old program's last checkpoint into the new one's first, with this many ingest shards.
+/// Turns the old program's last checkpoint into the new one's first, with these ingest shards.
 pub struct CarryOver {
     pub pack: Pack,
     pub bridge: Arc<Bridge>,
-    pub shards: usize,
+    pub sharding: Sharding,
     /// Of the old program's last wave.
     pub time: WaveTime,
     /// Each with whether it is to be read.
@@ -61,7 +62,8 @@ impl Task for CarryOver {
     }
 
     fn run(self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome {
-        let Self { pack: Pack { mut draft, mut dedup_table }, bridge, shards, time, transfers, found, mut packer } =
+        let is_reshared = self.sharding != self.pack.sharding();
+        let Self { pack: Pack { mut draft, mut dedup_table }, bridge, sharding, time, transfers, found, mut packer } =
             self;
         let read = |(state, is_read): &(CellState, bool)| is_read.then(|| state.open(&found)).transpose();
         let contents = transfers.iter().map(read).collect::<Result<Vec<_>, _>>()?;
@@ -80,9 +82,9 @@ impl Task for CarryOver {
         draft.carry =
             (!states.is_empty()).then(|| Carry { renumbering: bridge.renumbering.clone(), states, inherited });
         draft.cells = patches.iter().map(|patch| patch.state.clone()).collect();
-        if shards != draft.deduplicators.len() {
+        if is_reshared {
             dedup_table.absorb(&draft.shards_tables(&found)?)?;
-            let tables = dedup_table.share_out(shards).into_iter().map(|it| packer.pack(it, progress, work_ns));
+            let tables = dedup_table.share_out(sharding).into_iter().map(|it| packer.pack(it, progress, work_ns));
             patches.extend(tables);
             draft.deduplicators = patches[draft.cells.len()..].iter().map(|table| table.state.clone()).collect();
         }

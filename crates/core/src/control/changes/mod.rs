@@ -27,7 +27,7 @@ use crate::protocol::blob::Kept;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::message::{Answer, LeaderMessage, Message, TransferNews, TransferOrder};
-use crate::protocol::sharding;
+use crate::protocol::sharding::Sharding;
 use crate::protocol::state::{CellState, Found, Reach};
 use crate::store::StateFetch;
 use crate::types::timeout::{BEHIND, MEMORY_US, OPERATION_US, PROMISE};
@@ -216,9 +216,8 @@ impl Leader {
         self.prepare(cx, Goal::NewestRules { stopped_ms, edited_ms, recollections });
     }
 
-    /// With many writers it is one at least. A shard's table is saved like a cell, and no new leader has to read it.
-    fn shards_for(&self, cx: &Context, program: &Program) -> usize {
-        sharding::shard_count(&cx.settings, program.graph(), program.nodes).max(self.needs_a_shard(cx).into())
+    fn sharding_for(&self, cx: &Context, program: &Program) -> Sharding {
+        Sharding::new(&cx.settings, program.graph(), program.nodes, self.needs_a_shard(cx))
     }
 
     fn needs_a_shard(&self, cx: &Context) -> bool {
@@ -239,7 +238,7 @@ impl Leader {
                     && !bridge.raises_rules()
                     && bridge.relinked.is_empty()
                     && bridge.new.has_the_cut_of(&bridge.old)
-                    && self.shards_for(cx, &bridge.new) == self.shards() =>
+                    && self.sharding_for(cx, &bridge.new) == self.sharding() =>
             {
                 (self.changes.cut_for, self.changes.stage) = (bridge.new.nodes, Stage::Idle);
             }
@@ -357,7 +356,7 @@ impl Leader {
                 self.order_transfer(cx, &next.bridge, wave, number, (twin, allowed));
             }
         }
-        let hold = Hold::new(cx, (wave, self.clock.last()), next.bridge.clone(), self.shards_for(cx, new));
+        let hold = Hold::new(cx, (wave, self.clock.last()), next.bridge.clone(), self.sharding_for(cx, new));
         self.changes.enter(cx, Stage::Holding(next, hold.into()));
     }
 
@@ -488,7 +487,7 @@ impl Leader {
             self.peers.excuse_hold(cx, self.changes.since_us);
             return self.changes.enter(cx, Stage::Offering(next));
         }
-        let Next { bridge, .. } = next;
+        let (Next { bridge, .. }, sharding @ Sharding { shards, .. }) = (next, hold.sharding);
         let (carried, blob_refs) = hold.finish().expect("it is ready");
         let Carried { mut checkpoint, judgement, .. } = *carried;
         if !self.catalogue(cx, &mut checkpoint) {
@@ -513,16 +512,17 @@ impl Leader {
             None => "graph_recut",
         };
         cx.info(name, format!("from wave {wave}, in {cells} cells, after a hold of {held_ms} ms"));
-        let shards = checkpoint.deduplicators.len();
-        if shards != self.shards() {
-            cx.info("shards_changed", format!("to {shards}"));
+        if sharding != self.sharding() {
+            cx.info("shards_changed", format!("to {shards}{}", if sharding.lends { " that stand by" } else { "" }));
+            self.lender = Default::default();
             self.dedup_table = DedupTable::decode(&checkpoint.dedup_table).expect("it was encoded just now");
         }
         let assignments = self.placement.after_change(&bridge, shards);
         let bytes = checkpoint.encode();
         self.checkpoints.switch(checkpoint, bytes, blob_refs);
         (self.changes.unsplit, self.changes.refused) = Default::default();
-        self.changes.writers_turn = (shards > 0).then(|| WritersTurn::new(cx, &self.peers, self.replicator.latency_us));
+        self.changes.writers_turn =
+            self.lanes(cx).has_shards.then(|| WritersTurn::new(cx, &self.peers, self.replicator.latency_us));
         self.dedup_table.lift_quarantines(&bridge, self.sequencer.last);
         (self.sequencer.tail, self.sequencer.shares) = (Default::default(), Outlet::new(self.sequencer.last, true));
         let placement = Placement::new(cx, &program, shards, assignments, take(&mut self.placement.keepers));
@@ -572,7 +572,7 @@ impl Leader {
                 && ((self.seeding.wants_wave() && cells().any(lacks_runner)) || cells().any(lacks_jurors))
         };
         let needs_wave = self.changes.is_holding() && (cells().any(hangs) || is_unnamed());
-        let lacks_a_shard = self.shards() == 0 && self.needs_a_shard(cx);
+        let lacks_a_shard = !self.sharding().is_hashed() && self.needs_a_shard(cx);
         let has_earlier_rules = !self.has_newest_rules();
         // Only a loss that an operator has accepted takes a saved raise out of the log.
         let has_lost_raise = Version::of(self.program.graph()) < cx.bus.version();

@@ -3,12 +3,19 @@
 use crate::context::job::Task;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
+use crate::protocol::sharding::Sharding;
 use crate::types::Progress;
 use bytes::Bytes;
 
 pub struct Pack {
     pub draft: Box<Checkpoint>,
     pub dedup_table: DedupTable,
+}
+
+impl Pack {
+    pub fn sharding(&self) -> Sharding {
+        self.dedup_table.sharding(self.draft.deduplicators.len())
+    }
 }
 
 impl Task for Pack {

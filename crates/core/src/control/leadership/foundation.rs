@@ -17,7 +17,7 @@ use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{Hello, Message};
-use crate::protocol::sharding;
+use crate::protocol::sharding::Sharding;
 use crate::protocol::state::CellState;
 use crate::protocol::view::View;
 use crate::store::Deposits;
@@ -67,7 +67,7 @@ impl Foundation {
             lineage.extend(wave, term);
             dedup_table = DedupTable::decode(&past.dedup_table).expect("the restore has encoded it");
         }
-        let deduplicators = dedup_table.share_out(sharding::shard_count(&cx.settings, program.graph(), nodes));
+        let deduplicators = dedup_table.share_out(Sharding::new(&cx.settings, program.graph(), nodes, false));
         let (limits, mut blobs) = (Limits::new(&cx.settings, roster.members.len(), cells.len()), vec![]);
         let mut stripes = FirstStripes::new(&roster);
         let mut store = |saved: SavedState| {

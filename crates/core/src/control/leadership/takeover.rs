@@ -205,6 +205,7 @@ impl Leader {
             turns: Default::default(),
             fences: crate::control::sequencing::fences::Fences::new(last),
             offers: Default::default(),
+            lender: Default::default(),
             dedup_table,
             replicator: Replicator::new(cx, saved, tempo),
             pace: Pace::new(&blocks),

@@ -237,7 +237,7 @@ impl Backlogs {
         self.among(self.yielding).any(|backlog| backlog.standing.lag_us > BURST_US)
     }
 
-    /// With shards the leader sees no batch, so it takes every region to have small ones.
+    /// Where all writers are hashed to shards, the leader sees no batch. So it takes every region to have small ones.
     pub fn note_unseen(&mut self) {
         (0..self.regions.len()).for_each(|region| self.note_small(Regions::one(region)));
     }

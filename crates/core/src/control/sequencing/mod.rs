@@ -6,6 +6,7 @@ pub mod clock;
 mod commands;
 pub mod delays;
 pub mod fences;
+pub mod lender;
 mod median;
 pub mod offers;
 pub mod pace;

@@ -1,7 +1,7 @@
 //! The way to one place that takes writes: batches are bundled, and then wait in a queue.
 
-use super::Asker;
 use super::queue::Queue;
+use super::{Asker, Client, Place};
 use crate::context::Context;
 use crate::ingest::lane::Lane;
 use crate::protocol::message::Question;
@@ -14,27 +14,40 @@ const QUESTION_BYTES_MAX: usize = 192 << 10;
 /// A question is answered whole, so its batches are alike in their epoch and their lane.
 pub type Sort = (u64, Lane);
 
-/// `A` is who waits for a batch, and `T` tells one holder of the place from the next.
-pub struct Line<A, T> {
+/// `T` tells one holder of the place from the next.
+pub struct Line<T> {
     /// Batches of one sort that are not yet a question.
     sort: Sort,
     entries: Vec<u8>,
-    askers: Vec<A>,
+    asker: Option<Asker>,
     pub queue: Queue<T>,
 }
 
-impl<A, T> Default for Line<A, T> {
+impl<T> Default for Line<T> {
     fn default() -> Self {
-        Self { sort: (0, Lane::PROMPT), entries: vec![], askers: vec![], queue: Queue::default() }
+        Self { sort: (0, Lane::PROMPT), entries: vec![], asker: None, queue: Queue::default() }
     }
 }
 
-impl<A, T: Copy + PartialEq> Line<A, T>
-where
-    Asker: From<Vec<A>>,
-{
-    pub fn add(&mut self, cx: &Context, asker: A, sort: Sort, entries: Cow<[u8]>) {
-        if self.sort != sort || self.entries.len() > QUESTION_BYTES_MAX {
+impl<T: Copy + PartialEq> Line<T> {
+    pub fn add_request(&mut self, cx: &Context, client: Client, sort: Sort, entries: Vec<u8>) {
+        self.add(cx, matches!(self.asker, Some(Asker::Clients(_))), sort, entries.into());
+        match &mut self.asker {
+            Some(Asker::Clients(clients)) => clients.push(client),
+            asker => *asker = Some(Asker::Clients(vec![client])),
+        }
+    }
+
+    pub fn add_batch(&mut self, cx: &Context, place: Place, sort: Sort, entry: &[u8]) {
+        self.add(cx, matches!(self.asker, Some(Asker::Batches(_))), sort, entry.into());
+        match &mut self.asker {
+            Some(Asker::Batches(places)) => places.push(place),
+            asker => *asker = Some(Asker::Batches(vec![place])),
+        }
+    }
+
+    fn add(&mut self, cx: &Context, is_asked_alike: bool, sort: Sort, entries: Cow<[u8]>) {
+        if !is_asked_alike || self.sort != sort || self.entries.len() > QUESTION_BYTES_MAX {
             self.close(cx);
         }
         self.sort = sort;
@@ -42,7 +55,6 @@ where
             true => self.entries = entries.into_owned(),
             false => self.entries.extend_from_slice(&entries),
         }
-        self.askers.push(asker);
     }
 
     pub fn bytes_of(&self, lane: Lane) -> usize {
@@ -50,9 +62,9 @@ where
     }
 
     pub fn close(&mut self, cx: &Context) {
-        if !self.askers.is_empty() {
+        if let Some(asker) = self.asker.take() {
             let question = Question::Writes { epoch: self.sort.0, entries: take(&mut self.entries).into() };
-            self.queue.push(cx, take(&mut self.askers).into(), self.sort.1, question);
+            self.queue.push(cx, asker, self.sort.1, question);
         }
     }
 }

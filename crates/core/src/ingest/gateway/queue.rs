@@ -25,7 +25,7 @@ pub struct Queue<T> {
 pub struct Pending {
     pub question: Question,
     pub asker: Asker,
-    lane: Lane,
+    pub lane: Lane,
     /// One for each time that it was sent.
     tickets: Vec<u64>,
     pub since_us: Micros,
@@ -71,6 +71,11 @@ impl<T: Copy + PartialEq> Queue<T> {
     /// How long the oldest question that was sent has waited.
     pub fn waiting_us(&self, cx: &Context) -> Micros {
         self.sent.values().next().map_or(0, |oldest| cx.since(oldest.since_us))
+    }
+
+    /// When the oldest write came that has no answer.
+    pub fn oldest_write_us(&self) -> Option<Micros> {
+        self.sent.values().chain(&self.unsent).find(|it| !it.question.entries().is_empty()).map(|it| it.since_us)
     }
 
     pub fn remove(&mut self, ticket: u64, copies: Copies) -> Option<Pending> {

@@ -1,7 +1,7 @@
-//! Sends each batch to the primary of its writer's shard, and puts a request's answers together again.
+//! The lines to the shards' primaries.
 
-use super::Client;
-use super::line::Line;
+use super::Place;
+use super::line::{Line, Sort};
 use super::queue::{Copies, Pending, Queue};
 use crate::context::Context;
 use crate::context::bus::Route;
@@ -10,52 +10,39 @@ use crate::ingest::lane::Lane;
 use crate::ingest::refusals::Refusals;
 use crate::ingest::valve::Valve;
 use crate::program::{Program, batch};
-use crate::protocol::RequestId;
 use crate::protocol::message::{Answer, Message, Question, ToPrimary};
-use crate::protocol::sharding::{self, Stamp};
+use crate::protocol::sharding::{Shard, Stamp};
 use crate::protocol::view::ClusterState;
 use crate::types::roster::Roster;
 use crate::types::timeout::LAG;
-use crate::types::{NodeId, Refusal};
+use crate::types::{Micros, NodeId, Refusal};
 use enum_map::EnumMap;
-use rustc_hash::FxHashMap;
 
 /// What a question rests on: the primary, the stamp, and the relay.
-type Way = (NodeId, Stamp, Option<NodeId>);
+type Footing = (NodeId, Stamp, Option<NodeId>);
 
 #[derive(Default)]
 pub struct Shards {
-    lines: Vec<Line<(RequestId, usize), Way>>,
+    lines: Vec<Line<Footing>>,
     /// For each line, the batches since its queue was last seen to move.
     bytes_behind: Vec<EnumMap<Lane, usize>>,
     /// A batch that a primary refuses has filled its link already, and one that waits long is sent again.
     valves: Vec<Valve>,
-    requests: FxHashMap<RequestId, Request>,
     stamp: Option<Stamp>,
     /// Batches had to start again for the present stamp, and no primary has answered since.
     pub is_set_back: bool,
 }
 
-struct Request {
-    client: Client,
-    answers: Vec<Answer>,
-    missing: usize,
-}
-
-fn next_hop(queue: &Queue<Way>) -> Option<NodeId> {
+fn next_hop(queue: &Queue<Footing>) -> Option<NodeId> {
     queue.asked().map(|(primary, _, relay)| relay.unwrap_or(primary))
 }
 
 /// Whether its link has a queue. Quick refusals keep the answers prompt all the same.
-fn is_jammed(cx: &Context, queue: &Queue<Way>) -> bool {
+fn is_jammed(cx: &Context, queue: &Queue<Footing>) -> bool {
     next_hop(queue).is_some_and(|node| cx.bus.net.is_jammed(node, cx.mono_us(), LAG))
 }
 
 impl Shards {
-    pub fn is_empty(&self) -> bool {
-        self.lines.is_empty()
-    }
-
     /// Gives the questions that were for another number of shards.
     pub fn resize(&mut self, cx: &Context, count: usize) -> Vec<Pending> {
         if count == self.lines.len() {
@@ -68,47 +55,45 @@ impl Shards {
         old.into_iter().flat_map(|line| line.queue.abandon()).collect()
     }
 
-    /// Returns the bytes that it took, and how many batches it refused.
-    pub fn write(
+    pub fn admits(
         &mut self,
         cx: &mut Context,
-        (program, refusals): (Option<&Program>, &mut Refusals),
-        client: Client,
-        epoch: u64,
-        entries: &[u8],
-    ) -> (usize, usize) {
-        let (mut answers, mut missing, mut bytes) = (vec![], 0, 0);
-        for entry in batch::entries(entries) {
-            let shard = sharding::shard_of(entry.writer, self.lines.len());
-            let lane = Lane::of(cx, program, epoch, entry.whole);
-            let (line, bytes_behind) = (&mut self.lines[shard], &mut self.bytes_behind[shard][lane]);
-            let waited_us = line.queue.waiting_us(cx);
-            let is_queued = Gate::LINE.is_queued(cx, waited_us);
-            *bytes_behind = if is_queued { *bytes_behind + entry.whole.len() } else { 0 };
-            answers.push(Answer::Refused(Refusal::Overloaded));
-            let [behind, load] = [*bytes_behind, line.bytes_of(lane)]
-                .map(|bytes| refusals.counted(cx, [entry.writer].into_iter(), bytes));
-            let full = cx.tempo.full[lane.size as usize];
-            if (!full.is_empty() && program.is_some_and(|program| program.regions_reached(epoch, &entry).meets(full)))
-                || !Gate::LINE.admits(cx, behind, waited_us)
-                || !self.valves[shard].admits(cx, load, || is_jammed(cx, &line.queue))
-            {
-                refusals.on_refused(cx, entry.writer);
-                continue;
-            }
-            line.add(cx, (client.0, answers.len() - 1), (epoch, lane), entry.whole.into());
-            (missing, bytes) = (missing + 1, bytes + entry.whole.len());
-        }
-        let refused = answers.len() - missing;
-        match missing {
-            0 => super::reply(cx, client, answers.into_iter()),
-            _ => _ = self.requests.insert(client.0, Request { client, answers, missing }),
-        }
-        (bytes, refused)
+        (program, refusals): (Option<&Program>, &Refusals),
+        (shard, (epoch, lane)): (Shard, Sort),
+        entry: &batch::Entry,
+    ) -> bool {
+        let (line, bytes_behind) = (&self.lines[shard as usize], &mut self.bytes_behind[shard as usize][lane]);
+        let waited_us = line.queue.waiting_us(cx);
+        let is_queued = Gate::LINE.is_queued(cx, waited_us);
+        *bytes_behind = if is_queued { *bytes_behind + entry.whole.len() } else { 0 };
+        let [behind, load] =
+            [*bytes_behind, line.bytes_of(lane)].map(|bytes| refusals.counted(cx, [entry.writer].into_iter(), bytes));
+        let full = cx.tempo.full[lane.size as usize];
+        (full.is_empty() || program.is_none_or(|program| !program.regions_reached(epoch, entry).meets(full)))
+            && Gate::LINE.admits(cx, behind, waited_us)
+            && self.valves[shard as usize].admits(cx, load, || is_jammed(cx, &line.queue))
     }
 
-    pub fn remove(&mut self, cx: &Context, ticket: u64, copies: Copies, answers: &[Answer]) -> Option<Pending> {
-        self.lines.iter_mut().zip(&mut self.valves).find_map(|(line, valve)| {
+    pub fn add(&mut self, cx: &Context, shard: Shard, place: Place, sort: Sort, entry: &[u8]) {
+        self.lines[shard as usize].add_batch(cx, place, sort, entry);
+    }
+
+    pub fn close(&mut self, cx: &Context, shard: Shard) {
+        self.lines.get_mut(shard as usize).into_iter().for_each(|line| line.close(cx));
+    }
+
+    pub fn oldest_write_us(&self, shard: Shard) -> Option<Micros> {
+        self.lines.get(shard as usize)?.queue.oldest_write_us()
+    }
+
+    pub fn remove(
+        &mut self,
+        cx: &Context,
+        ticket: u64,
+        copies: Copies,
+        answers: &[Answer],
+    ) -> Option<(Shard, Pending)> {
+        (0..).zip(&mut self.lines).zip(&mut self.valves).find_map(|((shard, line), valve)| {
             let pending = line.queue.remove(ticket, copies)?;
             // A batch that was packed for the last program is refused, and its writer has yet to get through.
             self.is_set_back &= matches!(answers.first(), Some(Answer::Refused(Refusal::Unavailable(_))));
@@ -119,20 +104,8 @@ impl Shards {
                 }
                 _ => valve.on_passed(cx, pending.load_bytes, cx.since(pending.since_us)),
             }
-            Some(pending)
+            Some((shard, pending))
         })
-    }
-
-    pub fn settle(&mut self, cx: &mut Context, answers: impl Iterator<Item = ((RequestId, usize), Answer)>) {
-        for ((id, place), answer) in answers {
-            let Some(request) = self.requests.get_mut(&id) else { continue };
-            (request.answers[place], request.missing) = (answer, request.missing - 1);
-            if request.missing == 0
-                && let Some(Request { client, answers, .. }) = self.requests.remove(&id)
-            {
-                super::reply(cx, client, answers.into_iter());
-            }
-        }
     }
 
     pub fn tick(&mut self, cx: &mut Context) -> Vec<Pending> {
@@ -150,7 +123,8 @@ impl Shards {
         if let Some(stamp) = cluster.map(|(cluster_state, roster)| cluster_state.stamp(roster))
             && self.stamp.replace(stamp) != Some(stamp)
         {
-            self.is_set_back = !self.requests.is_empty();
+            self.lines.iter_mut().for_each(|line| line.close(cx));
+            self.is_set_back = self.lines.iter().any(|line| line.queue.oldest_write_us().is_some());
         }
         for (shard, line) in (0..).zip(&mut self.lines) {
             line.close(cx);
@@ -174,13 +148,16 @@ impl Shards {
 mod tests {
     use super::*;
     use crate::context::Output;
+    use crate::ingest::gateway::{Gateway, Owners};
     use crate::protocol::Reply;
+    use crate::protocol::loans::Owner;
 
     /// What a client hears when its batch has gone to this many primaries in turn, and the last refuses it.
     fn refusal_after(primaries: u64, refusal: Refusal) -> Refusal {
         let cx = &mut Context::for_tests();
-        let mut gateway = crate::ingest::gateway::Gateway::default();
+        let mut gateway = Gateway::default();
         gateway.shards.resize(cx, 1);
+        gateway.owners = Owners::of_shards(1, true);
         gateway.write(cx, (7, None), 0, crate::ingest::entry_of(0));
         let (line, stamp) = (&mut gateway.shards.lines[0], Stamp { roster: Default::default(), generation: 0 });
         line.close(cx);
@@ -202,5 +179,63 @@ mod tests {
             assert!(matches!(refusal_after(2, refusal), Refusal::Unavailable(_)));
         }
         assert_eq!(refusal_after(2, Refusal::SequenceReused), Refusal::SequenceReused);
+    }
+
+    fn lending_gateway(cx: &Context) -> Gateway {
+        let mut gateway = Gateway { owners: Owners::of_shards(1, false), ..Gateway::default() };
+        gateway.shards.resize(cx, 1);
+        gateway
+    }
+
+    /// Gives the ticket of the last question.
+    fn ask_leader(cx: &mut Context, gateway: &mut Gateway, leader: u32) -> u64 {
+        let (term, mut last_ticket) = (crate::types::Term::default().next(leader), 0);
+        gateway.leader.close(cx);
+        gateway.leader.queue.flush(cx, (term, None), |_, ticket, _| last_ticket = ticket);
+        last_ticket
+    }
+
+    /// Gives the ticket of the last question, and the length of each batch.
+    fn ask_shard(cx: &mut Context, gateway: &mut Gateway) -> (u64, Vec<usize>) {
+        let (stamp, mut asked) = (Stamp { roster: Default::default(), generation: 0 }, (0, vec![]));
+        gateway.flush(cx, None, None);
+        gateway.shards.lines[0].queue.flush(cx, (NodeId(0), stamp, None), |_, ticket, pending| {
+            asked.0 = ticket;
+            asked.1.extend(batch::entries(pending.question.entries()).map(|entry| entry.runs.len()));
+        });
+        asked
+    }
+
+    #[test]
+    fn a_batch_that_may_be_saved_on_one_lane_is_not_told_by_the_other_that_it_saved_nothing() {
+        for leaders in [1, 2] {
+            let cx = &mut Context::for_tests();
+            let mut gateway = lending_gateway(cx);
+            gateway.write(cx, (7, None), 0, crate::ingest::entry_of(0));
+            let ticket = (0..leaders).fold(0, |_, leader| ask_leader(cx, &mut gateway, leader));
+            gateway.on_answers(cx, ticket, vec![Answer::Moved(Owner::Shard(0))]);
+            let (ticket, _) = ask_shard(cx, &mut gateway);
+            gateway.on_answers(cx, ticket, vec![Answer::Refused(Refusal::Overloaded)]);
+            let Some(Output::Reply { id: 7, reply: Reply::Refused(refusal) }) = cx.outputs.pop() else {
+                panic!("the client was not refused")
+            };
+            assert_eq!((refusal == Refusal::Overloaded, gateway.bytes), (leaders == 1, 0), "{refusal}");
+        }
+    }
+
+    #[test]
+    fn a_writers_batches_keep_their_order_while_it_moves() {
+        let cx = &mut Context::for_tests();
+        let mut gateway = lending_gateway(cx);
+        let [first, second] = [1, 2].map(|id| {
+            gateway.write(cx, (id, None), 0, crate::ingest::entry_of(id as usize * 10));
+            ask_leader(cx, &mut gateway, 0)
+        });
+        gateway.on_answers(cx, second, vec![Answer::Moved(Owner::Shard(0))]);
+        gateway.write(cx, (3, None), 0, crate::ingest::entry_of(30));
+        assert!(ask_shard(cx, &mut gateway).1.is_empty());
+        gateway.on_answers(cx, first, vec![Answer::Moved(Owner::Shard(0))]);
+        let (_, lengths) = ask_shard(cx, &mut gateway);
+        assert!(lengths.len() == 3 && lengths.is_sorted(), "{lengths:?}");
     }
 }

@@ -1,0 +1,303 @@
+//! Decides which writers the leader lends to which shards, and when it takes them back. Only speed depends on that.
+//!
+//! Writers of large batches go as soon as those keep coming, since live writes would wait behind them. Others go only
+//! when the leader has more than a lane's worth. `journal/express-lane.md` has the reasons.
+
+use crate::context::Context;
+use crate::ingest::admission::{BySize, Size};
+use crate::program::batch;
+use crate::protocol::block::LogCommand;
+use crate::protocol::dedup_table::DedupTable;
+use crate::protocol::loans::{ByWriter, Handover, LoanNews, Step, Tally, Traffic};
+use crate::protocol::sharding::Shard;
+use crate::types::timeout::{MEMORY_US, OVERDUE, RETRY, REVIEW_US};
+use crate::types::{Micros, Wave, planted};
+use bytes::Bytes;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::{replace, take};
+
+/// Large batches may have the first of these parts of the leader's lane, and come back once they fit in the second.
+const BULK_PARTS: (u64, u64) = (16, 64);
+/// Fewer in a span are no bulk load, whatever their size.
+const BULK_BATCHES_MIN: usize = 3;
+/// Of each kind in one wave. A row has up to 1.5 kB.
+const HANDOVERS_MAX: usize = 64;
+/// A shard's writers have by then told their new rates.
+const SETTLING_US: Micros = 3 * REVIEW_US / 2;
+
+/// Which ways the batches take.
+#[derive(Clone, Copy, Default)]
+pub struct Lanes {
+    /// Whether the leader takes none.
+    pub is_hashed: bool,
+    /// Whether any shard is awake.
+    pub has_shards: bool,
+}
+
+#[derive(Default)]
+pub struct Lender {
+    span: Span,
+    /// The leader's own bytes a second, in the last span.
+    own: BySize<u64>,
+    lent: ByWriter<Lent>,
+    /// The writers that are to be lent, each with its shard if that is chosen.
+    leaving: ByWriter<(Traffic, Option<Shard>)>,
+    returning: ByWriter<Handover>,
+    /// When each shard's primary last refused batches, and when it last got or lost a writer.
+    pressed_us: BTreeMap<Shard, Micros>,
+    changed_us: BTreeMap<Shard, Micros>,
+    /// A gateway may use a shard for a while after its last loan.
+    awake_until_us: Micros,
+    /// How many shards had writers at the last review.
+    awake: usize,
+    reviewed_us: Micros,
+}
+
+/// The leader's own batches since some time.
+#[derive(Default)]
+struct Span {
+    since_us: Micros,
+    tally: Tally,
+    bytes: u64,
+    large_bytes: u64,
+    large_batches: usize,
+}
+
+#[derive(Default)]
+struct Lent {
+    traffic: Traffic,
+    told_us: Micros,
+    since_us: Micros,
+    recalled_us: Option<Micros>,
+    /// The shard that it is recalled for.
+    next: Option<Shard>,
+}
+
+impl Lent {
+    fn new(cx: &Context, traffic: Traffic) -> Self {
+        Self { traffic, told_us: cx.mono_us(), since_us: cx.mono_us(), ..Self::default() }
+    }
+
+    /// It halves with each report that fails to come.
+    fn rate(&self, cx: &Context) -> u64 {
+        self.traffic.bytes >> (cx.since(self.told_us) / REVIEW_US).saturating_sub(1).min(63)
+    }
+}
+
+/// The wave that is being made, after its own batches.
+pub struct Books<'a> {
+    pub wave: Wave,
+    pub shards: usize,
+    pub dedup_table: &'a mut DedupTable,
+    pub log_commands: &'a mut Vec<LogCommand>,
+}
+
+impl Books<'_> {
+    fn enter(&mut self, handover: Handover) {
+        self.dedup_table.hand_over(&handover, false);
+        self.log_commands.push(LogCommand::Handover(handover.into()));
+    }
+
+    fn shard_of(&self, writer: &[u8]) -> Option<Shard> {
+        Some(self.dedup_table.loans()?.get(writer)?.shard)
+    }
+}
+
+impl Lender {
+    pub fn is_awake(&self, cx: &Context, dedup_table: &DedupTable) -> bool {
+        cx.mono_us() < self.awake_until_us || dedup_table.loans().is_some_and(|loans| !loans.is_empty())
+    }
+
+    pub fn wants_wave(&self) -> bool {
+        !self.returning.is_empty() || !self.leaving.is_empty()
+    }
+
+    pub fn on_offer(&mut self, cx: &Context, shard: Shard, is_pressed: bool) {
+        self.awake_until_us = cx.mono_us() + MEMORY_US;
+        self.pressed_us.extend(is_pressed.then_some((shard, cx.mono_us())));
+    }
+
+    /// It must be of this term, so that the runner has run this leader's log.
+    pub fn on_news(&mut self, cx: &Context, dedup_table: &DedupTable, news: LoanNews) {
+        match news {
+            LoanNews::Row(writer, wave, row) => {
+                let loan = dedup_table.loans().and_then(|loans| loans.get(&writer));
+                if let Some(loan) = loan.filter(|loan| loan.recalled.is_some_and(|recalled| recalled <= wave)) {
+                    self.returning
+                        .insert(writer.clone(), Handover { writer, shard: loan.shard, step: Step::Return(row) });
+                }
+            }
+            LoanNews::Traffic(all) => {
+                for (writer, traffic) in all {
+                    let Some(lent) = self.lent.get_mut(&writer) else { continue };
+                    let bytes = traffic.bytes.max(lent.rate(cx) / 2);
+                    (lent.traffic, lent.told_us) = (Traffic { bytes, ..traffic }, cx.mono_us());
+                }
+            }
+        }
+    }
+
+    /// Counts a wave's own batches, and adds its hand-overs.
+    pub fn on_closing(&mut self, cx: &mut Context, batches: &[Bytes], mut books: Books) {
+        self.count(cx, batches);
+        for (writer, handover) in self.returning.drain(..self.returning.len().min(HANDOVERS_MAX)) {
+            cx.debug("writer_returned", format!("{} from shard {}", name(&writer), handover.shard));
+            self.changed_us.insert(handover.shard, cx.mono_us());
+            self.awake_until_us = cx.mono_us() + MEMORY_US;
+            books.enter(handover);
+            let lent = self.lent.swap_remove(&writer).filter(|lent| lent.next.is_some());
+            self.leaving.extend(lent.map(|lent| (writer, (lent.traffic, lent.next))));
+        }
+        if !self.leaving.is_empty() {
+            self.lend(cx, &mut books);
+        }
+        if cx.since(self.reviewed_us) >= RETRY.base_us {
+            self.reviewed_us = cx.mono_us();
+            self.review(cx, &mut books);
+        }
+    }
+
+    fn count(&mut self, cx: &Context, batches: &[Bytes]) {
+        let (span, lane_bytes) = (&mut self.span, cx.settings.lane_bytes_per_s);
+        let span_ms = cx.since(span.since_us).max(RETRY.base_us) / 1000;
+        for entry in batches.iter().flat_map(|entries| batch::entries(entries)) {
+            span.bytes += entry.whole.len() as u64;
+            if Size::of(span.tally.count(entry.writer, entry.whole.len())) == Size::Large {
+                span.large_bytes += entry.whole.len() as u64;
+                span.large_batches += 1;
+                if span.large_bytes > lane_bytes / BULK_PARTS.0 && span.large_batches >= BULK_BATCHES_MIN {
+                    let traffic = span.tally.of(entry.writer, span_ms);
+                    self.leaving.insert(Bytes::copy_from_slice(entry.writer), (traffic, None));
+                }
+            }
+        }
+        let is_full = span.bytes > lane_bytes;
+        if !is_full && cx.since(span.since_us) < REVIEW_US {
+            return;
+        }
+        let mut all = Vec::from_iter(take(span).tally.take(span_ms));
+        all.sort_by_key(|(_, traffic)| Reverse(traffic.bytes));
+        let mut left: u64 = all.iter().map(|(_, traffic)| traffic.bytes).sum();
+        (self.own, self.span.since_us) = (BySize::default(), cx.mono_us());
+        for (writer, traffic) in all {
+            if self.lent.contains_key(&writer) || self.leaving.contains_key(&writer) {
+                left -= traffic.bytes;
+            } else if is_full && left > lane_bytes / 2 {
+                left -= traffic.bytes;
+                self.leaving.insert(writer, (traffic, None));
+            } else {
+                self.own[Size::of(traffic.batch_bytes)] += traffic.bytes;
+            }
+        }
+    }
+
+    /// Each shard's bytes a second.
+    fn loads(&self, cx: &Context, books: &Books) -> Vec<u64> {
+        let mut loads = vec![0; books.shards];
+        for (writer, lent) in &self.lent {
+            let shard = lent.next.or(books.shard_of(writer).filter(|_| lent.recalled_us.is_none()));
+            shard.into_iter().for_each(|shard| loads[shard as usize] += lent.rate(cx));
+        }
+        loads
+    }
+
+    fn is_pressed(&self, cx: &Context, shard: usize) -> bool {
+        self.pressed_us.get(&(shard as Shard)).is_some_and(|&at_us| cx.since(at_us) < REVIEW_US)
+    }
+
+    fn lightest(&self, cx: &Context, loads: &[u64]) -> usize {
+        (0..loads.len()).min_by_key(|&shard| (self.is_pressed(cx, shard), loads[shard])).expect("it lends to some")
+    }
+
+    /// Each shard that is awake costs every node a packet and a sync, so the first that has room is taken.
+    fn lend(&mut self, cx: &mut Context, books: &mut Books) {
+        let (mut loads, count) = (self.loads(cx, books), self.leaving.len().min(HANDOVERS_MAX));
+        for (writer, (traffic, chosen)) in Vec::from_iter(self.leaving.drain(..count)) {
+            if books.shard_of(&writer).is_some() {
+                continue;
+            }
+            let has_room = |&shard: &usize| {
+                loads[shard] + traffic.bytes <= cx.settings.lane_bytes_per_s / 2 && !self.is_pressed(cx, shard)
+            };
+            let fitting = || (0..loads.len()).find(has_room).unwrap_or_else(|| self.lightest(cx, &loads)) as Shard;
+            let (shard, mut row) = (chosen.unwrap_or_else(fitting), books.dedup_table.row(&writer));
+            if planted!(cx, ReceiptsNotLent) {
+                row.writer.receipts.clear();
+            }
+            cx.debug("writer_lent", format!("{} to shard {shard}", name(&writer)));
+            loads[shard as usize] += traffic.bytes;
+            self.changed_us.insert(shard, cx.mono_us());
+            self.lent.insert(writer.clone(), Lent::new(cx, traffic));
+            books.enter(Handover { writer, shard, step: Step::Lend(row) });
+        }
+    }
+
+    fn review(&mut self, cx: &mut Context, books: &mut Books) {
+        // Those of an earlier leader.
+        for (writer, loan) in books.dedup_table.loans().into_iter().flatten() {
+            let inherit = || Lent { recalled_us: loan.recalled.and(Some(0)), ..Lent::new(cx, Traffic::default()) };
+            self.lent.entry(writer.clone()).or_insert_with(inherit);
+        }
+        let awake = BTreeSet::from_iter(books.dedup_table.loans().into_iter().flatten().map(|(_, it)| it.shard)).len();
+        if replace(&mut self.awake, awake) != awake {
+            cx.info("awake_shards_changed", format!("to {awake} of {}, for {} writers", books.shards, self.lent.len()));
+        }
+        let is_unanswered = |it: &Lent| it.recalled_us.is_some_and(|at_us| cx.is_past(at_us, OVERDUE));
+        let mut places = Vec::from_iter((0..self.lent.len()).filter(|&place| is_unanswered(&self.lent[place])));
+        places.extend(self.that_fit_back(cx));
+        if places.is_empty() {
+            places = self.rebalance(cx, books);
+        }
+        for place in places {
+            let (writer, lent) = self.lent.get_index_mut(place).expect("it was just found");
+            let shard = books.shard_of(writer).expect("it is lent");
+            cx.debug("writer_recalled", format!("{} from shard {shard}", name(writer)));
+            lent.recalled_us = Some(cx.mono_us());
+            books.enter(Handover { writer: writer.clone(), shard, step: Step::Recall(books.wave) });
+        }
+    }
+
+    /// The places of the lightest writers, as far as the leader has room for them.
+    fn that_fit_back(&mut self, cx: &Context) -> Vec<usize> {
+        let (lane_bytes, fixed_us) = (cx.settings.lane_bytes_per_s, cx.settings.fixed_loan_ms.map(|ms| ms * 1000));
+        let is_ripe = |it: &Lent| it.recalled_us.is_none() && cx.since(it.since_us) >= fixed_us.unwrap_or(MEMORY_US);
+        let mut places = Vec::from_iter((0..self.lent.len()).filter(|&place| is_ripe(&self.lent[place])));
+        places.sort_by_key(|&place| self.lent[place].rate(cx));
+        let fits = |&place: &usize| {
+            let (rate, size) = (self.lent[place].rate(cx), Size::of(self.lent[place].traffic.batch_bytes));
+            let has_room = self.own.values().sum::<u64>() + rate <= lane_bytes / 2
+                && (size == Size::Small || self.own[size] + rate <= lane_bytes / BULK_PARTS.1);
+            self.own[size] += if has_room { rate } else { 0 };
+            has_room || rate == 0 || fixed_us.is_some()
+        };
+        places.into_iter().filter(fits).take(HANDOVERS_MAX).collect()
+    }
+
+    /// The places of the writers that are to go from each shard that has too much to the lightest.
+    fn rebalance(&mut self, cx: &Context, books: &Books) -> Vec<usize> {
+        let (mut loads, mut places) = (self.loads(cx, books), vec![]);
+        for shard in 0..books.shards {
+            let (to, load) = (self.lightest(cx, &loads), loads[shard]);
+            let is_settled = self.changed_us.get(&(shard as Shard)).is_none_or(|&at_us| cx.since(at_us) > SETTLING_US);
+            let is_full = load > cx.settings.lane_bytes_per_s || self.is_pressed(cx, shard);
+            if !is_settled || !is_full || 2 * loads[to] >= load || self.is_pressed(cx, to) {
+                continue;
+            }
+            for (place, (writer, lent)) in self.lent.iter_mut().enumerate() {
+                let (rate, is_own) = (lent.rate(cx), books.shard_of(writer) == Some(shard as Shard));
+                let may_go = is_own && lent.recalled_us.is_none() && places.len() < HANDOVERS_MAX;
+                if may_go && rate > 0 && loads[to] + 2 * rate <= loads[shard] {
+                    (loads[shard], loads[to], lent.next) = (loads[shard] - rate, loads[to] + rate, Some(to as Shard));
+                    self.changed_us.extend([shard, to].map(|shard| (shard as Shard, cx.mono_us())));
+                    places.push(place);
+                }
+            }
+        }
+        places
+    }
+}
+
+fn name(writer: &[u8]) -> std::borrow::Cow<'_, str> {
+    String::from_utf8_lossy(writer)
+}

@@ -1,0 +1,43 @@
+//! Alarms go through the leader and wait for no shard, and a writer's batches count once as it changes lanes.
+
+use std::path::Path;
+use wavefront_graph::Kinds;
+use wavefront_sim::{Scenario, Simulation, Sweep};
+
+/// Every seed from here on lends writers.
+pub const WITH_LOANS: u64 = 600_000_000;
+
+fn play(name: &str) -> Sweep {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/lanes").join(name);
+    Simulation::new(Kinds::standard()).scenario(Scenario::load(&path).unwrap()).check(0..1)
+}
+
+fn times(sweep: &Sweep, event: &str) -> u64 {
+    sweep.reached.get(event).map_or(0, |it| it.times)
+}
+
+#[test]
+fn meters_that_send_nothing_wake_no_shard() {
+    assert_eq!(times(&play("alarms-behind-shards.toml"), "writer_lent"), 0);
+}
+
+#[test]
+fn writers_of_bulk_are_lent_and_come_back() {
+    let sweep = play("alarms-beside-bulk.toml");
+    let [lent, returned] = ["writer_lent", "writer_returned"].map(|event| times(&sweep, event));
+    assert!(lent >= 4 && returned == lent, "{lent} and {returned}");
+}
+
+#[test]
+fn a_shard_with_too_much_hands_writers_to_another() {
+    let sweep = play("a-load-grows.toml");
+    assert!(times(&sweep, "writer_returned") > 0 && times(&sweep, "awake_shards_changed") >= 2, "{:?}", sweep.reached);
+}
+
+#[test]
+fn writers_change_lanes_under_drawn_faults() {
+    let sweep = Simulation::new(Kinds::standard()).check(WITH_LOANS..WITH_LOANS + 12);
+    for event in ["writer_returned", "batch_moved_from_leader", "batch_moved_from_shard", "old_batch_resent"] {
+        assert!(times(&sweep, event) > 0, "no seed reached {event}");
+    }
+}
