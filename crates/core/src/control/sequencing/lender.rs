@@ -8,9 +8,9 @@ use crate::ingest::admission::{BySize, Size};
 use crate::program::batch;
 use crate::protocol::block::LogCommand;
 use crate::protocol::dedup_table::DedupTable;
-use crate::protocol::loans::{ByWriter, Handover, LoanNews, Step, Tally, Traffic};
+use crate::protocol::loans::{ByWriter, Handover, Loan, LoanNews, Step, Tally, Traffic};
 use crate::protocol::sharding::Shard;
-use crate::types::timeout::{MEMORY_US, OVERDUE, RETRY, REVIEW_US};
+use crate::types::timeout::{MEMORY_US, OPERATION_US, OVERDUE, RETRY, REVIEW_US, TICK_US};
 use crate::types::{Micros, Wave, planted};
 use bytes::Bytes;
 use std::cmp::Reverse;
@@ -21,8 +21,10 @@ use std::mem::{replace, take};
 const BULK_PARTS: (u64, u64) = (16, 64);
 /// Fewer in a span are no bulk load, whatever their size.
 const BULK_BATCHES_MIN: usize = 3;
-/// Of each kind in one wave. A row has up to 1.5 kB.
-const HANDOVERS_MAX: usize = 64;
+/// A wave lends writers with so many receipts at most, of about 20 bytes each.
+const RECEIPTS_MAX: usize = 24_000;
+/// In one wave. Each of those stands still until its row is back.
+const RECALLS_MAX: usize = 256;
 /// A shard's writers have by then told their new rates.
 const SETTLING_US: Micros = 3 * REVIEW_US / 2;
 
@@ -40,6 +42,11 @@ pub struct Lender {
     span: Span,
     /// The leader's own bytes a second, in the last span.
     own: BySize<u64>,
+    /// Whether that was more than its lane.
+    was_over: bool,
+    /// Since when every wave has been full. And the bytes a second at which that last went on for long, with when.
+    crowded_us: Option<Micros>,
+    capacity: Option<(u64, Micros)>,
     lent: ByWriter<Lent>,
     /// The writers that are to be lent, each with its shard if that is chosen.
     leaving: ByWriter<(Traffic, Option<Shard>)>,
@@ -54,7 +61,7 @@ pub struct Lender {
     reviewed_us: Micros,
 }
 
-/// The leader's own batches since some time.
+/// The batches that have come for the leader's own writers since some time. One that is sent again counts again.
 #[derive(Default)]
 struct Span {
     since_us: Micros,
@@ -62,6 +69,12 @@ struct Span {
     bytes: u64,
     large_bytes: u64,
     large_batches: usize,
+}
+
+impl Span {
+    fn ms(&self, cx: &Context) -> u64 {
+        cx.since(self.since_us).max(TICK_US) / 1000
+    }
 }
 
 #[derive(Default)]
@@ -138,10 +151,13 @@ impl Lender {
         }
     }
 
-    /// Counts a wave's own batches, and adds its hand-overs.
-    pub fn on_closing(&mut self, cx: &mut Context, batches: &[Bytes], mut books: Books) {
-        self.count(cx, batches);
-        for (writer, handover) in self.returning.drain(..self.returning.len().min(HANDOVERS_MAX)) {
+    /// Adds a wave's hand-overs. `is_full` says whether batches were left over for want of room in it.
+    pub fn on_closing(&mut self, cx: &mut Context, is_full: bool, mut books: Books) {
+        self.crowded_us = is_full.then(|| self.crowded_us.unwrap_or(cx.mono_us()));
+        if self.span.bytes > cx.settings.lane_bytes_per_s || cx.since(self.span.since_us) >= REVIEW_US {
+            self.end_span(cx);
+        }
+        for (writer, handover) in self.returning.drain(..self.returning.len().min(RECALLS_MAX)) {
             cx.debug("writer_returned", format!("{} from shard {}", name(&writer), handover.shard));
             self.changed_us.insert(handover.shard, cx.mono_us());
             self.awake_until_us = cx.mono_us() + MEMORY_US;
@@ -158,32 +174,47 @@ impl Lender {
         }
     }
 
-    fn count(&mut self, cx: &Context, batches: &[Bytes]) {
-        let (span, lane_bytes) = (&mut self.span, cx.settings.lane_bytes_per_s);
-        let span_ms = cx.since(span.since_us).max(RETRY.base_us) / 1000;
-        for entry in batches.iter().flat_map(|entries| batch::entries(entries)) {
+    /// Counts batches as they come, since what a full leader lets in would hide the need.
+    pub fn on_asked(&mut self, cx: &Context, loans: &ByWriter<Loan>, entries: &[u8]) {
+        let span = &mut self.span;
+        for entry in batch::entries(entries).filter(|entry| loans.is_empty() || !loans.contains_key(entry.writer)) {
             span.bytes += entry.whole.len() as u64;
             if Size::of(span.tally.count(entry.writer, entry.whole.len())) == Size::Large {
                 span.large_bytes += entry.whole.len() as u64;
                 span.large_batches += 1;
-                if span.large_bytes > lane_bytes / BULK_PARTS.0 && span.large_batches >= BULK_BATCHES_MIN {
-                    let traffic = span.tally.of(entry.writer, span_ms);
+                if span.large_bytes > cx.settings.lane_bytes_per_s / BULK_PARTS.0
+                    && span.large_batches >= BULK_BATCHES_MIN
+                {
+                    let traffic = span.tally.of(entry.writer, span.ms(cx));
                     self.leaving.insert(Bytes::copy_from_slice(entry.writer), (traffic, None));
                 }
             }
         }
-        let is_full = span.bytes > lane_bytes;
-        if !is_full && cx.since(span.since_us) < REVIEW_US {
-            return;
-        }
-        let mut all = Vec::from_iter(take(span).tally.take(span_ms));
+    }
+
+    /// The leader's lane, which on a small machine or a slow link may carry less than a shard is given.
+    fn lane_bytes(&self, cx: &Context) -> u64 {
+        let measured = self.capacity.filter(|&(_, at_us)| cx.since(at_us) < OPERATION_US);
+        measured.map_or(u64::MAX, |(bytes, _)| bytes).min(cx.settings.lane_bytes_per_s)
+    }
+
+    fn end_span(&mut self, cx: &Context) {
+        let mut span = replace(&mut self.span, Span { since_us: cx.mono_us(), ..Span::default() });
+        let mut all = Vec::from_iter(span.tally.take(span.ms(cx)));
+        all.retain(|(writer, _)| !self.lent.contains_key(writer) && !self.leaving.contains_key(writer));
         all.sort_by_key(|(_, traffic)| Reverse(traffic.bytes));
         let mut left: u64 = all.iter().map(|(_, traffic)| traffic.bytes).sum();
-        (self.own, self.span.since_us) = (BySize::default(), cx.mono_us());
+        let is_crowded = self.crowded_us.take_if(|since_us| cx.since(*since_us) >= REVIEW_US).is_some();
+        if is_crowded {
+            self.capacity = Some((left, cx.mono_us()));
+        }
+        let lane_bytes = self.lane_bytes(cx);
+        // A load may begin late in a span, which would understate each writer. And one burst is no reason to move.
+        let was_over = replace(&mut self.was_over, left > lane_bytes);
+        let kept_bytes = if is_crowded || (was_over && self.was_over) { lane_bytes / 2 } else { left };
+        self.own = BySize::default();
         for (writer, traffic) in all {
-            if self.lent.contains_key(&writer) || self.leaving.contains_key(&writer) {
-                left -= traffic.bytes;
-            } else if is_full && left > lane_bytes / 2 {
+            if left > kept_bytes {
                 left -= traffic.bytes;
                 self.leaving.insert(writer, (traffic, None));
             } else {
@@ -212,8 +243,11 @@ impl Lender {
 
     /// Each shard that is awake costs every node a packet and a sync, so the first that has room is taken.
     fn lend(&mut self, cx: &mut Context, books: &mut Books) {
-        let (mut loads, count) = (self.loads(cx, books), self.leaving.len().min(HANDOVERS_MAX));
-        for (writer, (traffic, chosen)) in Vec::from_iter(self.leaving.drain(..count)) {
+        let (mut loads, mut receipts) = (self.loads(cx, books), 0);
+        let mut leaving = take(&mut self.leaving).into_iter();
+        while receipts < RECEIPTS_MAX
+            && let Some((writer, (traffic, chosen))) = leaving.next()
+        {
             if books.shard_of(&writer).is_some() {
                 continue;
             }
@@ -229,8 +263,10 @@ impl Lender {
             loads[shard as usize] += traffic.bytes;
             self.changed_us.insert(shard, cx.mono_us());
             self.lent.insert(writer.clone(), Lent::new(cx, traffic));
+            receipts += row.writer.receipts.len() + 2;
             books.enter(Handover { writer, shard, step: Step::Lend(row) });
         }
+        self.leaving.extend(leaving);
     }
 
     fn review(&mut self, cx: &mut Context, books: &mut Books) {
@@ -260,7 +296,7 @@ impl Lender {
 
     /// The places of the lightest writers, as far as the leader has room for them.
     fn that_fit_back(&mut self, cx: &Context) -> Vec<usize> {
-        let (lane_bytes, fixed_us) = (cx.settings.lane_bytes_per_s, cx.settings.fixed_loan_ms.map(|ms| ms * 1000));
+        let (lane_bytes, fixed_us) = (self.lane_bytes(cx), cx.settings.fixed_loan_ms.map(|ms| ms.saturating_mul(1000)));
         let is_ripe = |it: &Lent| it.recalled_us.is_none() && cx.since(it.since_us) >= fixed_us.unwrap_or(MEMORY_US);
         let mut places = Vec::from_iter((0..self.lent.len()).filter(|&place| is_ripe(&self.lent[place])));
         places.sort_by_key(|&place| self.lent[place].rate(cx));
@@ -271,7 +307,7 @@ impl Lender {
             self.own[size] += if has_room { rate } else { 0 };
             has_room || rate == 0 || fixed_us.is_some()
         };
-        places.into_iter().filter(fits).take(HANDOVERS_MAX).collect()
+        places.into_iter().filter(fits).take(RECALLS_MAX).collect()
     }
 
     /// The places of the writers that are to go from each shard that has too much to the lightest.
@@ -286,7 +322,7 @@ impl Lender {
             }
             for (place, (writer, lent)) in self.lent.iter_mut().enumerate() {
                 let (rate, is_own) = (lent.rate(cx), books.shard_of(writer) == Some(shard as Shard));
-                let may_go = is_own && lent.recalled_us.is_none() && places.len() < HANDOVERS_MAX;
+                let may_go = is_own && lent.recalled_us.is_none() && places.len() < RECALLS_MAX;
                 if may_go && rate > 0 && loads[to] + 2 * rate <= loads[shard] {
                     (loads[shard], loads[to], lent.next) = (loads[shard] - rate, loads[to] + rate, Some(to as Shard));
                     self.changed_us.extend([shard, to].map(|shard| (shard as Shard, cx.mono_us())));
