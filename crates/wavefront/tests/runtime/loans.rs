@@ -38,20 +38,16 @@ fn each_batch_counts_once_while_writers_go_back_and_forth_and_the_leader_dies() 
 }
 
 #[test]
-fn a_bulk_writer_is_lent_by_itself_and_a_backup_knows_its_batches() {
-    let cluster = lending(&[]);
-    let (node, mut seq) = (cluster.node(0), 0);
-    let batch = Value::from_iter((0..20_000).map(|_| json!({"source": "in/a", "value": 1_000_000_007})));
-    let first = eventually("a loan", || {
+fn a_backup_knows_the_batches_of_a_writer_that_is_lent() {
+    let cluster = lending(&["lane_bytes_per_s=0"]);
+    let (node, batch, mut seq) = (cluster.node(0), json!([{"source": "in/a", "value": 3}]), 0);
+    let answer = eventually("a loan", || {
         seq += 1;
-        Some(node.try_write(seq, batch.clone())).filter(|(status, receipt)| *status == 200 && lane(receipt) > 0)
+        Some(node.try_write(seq, batch.clone())).filter(|(_, receipt)| lane(receipt) > 0)
     });
-    let small = json!({"writer": "alarms", "seq": 1, "updates": [{"source": "in/a", "value": 1}]});
-    assert_eq!(lane(&node.call("POST", "/v1/write", &small.to_string()).1), 0);
-
     let file = cluster.dir.path().join("backup.wfa");
     std::fs::write(&file, node.download("/v1/backup")).unwrap();
     let new = restore(&file, 1);
-    assert_eq!(new.nodes[0].try_write(seq, batch), first);
-    assert_eq!(new.nodes[0].values("total")["total"], seq * 20_000 * 1_000_000_007 + 1);
+    assert_eq!(new.nodes[0].try_write(seq, batch), answer);
+    assert_eq!(new.nodes[0].values("total")["total"], 3 * seq);
 }

@@ -1,0 +1,65 @@
+# The express lane
+
+## The problem
+
+On 150 small machines in five sites, the storm's p99 was 146 ms. Declaring 4 million meters made that 610 to 770 ms with no reading sent, because the number of keys switched 18 ingest shards on. Every
+batch then waited for a blob, for its save across the sites, for an offer and for a wave, and every cell waited for all 18 deduplicators in each wave.
+
+## What was built
+
+1. **A block names the cells that each shard feeds,** and a cell waits for a shard only then.
+2. **Each writer has one owner.** The leader has them all, and lends some to shards with `Lend`, `Recall` and `Return`.
+3. **Shards stand by from 16 nodes on,** and get writers by traffic.
+
+`docs/architecture.md` has the rules. Both begin with the program that raises a cluster to version 6: that change takes the shards' writers back into the leader's table.
+
+## The model came first
+
+`crates/model/src/loans.rs` lets any copy of a batch reach any lane at any time, and any report of a row reach any leader. Each of six rules is needed: without it the search finds a batch
+that counts twice or is skipped.
+
+The first design let a runner report a recalled row only once the recall was saved. The model shows that this is not needed. It is enough that the report is of the leader's own term and of the open
+recall, since `Return` then follows the recall in one log and is saved only with it. A recall so takes one trip to the shard, and no save.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What a block names | The cells, as ranges | Regions. They include all that is downstream and hold several cells, so a plain cell beside one behind keys would wait for bulk. They are also no stored fact |
+| How a cell listens to a shard | An inlet that opens when the shard is first named, and closes 10 s after it last was | Inlets that are always open. Each probes a silent producer twice a second, which is 15,000 pulls for 18 shards and 216 cells |
+| What a deduplicator sends | Nothing until a wave with blobs, and then all frames since | Frames with gaps. The receiver could not tell a gap from a loss before it had the share |
+| Who owns unknown names when the leader's table is full | All writers are hashed, by a change of program, as in version 5 | A logged flag that gives only unknown names to their hashed shards. A shard cannot tell a new name from one of the leader's that a gateway sent astray, and would count its first batch again. Each new name would have to ask the leader first |
+| How a gateway learns the owner | From `Moved` alone | A table sent to all. It would be stale at each hand-over, so `Moved` is needed anyway |
+| How a gateway keeps a moving writer's order | It holds the writer until the old line has answered all that it had | A count of each writer's batches in flight, which costs a look-up for every batch. Requests for the leader stay whole, and are taken apart only when an answer is `Moved` |
+| Who measures a lent writer | The deduplicator, once a second of wave time | The primary, which does not know whether writers are lent or hashed, and would count on the node's thread |
+
+`ingest_shards` still hashes all writers. So the many regressions that set it keep testing the shards.
+
+## A wrong guess: lending by what the leader takes
+
+The first policy counted the batches in the leader's blocks, and lent past 8 MiB a second. A leader on a small machine or a slow link never takes that much, so it never lent.
+`scenarios/lanes/the-leaders-link-is-full.toml` offers about 1 MB a second in small batches to 24 nodes on links of 50 Mbit/s. The leader now counts what it is asked for, and also lends when its
+waves have been full for a second. It remembers that rate for a minute, or it would recall the writers at once.
+
+A span in which a load begins understates each writer, and would put all on one shard. So two spans in a row must be over the limit. That also keeps the backlog after a failover from moving the alarms' writers.
+
+## Measurements
+
+All are simulated, on one seed each, in ms.
+
+| The storm on 150 small machines, beside 4 million meters: p50, p99 of all batches | Hashed to 18 shards | The lane, with the live path's own nodes |
+|---|---|---|
+| no readings | 316, 509 | 76, 125 |
+| 200,000 readings a second from 32 writers | 333, 511 | 79, 139 |
+
+| One alarm writer on 40 small machines (`scenarios/lanes`): p50, p99 | Hashed to 5 shards | The lane alone |
+|---|---|---|
+| `alarms-behind-shards` | 152, 281 | 44, 74 |
+| `alarms-beside-bulk` | 154, 241 | 45, 73 |
+
+## Left open
+
+- A cluster with very many writers has no express lane. Shards could lend their live writers to the leader, by the same three steps.
+- A raise judges by the shards' saved bytes whether the writers are too many, and takes 16 bytes for a writer. So from about 1,600 writers with 64 receipts each, it leaves them hashed.
+- Shards that carry little are not merged. They fall asleep only when their writers fit in the leader's lane.
+- A writer that sends both bulk and alarms is lent with both.
