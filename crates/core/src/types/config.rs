@@ -87,6 +87,9 @@ pub struct Settings {
     pub page_disk_bytes: Option<u64>,
     /// The size of the blobs that states are written in.
     pub blob_bytes: usize,
+    /// Above 32 nodes, one large state is written at a time for this many nodes, unless something waits for the checkpoint.
+    /// See `journal/checkpoints-all-at-once.md`.
+    pub nodes_per_checkpoint_turn: usize,
     /// The size of the stripes that sealed pages are coded in. A cell's pages wait in blobs until they fill an eighth of one.
     pub stripe_bytes: usize,
     /// State that does not change is written again once for this much other data, as a percentage of its size. More
@@ -151,6 +154,7 @@ impl Default for Settings {
             page_memory_bytes: 32 << 20,
             page_disk_bytes: None,
             blob_bytes: 1 << 20,
+            nodes_per_checkpoint_turn: 8,
             stripe_bytes: 8 << 20,
             garbage_percent: 100,
             history_s: u32::MAX.into(),

@@ -18,9 +18,8 @@ use std::collections::BTreeMap;
 
 const SLOW_JOB_US: Micros = 500_000;
 /// Every node gets a fragment of all that is written. So in a large cluster, states of more than so many blobs take
-/// turns, with one under way for so many nodes.
+/// turns.
 const HEAVY_BLOBS: usize = 2;
-const NODES_PER_TURN: usize = 8;
 
 pub struct Collection {
     pub draft: Box<Checkpoint>,
@@ -35,6 +34,8 @@ pub struct Collection {
     quota: Quota,
     /// How many more heavy states may be written at once.
     free_turns: usize,
+    /// The heavy cells, until their writers are chosen.
+    unplanned: Vec<CellId>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -76,17 +77,29 @@ impl Collection {
         quota: Quota,
     ) -> Self {
         let missing = (0..draft.states().count() as CellId).map(|cell| (cell, Missing::default())).collect();
-        Self { draft, dedup_table, blobs: vec![], advanced_us: cx.mono_us(), missing, roster, quota, free_turns: 0 }
+        let (blobs, free_turns, unplanned) = Default::default();
+        Self { draft, dedup_table, blobs, advanced_us: cx.mono_us(), missing, roster, quota, free_turns, unplanned }
     }
 
     /// Has the states that were heavy in the latest checkpoint take turns.
     pub fn stagger(&mut self, cx: &Context, latest: &Checkpoint, nodes: usize) {
-        self.free_turns = nodes.div_ceil(NODES_PER_TURN);
-        for (missing, state) in self.missing.values_mut().zip(latest.states()) {
+        self.free_turns = nodes.div_ceil(cx.settings.nodes_per_checkpoint_turn.max(1));
+        for ((&cell, missing), state) in self.missing.iter_mut().zip(latest.states()) {
             if state.bytes > cx.settings.blob_bytes.saturating_mul(HEAVY_BLOBS) {
                 missing.turn = Turn::Awaited;
+                self.unplanned.push(cell);
             }
         }
+    }
+
+    /// Something waits for it, so all states are written at once.
+    pub fn end_turns(&mut self) {
+        self.free_turns = self.missing.len();
+    }
+
+    /// Gives the cells that take turns, the first time that it is asked.
+    pub fn take_unplanned(&mut self) -> Vec<CellId> {
+        std::mem::take(&mut self.unplanned)
     }
 
     pub fn is_complete(&self) -> bool {

@@ -7,6 +7,7 @@ mod expiry;
 pub mod pack;
 pub mod renewal;
 mod states;
+mod writers;
 
 use crate::context::Context;
 use crate::context::job::JobId;
@@ -93,7 +94,7 @@ pub struct Checkpoints {
     pub ended_us: Micros,
     /// How many waves a quorum's disks hold.
     pub disk_waves: Wave,
-    /// The runner that last wrote each cell's state into blobs.
+    /// The runner that last wrote each cell's state into blobs, or is to.
     writers: BTreeMap<CellId, NodeId>,
     /// The new blobs of the checkpoint that is being saved, until blocks name them.
     unnamed: VecDeque<BlobRef>,
@@ -330,9 +331,19 @@ impl Checkpoints {
         (collection.draft.wave == wave).then_some(collection)
     }
 
+    /// Has all states written at once if an export waits for them, or something else does.
+    pub fn hurry(&mut self, is_awaited: bool) {
+        if let Stage::Collecting(collection) = &mut self.stage
+            && (is_awaited || self.wanted > 0)
+        {
+            collection.end_turns();
+        }
+    }
+
     /// The order to write this cell's state, if one is due.
     pub fn order(&mut self, cx: &Context, runners: Runners, cell: CellId) -> Option<(NodeId, WriteOrder)> {
         let Stage::Collecting(collection) = &mut self.stage else { return None };
+        writers::spread(&mut self.writers, collection.take_unplanned(), runners.assignments);
         let previous = || self.latest.stored(cell).iter().flat_map(StoredCell::states).cloned().collect();
         collection.order(cx, runners, (cell, self.writers.get(&cell).copied()), previous)
     }

@@ -1,0 +1,38 @@
+# Checkpoints in turns, or all at once
+
+## The problem
+
+On 150 small machines with 4 million meters, a checkpoint of 2.8 GB took 30 to 40 s. An edit waits for several, and a replacement for three, which took 170 s.
+
+The arithmetic agrees. A node has one blob of 1 MB under way, which takes about 250 ms to reach a quorum of 112. So a cell of 27 MB takes 7 s, and 110 cells in 19 turns take 40.
+
+## The choice
+
+**Whoever waits gets all at once.** An edit, an export or a change of the members ends the turns, also those of a checkpoint that is under way. In the simulator, a checkpoint of 17 states took 0.15 s in place of 1.3.
+
+Without turns, the fullest node sets the time. The first runner to speak used to write, so a node with two runners often wrote both states, one after the other. The leader now deals the heavy states out so that each node writes one.
+
+**Routine checkpoints still take turns,** unless `nodes_per_checkpoint_turn` is 1.
+
+## Why the nodes wrote eight times what they kept
+
+They did not. The 830 GB for folders of 106 GB were most likely the kernel's count for each process. A later run read the devices' counts: 276 GB for 111 GB of log, in 6.8 million syncs.
+
+A small append writes [zeros ahead](zeros-ahead-of-the-log.md), and a recent kernel keeps those in folios of up to 256 kB. Each later append dirties the whole folio again and is counted as that, though only its own blocks are written.
+These are the bytes written for each byte appended, on ext4 with a journal, in one run of 300 synced appends:
+
+| Append | As today: counted | at the device | Without zeros: counted | at the device |
+|---|---|---|---|---|
+| 1.5 kB | 30.6 | 5.4 | 3.7 | 14.8 |
+| 6 kB | 12.4 | 2.8 | 1.7 | 5.4 |
+| 16 kB, the mean of that run | 6.1 | 2.3 | 1.2 | 2.5 |
+| 30 kB | 3.9 | 2.2 | 1.1 | 1.9 |
+| 45 kB, which gets no zeros | 1.1 | 1.6 | 1.1 | 1.6 |
+
+So the real cost is the number of syncs: each pays either its zeros or the file system's journal. [Blobs now share the next block's sync](live-nodes.md), which takes a node from 113 syncs a second to one for each wave, or about 41.
+By this table that makes 1.6 of the 2.3. It does not halve it.
+
+Two changes would make the count true, and neither saves a byte at the device, so both were left out.
+
+- Zeros written a page at a time gave a count of 2.2 at 16 kB, and took a fifth to a half more processor time.
+- Dropping the zeros from the cache gave the same count, but an append that ends within a new block must then read it first.
