@@ -46,7 +46,7 @@ But a cut is fixed from estimates, and dated readings cost several times what th
 ## How many nodes
 
 At least as many as keep 400 reactors to a node. The leader adds more until the cells' measured work takes a quarter of each wave on the average live node.
-The number grows by a quarter each second and falls by one each minute, so that the next storm finds its nodes. A new leader reads it off the assignments.
+New cells start from their declared costs. The number grows by a quarter each second and falls by one each minute, so that the next storm finds its nodes. A new leader reads it off the assignments.
 
 Which nodes are live is not stored either. Those that run only live cells stay so while they are near the leader, so a leader in a neighbouring site moves no keyed cell.
 

@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::program::Program;
 use crate::program::plan::{self, CellShape, Host, LiveDemand};
 use crate::program::regions::Regions;
-use crate::types::timeout::OPERATION_US;
+use crate::types::timeout::{BURST_US, OPERATION_US};
 use crate::types::{Micros, NodeId};
 
 /// A live node's cells may take this part of each wave, which leaves room for its packets and for uneven cells.
@@ -14,7 +14,7 @@ const GROWTH_PART: usize = 4;
 
 #[derive(Default)]
 pub struct LiveNodes {
-    /// `None` until the first placement.
+    /// `None` while cells are spread over all nodes.
     wanted: Option<usize>,
     /// When they were last all needed, or one was given up.
     needed_us: Micros,
@@ -38,9 +38,7 @@ impl LiveNodes {
 
     /// Takes what one wave costs all runners of live cells.
     pub fn on_measured(&mut self, cx: &Context, work_us: Micros, gap_us: Micros) {
-        let (Some(wanted), needed) = (self.wanted, (work_us * BUSY_PART).div_ceil(gap_us.max(1)) as usize) else {
-            return;
-        };
+        let (Some(wanted), needed) = (self.wanted, nodes_for(work_us, gap_us)) else { return };
         if needed >= wanted {
             (self.wanted, self.needed_us) = (Some(needed.min(wanted + 1 + wanted / GROWTH_PART)), cx.mono_us());
         } else if cx.since(self.needed_us) > OPERATION_US {
@@ -56,16 +54,23 @@ impl LiveNodes {
         hosts: &mut [Host],
     ) {
         if !cx.spares_live_path() {
-            return;
+            return self.wanted = None;
         }
-        if self.wanted.is_none() {
-            // The last leader's measurements show in the assignments.
-            (self.wanted, self.needed_us) = (Some(plan::count_live_nodes(shapes, assignments)), cx.mono_us());
-        }
-        let nodes = *self.wanted.insert(self.wanted.unwrap_or(0).min(members));
-        let (runners, is_shared) = (cx.settings.runners, members < cx.settings.live_nodes_from);
-        plan::dedicate(shapes, hosts, assignments, LiveDemand { members, runners, nodes, is_shared });
+        let runners = cx.settings.runners;
+        let nodes = self.wanted.unwrap_or_else(|| {
+            // The last leader's measurements show in the assignments. New cells have only their declared costs.
+            self.needed_us = cx.mono_us();
+            let live = shapes.iter().filter(|shape| shape.is_live);
+            let work_us = live.map(|shape| shape.cost_ns / 1000 * shape.runners(runners) as Micros).sum();
+            nodes_for(work_us, BURST_US).max(plan::count_live_nodes(shapes, assignments))
+        });
+        let demand = LiveDemand { members, runners, nodes, is_shared: members < cx.settings.live_nodes_from };
+        self.wanted = plan::dedicate(shapes, hosts, assignments, demand).map(|count| count.min(members));
     }
+}
+
+fn nodes_for(work_us: Micros, gap_us: Micros) -> usize {
+    work_us.saturating_mul(BUSY_PART).div_ceil(gap_us.max(1)) as usize
 }
 
 #[cfg(test)]

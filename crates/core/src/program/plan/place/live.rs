@@ -7,7 +7,7 @@ use crate::program::plan::CROWD_REACTORS;
 use crate::types::NodeId;
 use std::collections::BTreeMap;
 
-/// So many in ten members may be kept from bulk work. A graph whose live reactors need more is spread over all nodes.
+/// So many in ten members may be kept from bulk work. A graph whose live reactors need over half is spread over all nodes.
 const OWN_TENTHS: usize = 3;
 /// Cells do not fill a node to the last reactor.
 const SPARE_PART: u64 = 16;
@@ -73,8 +73,13 @@ pub fn count_live_nodes(shapes: &[CellShape], assignments: &[Vec<NodeId>]) -> us
     Tenants::of_all(shapes, assignments).into_values().filter(|it| it.are_all_live()).count()
 }
 
-/// Sets each host's purpose. Nodes keep the one that their cells show, since a large cell is dear to move.
-pub fn dedicate(shapes: &[CellShape], hosts: &mut [Host], assignments: &[Vec<NodeId>], demand: LiveDemand) {
+/// Sets each host's purpose, and gives the number of live nodes if there are any. Nodes keep the one that their cells show, since a large cell is dear to move.
+pub fn dedicate(
+    shapes: &[CellShape],
+    hosts: &mut [Host],
+    assignments: &[Vec<NodeId>],
+    demand: LiveDemand,
+) -> Option<usize> {
     let live = || shapes.iter().filter(|shape| shape.is_live);
     let runners = |shape: &CellShape| shape.runners(demand.runners.max(1));
     let reactors: u64 = live().map(|shape| u64::from(shape.reactors)).sum();
@@ -83,9 +88,10 @@ pub fn dedicate(shapes: &[CellShape], hosts: &mut [Host], assignments: &[Vec<Nod
         ((copies + copies / SPARE_PART).div_ceil(CROWD_REACTORS) as usize).max(live().map(runners).max().unwrap_or(0));
     let spared = hosts.iter().filter(|host| host.is_leader || host.is_root).count();
     let (own_max, far_us) = (demand.members * OWN_TENTHS / 10, far_us(hosts.iter()));
-    let gains = shapes.iter().any(|shape| !shape.is_live) || hosts.iter().any(|host| host.round_trip_us > far_us);
-    if reactors == 0 || least > own_max || !gains {
-        return;
+    let gains = shapes.iter().any(|shape| !shape.is_live && !shape.is_deduplicator)
+        || hosts.iter().any(|host| host.round_trip_us > far_us);
+    if reactors == 0 || 2 * least > demand.members || !gains {
+        return None;
     }
     let count = demand.nodes.min(live().map(runners).sum()).max(least);
     // A cell's runners are in different zones, so one zone has no use for more than one copy's nodes.
@@ -113,4 +119,5 @@ pub fn dedicate(shapes: &[CellShape], hosts: &mut [Host], assignments: &[Vec<Nod
             _ => Purpose::Bulk,
         };
     }
+    Some(count)
 }

@@ -113,6 +113,16 @@ fn jurors_get_a_third_zone() {
 }
 
 #[test]
+fn jurors_of_all_reactors_share_only_the_nodes_past_three_in_ten() {
+    let mut cluster = Cluster::new(Some(3));
+    cluster.settle();
+    assert_eq!(
+        (cluster.nodes_of(true).len(), count_live_nodes(&cluster.shapes, &cluster.assignments) >= 40),
+        (48, true)
+    );
+}
+
+#[test]
 fn cells_that_were_spread_over_all_nodes_are_sorted_out() {
     let mut cluster = Cluster::new(None);
     cluster.demand.members = 0;
