@@ -150,6 +150,7 @@ impl Node {
                 }
             }
             Message::FromPrimary { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
+            Message::Padding(_) => {}
             Message::Overload(message) => self.gateway.turnouts.on_message(cx, from, message),
             Message::Blob(message) => self.on_blob(from, message),
             Message::Stripe(message) => self.on_stripe(from, message),

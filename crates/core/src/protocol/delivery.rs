@@ -28,6 +28,7 @@ impl Message {
             | Self::Blob(BlobMessage::Keep { is_bulk: true, .. } | BlobMessage::Fetched { .. })
             | Self::Stripe(StripeMessage::Keep(_) | StripeMessage::Fetched(..))
             | Self::Fetched { .. }
+            | Self::Padding(_)
             | Self::Repair(RepairMessage::Burst(..))
             | Self::ToLeader(_, FollowerMessage::Cut(..))
             | Self::Flow(_, Flow::Frames { more: true, .. } | Flow::Part { .. }) => Class::Bulk,
@@ -72,7 +73,7 @@ impl Message {
                     visit(head)
                 }
             }
-            Self::Stripe(StripeMessage::Keep(file)) => visit(file),
+            Self::Stripe(StripeMessage::Keep(bytes)) | Self::Padding(bytes) => visit(bytes),
             Self::Stripe(StripeMessage::Fetched(_, fragments)) => {
                 fragments.iter_mut().for_each(|it| visit(&mut it.shard))
             }

@@ -126,6 +126,8 @@ pub enum Message {
     Repair(RepairMessage),
     /// Since version 6.
     Overload(OverloadMessage),
+    /// It only opens the link's window. Since version 6.
+    Padding(Bytes),
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]

@@ -59,3 +59,49 @@ fn a_leader_outlasts_a_pause_that_its_keepers_notice() {
         assert!(counters.get("leader_missed") > 0 && counters.get("campaign") == 0, "{counters:?}");
     }
 }
+
+/// Just large enough for a warm heir, and for the shorter patience.
+fn run_large(seconds: u32, faults: &str, stalls: &str, until: Option<f64>) -> Report {
+    let scenario = format!(
+        "nodes = 64
+        zones = 5
+        seconds = {seconds}
+        fault = [{faults}]
+        graph = {{ shape = 'halvard', reactors = 600 }}
+        traffic = {{ updates_per_s = 40000, batch = 50 }}
+        clients = {{ sinks = 0, visits_per_s = 0.0, pipelined = 1.0, at_leader = 1.0, delay_ms = 1.3 }}
+        machines = {{ cores = 1, packet_us = 80, byte_ns = 20 {stalls} }}
+        settings = {{ relay_from_nodes = 64, history_s = 4 }}
+        [links]
+        delay_ms = [1.2, 1.4]
+        tcp_start = true
+        zone_round_trips_ms = [[10, 30, 60, 100], [20, 50, 90], [40, 70], [30]]"
+    );
+    let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(&scenario).unwrap());
+    let report = simulation.run(1, Watch { until, ..Watch::default() }).unwrap();
+    assert_eq!(report.violations, []);
+    report
+}
+
+#[test]
+fn hosts_that_stall_for_60_ms_depose_nobody_and_nor_does_a_pause_of_twice_that() {
+    let pause = "{ at = 3, do = 'pause', nodes = 'leader', for = 0.12 }";
+    let report = run_large(7, pause, ", stall_every_s = 1, stall_ms = [60, 60]", None);
+    assert_eq!(["campaign", "elected"].map(|name| report.counters.get(name)), [0, 0]);
+}
+
+#[test]
+fn an_heir_warms_its_links_before_it_takes_over() {
+    let report = run_large(5, "{ at = 4, do = 'stop', nodes = 'leader' }", "", None);
+    assert_eq!(["links_warmed", "campaign", "elected"].map(|name| report.counters.get(name)), [1; 3]);
+    assert!(report.speed.latency_ms[1] < 200.0, "{:?}", report.speed);
+}
+
+#[test]
+fn the_lead_stays_in_the_two_sites_that_are_nearest_to_each_other() {
+    let destroy = |at| format!("{{ at = {at}, do = 'destroy', nodes = 'leader' }}");
+    let report = run_large(8, &format!("{}, {}", destroy(2), destroy(6)), "", Some(7.0));
+    let status = &report.statuses[0];
+    let leader = status.nodes.iter().find(|node| Some(&node.name) == status.leader.as_ref()).unwrap();
+    assert_eq!((&leader.zone[..], report.counters.get("elected")), ("a", 2));
+}

@@ -118,6 +118,14 @@ impl Leader {
                 sinks_without_history: self.retention.sinks_without_history.clone(),
             },
         };
+        // Good news of a few nodes is not worth a view to all while a new leader works off its backlog.
+        if let Some(told) = told.filter(|_| cx.is_holding() && cx.spares_live_path()) {
+            for (&node, &footing) in
+                told.warnings.footings.iter().filter(|(node, _)| view.up.binary_search(node).is_ok())
+            {
+                view.warnings.footings.entry(node).and_modify(|it| *it = footing.min(*it)).or_insert(footing);
+            }
+        }
         if told == Some(&view) {
             return;
         }

@@ -17,6 +17,7 @@ pub mod survey;
 mod turns;
 mod vacancy;
 mod voter;
+mod warming;
 
 pub use voter::Voter;
 
@@ -253,7 +254,11 @@ impl Election {
         let is_starting = !self.leader_timeout.has_heard();
         // An operator who vouches has given up on the silent nodes.
         let awaits_stragglers = is_starting && !voter.store.testimony(voter.cx).vouched;
-        let earliest_us = voter.cx.started_us + listen_us(voter);
+        let mut earliest_us = voter.cx.started_us + listen_us(voter);
+        let warming_us = (2 * self.round_trip_us).min(warming::HANDOVER_US_MAX);
+        if succeeds.is_some() && voter.warm_links(warming_us) {
+            earliest_us = earliest_us.max(voter.cx.mono_us() + warming_us);
+        }
         let rank = if succeeds.is_some() { 0 } else { self.rank(voter) };
         if !self.is_first_look() {
             voter.cx.debug("campaign", format!("rank {rank}"));
@@ -382,6 +387,9 @@ impl Election {
 
     pub fn tick(&mut self, voter: &mut Voter) {
         self.leader_timeout.tick();
+        if self.has_leader() {
+            voter.keep_in_touch();
+        }
         self.deferred.retain(|_, probe| probe.is_fresh(voter.cx));
         if let State::Bidding(campaign) = &mut self.state {
             campaign.tick(voter.cx, voter.store);

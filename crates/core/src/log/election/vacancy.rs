@@ -2,8 +2,9 @@
 //!
 //! Keepers lie in different zones. If most of them miss a heartbeat, the first of those tells every node, which also opens
 //! the connections that its bid will need. The nodes then *hold*: they keep their clients' writes, and ask them to wait.
+//! In a large cluster they also give the leader up sooner, since its silence is then known to be no link's fault.
 
-use super::{Election, Voter};
+use super::{Election, State, Voter};
 use crate::context::Context;
 use crate::protocol::message::Message;
 use crate::types::timeout::{BEHIND, Timeout};
@@ -65,7 +66,8 @@ impl Election {
         }
     }
 
-    pub fn on_missed(&mut self, Voter { cx, follower, .. }: &mut Voter, from: NodeId, term: Term) {
+    pub fn on_missed(&mut self, voter: &mut Voter, from: NodeId, term: Term) {
+        let Voter { cx, follower, .. } = voter;
         let Some(view) = follower.current().map(|it| &it.view).filter(|it| it.term == term && self.has_leader()) else {
             return;
         };
@@ -78,12 +80,18 @@ impl Election {
             *announced_us = Some(cx.mono_us());
             cx.debug("leader_missed", String::new());
             view.up.iter().filter(|&&node| node != view.leader).for_each(|&node| cx.send(node, Message::Vacant(term)));
+            voter.warm_links(super::warming::VACANCY_US);
         }
     }
 
     pub fn on_vacant(&mut self, cx: &mut Context, term: Term) {
         if self.vacancy.term == Some(term) {
             self.vacancy.hold(cx);
+            if let State::Following { until_us, .. } = &mut self.state
+                && cx.spares_live_path()
+            {
+                *until_us = self.leader_timeout.confirmed_until_us(cx).min(*until_us);
+            }
         }
     }
 }
