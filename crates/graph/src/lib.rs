@@ -99,7 +99,7 @@ pub use storage::folded::{Folded, IdRuns};
 #[doc(hidden)]
 pub use storage::key_map::KeyMap;
 #[doc(hidden)]
-pub use storage::paging::{ChunkSource, NewPage, Prospect, with_pages};
+pub use storage::paging::{ChunkSource, NewPage, PagePart, Prospect, with_pages};
 #[doc(hidden)]
 pub use storage::state::shape_of;
 #[doc(hidden)]

@@ -9,10 +9,11 @@ use crate::types::{Micros, Wave};
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use wavefront_graph::ChunkSource;
+use wavefront_graph::{ChunkSource, PagePart};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// A driver whose disk has not given it a page by then does without that disk until it answers.
@@ -26,6 +27,11 @@ pub const JOB_BYTES_MAX: usize = 32 << 20;
 pub trait PageStore {
     /// Gives bytes that have the page's hash. If it has none, it sends `Input::PageWanted`, and waits for the answer.
     fn read(&self, page: WantedPage) -> Result<Bytes, String>;
+
+    /// The same, but it may leave out bytes that are not `wanted`.
+    fn read_part(&self, page: WantedPage, _wanted: Range<usize>) -> Result<PagePart, String> {
+        self.read(page).map(PagePart::from)
+    }
 
     fn keep(&self, hash: u128, bytes: Bytes);
 
@@ -95,5 +101,9 @@ pub(crate) fn store() -> Rc<dyn PageStore> {
 impl ChunkSource for Home {
     fn read(self: Arc<Self>, hash: u128, len: usize) -> Result<Bytes, String> {
         store().read(WantedPage { hash, len, home: self })
+    }
+
+    fn read_part(self: Arc<Self>, hash: u128, len: usize, wanted: Range<usize>) -> Result<PagePart, String> {
+        store().read_part(WantedPage { hash, len, home: self }, wanted)
     }
 }

@@ -3,13 +3,14 @@
 //! A state is serialized within a *scope*. A table in it then writes only the positions of its chunks in the scope's
 //! list, and the list is saved beside those bytes, which are the state's *root*.
 
-use crate::storage::paging::{ChunkSource, Page, Prospect};
+use crate::storage::paging::{ChunkSource, Page, PagePart, Prospect};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cell::{Cell, RefCell};
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
@@ -133,8 +134,13 @@ impl Chunk {
         match &self.content {
             Content::Whole(bytes) => bytes.clone(),
             Content::Pieces(pieces, _) => pieces.concat().into(),
-            Content::Pageable(page) => page.read(),
+            Content::Pageable(page) => page.read(0..page.len).bytes,
         }
+    }
+
+    /// The same, but a page that is not in memory may give little more than these bytes.
+    pub(crate) fn part(&self, wanted: Range<usize>) -> PagePart {
+        if let Content::Pageable(page) = &self.content { page.read(wanted) } else { self.bytes().into() }
     }
 }
 

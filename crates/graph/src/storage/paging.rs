@@ -7,6 +7,7 @@
 use crate::types::guard;
 use bytes::Bytes;
 use std::cell::RefCell;
+use std::ops::Range;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, PoisonError, RwLock, Weak};
@@ -18,6 +19,31 @@ const STACK_BYTES: usize = 256 << 10;
 pub trait ChunkSource: Send + Sync {
     /// Gives the bytes that have this hash, or says why it cannot. It may block.
     fn read(self: Arc<Self>, hash: u128, len: usize) -> Result<Bytes, String>;
+
+    /// The same, but it may leave out bytes that are not `wanted`.
+    fn read_part(self: Arc<Self>, hash: u128, len: usize, _wanted: Range<usize>) -> Result<PagePart, String> {
+        self.read(hash, len).map(PagePart::from)
+    }
+}
+
+/// Some bytes of a page, or all.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PagePart {
+    /// Where they begin in the page.
+    pub start: usize,
+    pub bytes: Bytes,
+}
+
+impl From<Bytes> for PagePart {
+    fn from(bytes: Bytes) -> Self {
+        Self { start: 0, bytes }
+    }
+}
+
+impl PagePart {
+    pub(crate) fn has(&self, range: &Range<usize>) -> bool {
+        self.start <= range.start && range.end <= self.start + self.bytes.len()
+    }
 }
 
 /// How long a page is likely to stay, as far as saves have found.
@@ -86,12 +112,16 @@ impl Page {
         if let Residence::Memory(bytes) = self.residence() { Some(bytes) } else { None }
     }
 
-    pub fn read(&self) -> Bytes {
-        let source = match self.residence() {
-            Residence::Memory(bytes) => return bytes,
-            Residence::Source(source) => source,
+    /// At least these bytes.
+    pub fn read(&self, wanted: Range<usize>) -> PagePart {
+        let (source, hash) = match self.residence() {
+            Residence::Memory(bytes) => return bytes.into(),
+            Residence::Source(source) => (source, u128::from_le_bytes(self.hash)),
         };
-        let read = || source.read(u128::from_le_bytes(self.hash), self.len);
+        let read = || match wanted.len() < self.len {
+            true => source.read_part(hash, self.len, wanted),
+            false => source.read(hash, self.len).map(PagePart::from),
+        };
         stacker::maybe_grow(STACK_BYTES, STACK_BYTES, read).unwrap_or_else(|cause| {
             SCOPE.with_borrow_mut(|scope| scope.iter_mut().for_each(|scope| scope.failure = Some(cause.clone())));
             panic::resume_unwind(Box::new(Unreadable(cause)))

@@ -1,6 +1,7 @@
 //! Pages on disk, a file for each, named by its hash. Nothing rests on them, so none is synced, and each is checked
 //! when it is read.
 
+use super::slices::Checksums;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -8,6 +9,7 @@ use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::{ReadWriteFlags, preadv2};
 use std::fs::{self, DirBuilder, DirEntry, File};
 use std::io::{self, ErrorKind, IoSliceMut, Write};
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -45,16 +47,16 @@ struct Held {
     used: u64,
     /// Since when no cell here has it.
     dead_since: Option<Instant>,
-    /// An earlier run wrote it, so a power cut may have taken its bytes.
-    is_doubtful: bool,
+    /// `None` if an earlier run wrote it, and this one has not read it. A power cut may have taken its bytes.
+    checksums: Option<Checksums>,
 }
 
 impl Index {
-    fn add(&mut self, hash: u128, len: u64) {
+    fn add(&mut self, hash: u128, len: u64, checksums: Option<Checksums>) {
         self.remove(hash);
         let bytes = len.next_multiple_of(BLOCK_BYTES);
         (self.bytes, self.uses) = (self.bytes + bytes, self.uses + 1);
-        self.files.insert(hash, Held { bytes, used: self.uses, dead_since: None, is_doubtful: false });
+        self.files.insert(hash, Held { bytes, used: self.uses, dead_since: None, checksums });
     }
 
     fn remove(&mut self, hash: u128) {
@@ -85,9 +87,8 @@ impl PageFiles {
         let mut index =
             Index { files: FxHashMap::default(), bytes: 0, limit: setting, setting, uses: 0, is_failing: false };
         for (hash, file) in list(&path) {
-            file.metadata().into_iter().for_each(|it| index.add(hash, it.len()));
+            file.metadata().into_iter().for_each(|it| index.add(hash, it.len(), None));
         }
-        index.files.values_mut().for_each(|held| held.is_doubtful = true);
         Self { path, index: index.into(), warned_at: None.into() }
     }
 
@@ -114,27 +115,33 @@ impl PageFiles {
     }
 
     /// `None` if it lacks the page.
-    fn note_use(&self, hash: u128) -> Option<()> {
-        let mut index = self.index.lock();
-        index.uses += 1;
-        index.files.get_mut(&hash)?.used = index.uses;
-        Some(())
+    fn note_use(&self, hash: u128) -> Option<Option<Checksums>> {
+        let Index { files, uses, .. } = &mut *self.index.lock();
+        let held = files.get_mut(&hash)?;
+        *uses += 1;
+        held.used = *uses;
+        Some(held.checksums)
     }
 
-    /// Gives the bytes, unchecked, if the kernel has them in memory. It never waits for the disk.
-    pub fn read_cached(&self, hash: u128, len: usize) -> Option<Bytes> {
-        self.note_use(hash)?;
-        let (flags, mut bytes) = (OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOATIME, vec![0; len]);
+    /// Gives [whole slices](super::slices::around) of a page, if they are known to be sound and the kernel has them in
+    /// memory. It never waits for the disk.
+    pub fn read_cached(&self, hash: u128, page_len: usize, slices: Range<usize>) -> Option<Bytes> {
+        let checksums = self.note_use(hash)??;
+        let (flags, mut bytes) = (OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOATIME, vec![0; slices.len()]);
         let file = openat2(CWD, self.path_of(hash), flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
-        let read = preadv2(file, &mut [IoSliceMut::new(&mut bytes)], 0, ReadWriteFlags::NOWAIT);
-        (read == Ok(len)).then(|| bytes.into())
+        let read = preadv2(file, &mut [IoSliceMut::new(&mut bytes)], slices.start as u64, ReadWriteFlags::NOWAIT);
+        (read == Ok(slices.len()) && checksums.confirm(slices.start, &bytes, page_len)).then(|| bytes.into())
     }
 
     /// One that is not sound is dropped.
     pub fn read(&self, hash: u128, is_sound: impl FnOnce(&[u8]) -> bool) -> Option<Bytes> {
         self.note_use(hash)?;
         let cause = match fs::read(self.path_of(hash)) {
-            Ok(bytes) if is_sound(&bytes) => return Some(bytes.into()),
+            Ok(bytes) if is_sound(&bytes) => {
+                let checksums = Some(Checksums::of(&bytes));
+                self.index.lock().files.entry(hash).and_modify(|held| held.checksums = checksums);
+                return Some(bytes.into());
+            }
             Ok(_) => "it is damaged".into(),
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 self.on_missing(hash);
@@ -166,13 +173,13 @@ impl PageFiles {
 
     /// Tells whether it has the page now.
     pub fn keep(&self, hash: u128, bytes: &[u8]) -> bool {
-        let is_sound = self.index.lock().files.get(&hash).is_some_and(|held| !held.is_doubtful);
+        let is_sound = self.index.lock().files.get(&hash).is_some_and(|held| held.checksums.is_some());
         if is_sound || self.index.lock().limit < bytes.len() as u64 {
             return self.has(hash);
         }
-        let outcome = self.write(hash, bytes);
+        let (outcome, checksums) = (self.write(hash, bytes), Checksums::of(bytes));
         let mut index = self.index.lock();
-        index.add(hash, bytes.len() as u64);
+        index.add(hash, bytes.len() as u64, Some(checksums));
         index.is_failing |= outcome.is_err();
         let unwanted = if outcome.is_ok() { index.surplus() } else { vec![hash] };
         unwanted.iter().for_each(|&hash| index.remove(hash));
@@ -278,6 +285,27 @@ mod tests {
             harm(&files.path_of(1)).unwrap();
             assert!(files.read(1, |bytes| bytes == PAGE).is_none() && !files.has(1));
             assert!(files.keep(1, &PAGE) && files.read(1, |bytes| bytes == PAGE).is_some());
+        }
+    }
+
+    #[test]
+    fn a_slice_is_given_only_if_it_is_known_to_be_as_it_was_written() {
+        for len in [9_000, 32_768, 70_001] {
+            let (dir, mut page) = (tempfile::tempdir().unwrap(), Vec::from_iter((0..len).map(|it| (it % 251) as u8)));
+            assert!(PageFiles::open(dir.path()).keep(1, &page));
+            let files = PageFiles::open(dir.path());
+            let slices = |place: usize| super::super::slices::around(place..place + 1, len);
+            assert_eq!(files.read_cached(1, len, slices(0)), None);
+            assert!(files.read(1, |bytes| bytes == page).is_some());
+            page[len - 1] ^= 1;
+            fs::write(files.path_of(1), &page).unwrap();
+            let checksums = files.note_use(1).unwrap().unwrap();
+            for slices in [0..len, slices(0), slices(len / 2), slices(len - 1)] {
+                let (is_sound, bytes) = (slices.end < len, &page[slices.clone()]);
+                assert_eq!(checksums.confirm(slices.start, bytes, len), is_sound);
+                // Some file systems cannot read without waiting.
+                assert!(files.read_cached(1, len, slices).is_none_or(|read| is_sound && read == bytes));
+            }
         }
     }
 

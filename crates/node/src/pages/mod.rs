@@ -1,6 +1,7 @@
 //! The pages of readings that this node's jobs read: a few in memory, more on disk, and the rest from the cluster.
 
 mod files;
+mod slices;
 mod writer;
 
 pub use files::{FOLDER, PageFiles};
@@ -14,10 +15,12 @@ use quick_cache::sync::Cache;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::cell::{OnceCell, RefCell};
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::Duration;
 use wavefront_core::{DISK_PATIENCE_US, Input, JOB_BYTES_MAX, PageStore, WantedPage};
+use wavefront_graph::PagePart;
 use writer::{BACKLOG_BYTES_MAX, PageWriter};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -46,6 +49,7 @@ pub struct JobPages {
 }
 
 struct Shared {
+    /// Pages by their hashes, and [slices](slices_key) of pages.
     memory: Cache<u128, Bytes, ByLen>,
     files: Arc<PageFiles>,
     writer: PageWriter,
@@ -69,6 +73,10 @@ impl Weighter<u128, Bytes> for ByLen {
 
 fn cache_of(bytes: u64) -> Cache<u128, Bytes, ByLen> {
     Cache::with_weighter((bytes / USUAL_PAGE_BYTES).max(1) as usize, bytes, ByLen)
+}
+
+fn slices_key(hash: u128, slices: &Range<usize>) -> u128 {
+    hash ^ ((slices.start as u128) << 64 | slices.end as u128)
 }
 
 impl Pages {
@@ -116,9 +124,17 @@ impl Shared {
     }
 
     fn read(&self, page: &WantedPage) -> Option<Bytes> {
-        let cached = || self.files.read_cached(page.hash, page.len).filter(|bytes| page.is(bytes));
+        let cached = || self.files.read_cached(page.hash, page.len, 0..page.len);
         let at_hand = self.writer.unwritten(page.hash).or_else(cached);
         at_hand.or_else(|| (!self.is_disk_late()).then(|| self.read_within(READ_PATIENCE, page))?)
+    }
+
+    /// `None` unless they are at hand.
+    fn read_slices(&self, page: &WantedPage, slices: Range<usize>) -> Option<PagePart> {
+        let (key, start) = (slices_key(page.hash, &slices), slices.start);
+        let read = || waiting(|| self.files.read_cached(page.hash, page.len, slices));
+        let bytes = self.memory.get(&key).or_else(|| read().inspect(|bytes| self.memory.insert(key, bytes.clone())))?;
+        Some(PagePart { start, bytes })
     }
 
     fn read_within(&self, patience: Duration, page: &WantedPage) -> Option<Bytes> {
@@ -142,6 +158,10 @@ impl Shared {
 }
 
 impl JobPages {
+    fn in_memory(&self, hash: u128) -> Option<Bytes> {
+        self.shared.memory.get(&hash).or_else(|| self.own.get()?.get(&hash))
+    }
+
     fn hold(&self, hash: u128, bytes: Bytes) {
         self.own.get_or_init(|| cache_of(JOB_BYTES_MAX as u64)).insert(hash, bytes);
     }
@@ -174,12 +194,17 @@ impl JobPages {
 
 impl PageStore for JobPages {
     fn read(&self, page: WantedPage) -> Result<Bytes, String> {
-        let memory = &self.shared.memory;
-        aside(|| match memory.get(&page.hash).or_else(|| self.own.get()?.get(&page.hash)) {
+        aside(|| match self.in_memory(page.hash) {
             Some(bytes) => Ok(bytes),
             None => waiting(|| self.shared.read(&page).map_or_else(|| self.fetch_or_wait(&page), Ok))
                 .inspect(|bytes| self.on_missed(page.hash, bytes)),
         })
+    }
+
+    fn read_part(&self, page: WantedPage, wanted: Range<usize>) -> Result<PagePart, String> {
+        let slices = Some(slices::around(wanted, page.len)).filter(|slices| 2 * slices.len() < page.len);
+        let part = || self.in_memory(page.hash).map(PagePart::from).or_else(|| self.shared.read_slices(&page, slices?));
+        aside(part).map_or_else(|| self.read(page).map(PagePart::from), Ok)
     }
 
     fn keep(&self, hash: u128, bytes: Bytes) {

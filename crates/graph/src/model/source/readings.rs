@@ -6,7 +6,7 @@
 use super::logbook::{Intake, Logbook, Unusual, datum_of};
 use super::overlaps::SHORT_SPAN_MS_MAX;
 use crate::limits::DUE_LEAD_MS;
-use crate::storage::store::{Datum, Direction, KeyHead, KnownBy};
+use crate::storage::store::{Datum, Direction, KeyHead, KnownBy, Place};
 use crate::{Cause, OnConflict, Revision, Run, Sender, Shape};
 use itertools::Either;
 
@@ -50,7 +50,11 @@ impl Logbook {
         }
         let from_ms = times.start.saturating_sub(head.span_ms_max.saturating_sub(1));
         let (mut known, span_ms) = (0, if run.shape == Shape::Point { 0 } else { run.step_ms });
-        for stored in store.stretches((run.key, head), from_ms..=times.end - 1) {
+        let all = match (run.ints, head.span_ms_max.max(span_ms)) {
+            ([_], 0) => Either::Left(store.get(Place::first(run.key, run.start_ms)).map(Into::into).into_iter()),
+            _ => Either::Right(store.stretches((run.key, head), from_ms..=times.end - 1)),
+        };
+        for stored in all {
             let (first, sent) = (&stored.first, run.ints.get(known..known + stored.len())?);
             let is_in_step = first.time_ms == run.time_ms(known) && [0, run.step_ms].contains(&stored.step_ms());
             if let (Some(old), 1, [_], 0) = (first.int(), first.count, run.ints, head.span_ms_max.max(span_ms))

@@ -7,6 +7,7 @@
 //! All of this is done by writes, and never by reads or saves, so twins have the same chunks.
 
 use super::datum::{Datum, Place};
+use super::neighbours::Neighbours;
 use super::run::{self, Extent, MergedRuns, SortedRun};
 use super::stretch::{self, Stretch, batch_len_max};
 use crate::Prospect;
@@ -101,6 +102,11 @@ impl<const DAYS: u64> Buckets<DAYS> {
     /// The datum of an extent of one place.
     pub fn get(&self, place: &Extent) -> Option<Datum> {
         self.touching(place).first()?.runs.iter().rev().find_map(|run| run.get(place))
+    }
+
+    pub fn offer_to(&self, found: &mut Neighbours) {
+        let runs = self.touching(&found.extent).iter().flat_map(|bucket| bucket.runs.iter().rev());
+        runs.for_each(|run| run.offer_to(found));
     }
 
     /// Takes rising data, which hide those of the same places.

@@ -2,12 +2,12 @@
 
 use super::Datum;
 use super::page::{PageReader, SealedPage};
-use crate::Value;
+use crate::{Chunk, Value};
 use bytes::Bytes;
 
 /// Reads and searches any bytes as a page. `None` if they are refused.
 pub fn fuzz_page(bytes: &[u8]) -> Option<()> {
-    let mut reader = PageReader::new(Bytes::copy_from_slice(bytes))?;
+    let mut reader = PageReader::new(&Chunk::new(Bytes::copy_from_slice(bytes)))?;
     for row in (0..reader.len()).take(150).chain((0..reader.len()).rev().take(20)) {
         let place = reader.get(row).place();
         assert!(row % 8 > 0 || reader.count_before(place, row % 16 == 0) <= reader.len());

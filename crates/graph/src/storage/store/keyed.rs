@@ -2,6 +2,7 @@
 
 use super::buckets::{Buckets, unexpired};
 use super::datum::{Datum, Direction, Place};
+use super::neighbours::Neighbours;
 use super::open::{Heads, OpenLog, Origin};
 use super::run::Extent;
 use super::stretch::{self, Stretch, batch_len_max};
@@ -17,6 +18,9 @@ const OPEN_LEN_PER_KEY: usize = 8;
 const COLUMN_BATCHES_MAX: usize = 16;
 /// Their data may come to this many for each key, and to as many batches. So a day of quarter hours is sealed at once.
 const COLUMN_LEN_MAX: [usize; 2] = [128, 512];
+
+/// A reading's neighbours are sought within so many of its key's mean steps.
+const NEIGHBOUR_STEPS: u64 = 2;
 
 /// `DAYS` is the length of a busy store's buckets. `journal/one-series-store.md` compares a day with a week.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -183,6 +187,16 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     pub fn get(&self, place: Place) -> Option<Datum> {
         let extent = self.head(place.key).narrow(Extent { first: place, last: place, direction: Direction::Rising })?;
         self.open.get(&extent, &self.heads).or_else(|| self.sealed.get(&extent))
+    }
+
+    /// Reads each layer once. `None` unless the key has only points in time there.
+    pub fn neighbours(&self, (key, head): (u64, KeyHead), time_ms: u64) -> Option<Neighbours> {
+        let mean_step_ms = head.newest_ms.saturating_sub(head.oldest_ms) / head.len.saturating_sub(1).max(1);
+        let mut found = Neighbours::new(key, time_ms, mean_step_ms.saturating_mul(NEIGHBOUR_STEPS));
+        found.extent = head.narrow(found.extent).filter(|_| head.span_ms_max == 0)?;
+        self.open.offer_to(&mut found, &self.heads);
+        self.sealed.offer_to(&mut found);
+        found.are_points.then_some(found)
     }
 
     /// Fetches what a lone datum of this key will touch.

@@ -11,6 +11,7 @@ mod keyed;
 #[cfg(test)]
 #[expect(clippy::disallowed_types, reason = "it times the store")]
 mod measure;
+mod neighbours;
 mod open;
 mod open_pages;
 mod page;

@@ -5,6 +5,7 @@
 
 use super::datum::{Datum, Direction, KnownBy, Place};
 use super::keyed::KeyHead;
+use super::neighbours::Neighbours;
 use super::rises;
 use super::run::Extent;
 use super::stretch::{self, Stretch, batch_len_max};
@@ -336,6 +337,17 @@ impl OpenLog {
         let index = (!self.is_empty()).then(|| self.index(heads))?;
         let mut links = index.chain(place.first.key).take_while(|link| link.reach_ms >= place.first.time_ms);
         links.find_map(|link| self.entry(index, link, place)).map(|found| found.first)
+    }
+
+    pub fn offer_to(&self, found: &mut Neighbours, heads: &Heads) {
+        let Some(index) = (!self.is_empty()).then(|| self.index(heads)) else { return };
+        // Whatever lies before the nearest that it has found makes no difference.
+        for link in index.chain(found.extent.first.key) {
+            if link.reach_ms < found.before.as_ref().map_or(found.extent.first.time_ms, |it| it.time_ms + 1) {
+                break;
+            }
+            self.entry(index, link, &found.extent).into_iter().for_each(|stretch| found.offer_stretch(&stretch));
+        }
     }
 
     #[inline]

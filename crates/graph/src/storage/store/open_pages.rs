@@ -31,9 +31,7 @@ pub(super) struct OpenPage(u128, Option<Box<PageReader>>);
 impl OpenPage {
     pub fn of(chunk: &Chunk) -> Self {
         let kept = KEPT.with_borrow_mut(|kept| kept.as_mut()?.get_mut(&chunk.hash())?.take());
-        let read = || {
-            PageReader::new(chunk.bytes()).expect("a chunk is known by its hash, so it is the page that was written")
-        };
+        let read = || PageReader::new(chunk).expect("a chunk is known by its hash, so it is the page that was written");
         Self(chunk.hash(), kept.or_else(|| Some(read().into())))
     }
 }

@@ -10,7 +10,7 @@ use super::open_pages::OpenPage;
 use super::stretch::{self, Stretch};
 use crate::storage::table::gcd;
 use crate::types::append::append;
-use crate::{Chunk, Value};
+use crate::{Chunk, PagePart, Value};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -18,6 +18,10 @@ use std::ops::Range;
 /// A gap or a jump widens only its own segment.
 const SEGMENT_DATA_MAX: usize = 128;
 const NEAR_SEGMENTS: u64 = 7;
+/// A reader that has needed so many parts of a page gets all of it.
+const PARTS_MAX: u8 = 2;
+/// A preamble and its scales take no more.
+const LEAD_BYTES_MAX: usize = 5 * 5 + 20 * COLUMNS + 11 * FIELDS;
 const COLUMNS: usize = 7;
 const TIME: usize = 0;
 const BITS: usize = 1;
@@ -286,11 +290,13 @@ pub(super) struct PageReader {
     /// The least and the stride.
     scales: [(u64, u64); COLUMNS],
     fields: [Field; FIELDS],
-    page: Bytes,
-    /// Where these three begin in it. Each reaches to the next.
-    directory: usize,
-    distances: usize,
-    texts: usize,
+    chunk: Chunk,
+    directory: Bytes,
+    /// Where the distances lie in the page. The texts follow them.
+    distances: Range<usize>,
+    /// It has the segment's distances, and all texts.
+    part: PagePart,
+    part_count: u8,
     /// The one that was read last.
     segment: Segment,
     /// The first of the key that was sought last.
@@ -316,13 +322,15 @@ struct Segment {
 struct Line {
     base: u64,
     slope: u64,
+    /// In the reader's part.
     position: u64,
     width: u8,
 }
 
 impl PageReader {
-    pub fn new(page: Bytes) -> Option<Self> {
-        let mut bytes = &page[..];
+    pub fn new(chunk: &Chunk) -> Option<Self> {
+        let mut part = chunk.part(0..LEAD_BYTES_MAX.min(chunk.len()));
+        let mut bytes = &part.bytes[..];
         let Preamble { len, segments, used, directory_bytes, distance_bytes } = take(&mut bytes)?;
         let (mut scales, mut fields, mut position) = ([(0, 0); COLUMNS], [Field::default(); FIELDS], 0_u32);
         for column in (0..COLUMNS).filter(|column| used >> column & 1 == 1) {
@@ -333,11 +341,28 @@ impl PageReader {
             fields[field] = Field { least, position, width };
             position = position.checked_add(segments.checked_mul(width.into())?)?;
         }
-        let directory = page.len() - bytes.len();
+        let directory = part.bytes.len() - bytes.len();
         let distances = directory + directory_bytes as usize;
-        let texts = Some(distances + distance_bytes as usize).filter(|&texts| texts <= page.len())?;
-        let (len, segments, segment) = (len.into(), segments.into(), Segment::default());
-        Some(Self { len, segments, scales, fields, page, directory, distances, texts, segment, found: 0 })
+        let texts = Some(distances + distance_bytes as usize).filter(|&texts| texts <= chunk.len())?;
+        let needed = 0..if texts < chunk.len() { chunk.len() } else { distances };
+        if !part.has(&needed) {
+            part = chunk.part(needed);
+        }
+        let (directory, distances) = (part.bytes.slice(directory..distances), distances..texts);
+        let (len, segments, segment, chunk) = (len.into(), segments.into(), Segment::default(), chunk.clone());
+        Some(Self {
+            len,
+            segments,
+            scales,
+            fields,
+            chunk,
+            directory,
+            distances,
+            part,
+            part_count: 0,
+            segment,
+            found: 0,
+        })
     }
 
     pub fn len(&self) -> u64 {
@@ -347,8 +372,7 @@ impl PageReader {
     #[inline]
     fn field(&self, field: usize, segment: u64) -> u64 {
         let Field { least, position, width } = self.fields[field];
-        let directory = &self.page[self.directory..self.distances];
-        least.wrapping_add(bits_at(directory, u64::from(position) + segment * u64::from(width), width))
+        least.wrapping_add(bits_at(&self.directory, u64::from(position) + segment * u64::from(width), width))
     }
 
     #[inline]
@@ -367,14 +391,29 @@ impl PageReader {
             partition_point(1..self.segments, |segment| self.first_row(segment) <= row) - 1
         };
         let rows = self.first_row(number)..self.first_row(number + 1);
-        let mut position = self.field(POSITION, number);
+        let start = self.field(POSITION, number);
+        let mut position = start;
         for column in (0..COLUMNS).filter(|&column| self.scales[column].1 > 0) {
             let [base, slope, width] = [0, 1, 2].map(|part| self.field(LINES + 3 * column + part, number));
             let (base, width) = (base >> 1 ^ (base & 1).wrapping_neg(), width as u8);
             self.segment.lines[column] = Line { base, slope, position, width };
             position = position.wrapping_add(rows.end.saturating_sub(rows.start) * u64::from(width));
         }
+        self.load(start..position);
+        let shift = (8 * self.distances.start as u64).wrapping_sub(8 * self.part.start as u64);
+        self.segment.lines.iter_mut().for_each(|line| line.position = line.position.wrapping_add(shift));
         (self.segment.number, self.segment.key, self.segment.rows) = (number, self.field(KEY, number), rows);
+    }
+
+    /// Makes the part one that has these bits of the distances.
+    #[inline]
+    fn load(&mut self, bits: Range<u64>) {
+        let place = |byte: u64| self.distances.start + byte.min(self.distances.len() as u64) as usize;
+        let wanted = place(bits.start / 8)..place(bits.end.div_ceil(8));
+        if bits.start < bits.end && !self.part.has(&wanted) {
+            self.part_count += 1;
+            self.part = self.chunk.part(if self.part_count > PARTS_MAX { 0..self.chunk.len() } else { wanted });
+        }
     }
 
     #[inline(always)]
@@ -386,8 +425,7 @@ impl PageReader {
         let (line, step) = (&self.segment.lines[column], row.wrapping_sub(self.segment.rows.start));
         let position = line.position.wrapping_add(step.wrapping_mul(line.width.into()));
         let on_line = line.base.wrapping_add(line.slope.wrapping_mul(step));
-        let distances = &self.page[self.distances..self.texts];
-        least.wrapping_add(on_line.wrapping_add(bits_at(distances, position, line.width)).wrapping_mul(stride))
+        least.wrapping_add(on_line.wrapping_add(bits_at(&self.part.bytes, position, line.width)).wrapping_mul(stride))
     }
 
     /// The values of some rows of the segment that was read last.
@@ -400,7 +438,7 @@ impl PageReader {
             on_line = on_line.wrapping_add(slope);
             least.wrapping_add(on_line.wrapping_add(distance).wrapping_mul(stride)) as i64
         };
-        unpack(&self.page[self.distances..self.texts], position, width, rows.end - rows.start, int)
+        unpack(&self.part.bytes, position, width, rows.end - rows.start, int)
     }
 
     #[inline]
@@ -415,7 +453,7 @@ impl PageReader {
     pub fn get(&mut self, row: u64) -> Datum {
         let mut columns = [self.time_ms(row); COLUMNS];
         (TIME + 1..COLUMNS).for_each(|column| columns[column] = self.column(column, row));
-        from_columns(self.segment.key, columns, &self.page[self.texts..])
+        from_columns(self.segment.key, columns, self.part.bytes.get(self.distances.end..).unwrap_or_default())
     }
 
     /// Appends these rows. Where a segment is regular, that takes a few operations for each.

@@ -1,6 +1,7 @@
 //! Sorted runs of pages, and how several are read as one.
 
 use super::datum::{Datum, Direction, Place};
+use super::neighbours::Neighbours;
 use super::open_pages::OpenPage;
 use super::page::SealedPage;
 use super::page_list::PageList;
@@ -63,6 +64,17 @@ impl SortedRun {
             let row = reader.count_before(place.first, false);
             (row < reader.len()).then(|| reader.get(row)).filter(|datum| datum.place() == place.first)
         })
+    }
+
+    pub fn offer_to(&self, found: &mut Neighbours) {
+        let (pages, place) = (self.pages_in(&found.extent), found.place());
+        let own = pages.partition_point(|page| page.last < (place.key, place.time_ms));
+        for page in &pages[own.saturating_sub(1)..pages.len().min(own + 2)] {
+            let mut reader = page.open();
+            let rows = reader.rows_of(place.key);
+            let row = reader.search(rows.clone(), place, false);
+            (row.max(rows.start + 1) - 1..rows.end.min(row + 2)).for_each(|row| found.offer(reader.get(row)));
+        }
     }
 
     /// Where its pages begin, as far as that is after this place.

@@ -2,6 +2,7 @@
 
 use super::datum::{Datum, Direction, KnownBy};
 use super::keyed::{KeyedStore, include};
+use super::neighbours::Neighbours;
 use super::straddlers;
 use super::stretch::Stretch;
 use crate::types::amounts::{Run, Shape};
@@ -100,6 +101,20 @@ impl Series {
     /// The key's sequence from this time on.
     pub fn since(&self, key: u64, from_ms: u64) -> impl Iterator<Item = Sample> + use<'_> {
         self.sequence(key, from_ms..=u64::MAX, Direction::Rising)
+    }
+
+    /// The last sample before this time, the time up to which the same read has found the next ones, and the key's
+    /// sequence from this time on. `None` unless the key has only readings there, which are points and count.
+    pub fn around(&self, key: u64, time_ms: u64) -> Option<(Sample, u64, impl Iterator<Item = Sample> + use<'_>)> {
+        let head = Some(self.dated.head(key)).filter(|_| !self.has_undated_of(key))?;
+        let Neighbours { before, own, after, .. } = self.dated.neighbours((key, head), time_ms)?;
+        [&before, &own, &after].into_iter().flatten().all(|it| it.count == 1 && it.value.is_some()).then_some(())?;
+        let before = Sample::of(before.filter(|it| it.time_ms >= self.whole_from_ms(key))?)?;
+        let (rest_ms, mut rest) = (after.as_ref().map_or(time_ms, |it| it.time_ms).checked_add(1)?, None);
+        let rest = std::iter::from_fn(move || {
+            (rest_ms < head.end_ms()).then(|| rest.get_or_insert_with(|| Box::new(self.since(key, rest_ms))).next())?
+        });
+        Some((before, rest_ms - 1, own.into_iter().chain(after).filter_map(Sample::of).chain(rest)))
     }
 
     /// The key's sequence before this time, newest first.

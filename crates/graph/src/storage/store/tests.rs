@@ -5,13 +5,16 @@ use crate::storage::chunk::{scoped, set_chunk_bytes};
 use crate::storage::table::tests::{restore, save};
 use crate::types::guard::{self, Activity, Watch};
 use crate::types::piece::Arrival;
-use crate::{Change, Chunk, ChunkSource, NewPage, Prospect, Reading, SavedState, SignalId, Value, with_pages};
+use crate::{
+    Change, Chunk, ChunkSource, NewPage, PagePart, Prospect, Reading, SavedState, SignalId, Value, with_pages,
+};
 use bytes::Bytes;
 use itertools::Itertools;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -226,13 +229,42 @@ fn a_record_of_increments_adds_up_to_what_was_passed_on() {
     assert!(series.since(1, 0).map(|sample| sample.value).eq([-4, 3, 5, i64::MAX, 1].map(Value::Int)));
 }
 
-/// Has the pages of a state, and counts the reads.
+/// Has the pages of a state, gives no more of them than is wanted, and counts those bytes.
 struct Shelf(BTreeMap<u128, Bytes>, AtomicUsize);
 
 impl ChunkSource for Shelf {
-    fn read(self: Arc<Self>, hash: u128, _: usize) -> Result<Bytes, String> {
-        self.1.fetch_add(1, Relaxed);
-        self.0.get(&hash).cloned().ok_or_else(|| "it is gone".into())
+    fn read(self: Arc<Self>, hash: u128, len: usize) -> Result<Bytes, String> {
+        Ok(self.read_part(hash, len, 0..len)?.bytes)
+    }
+
+    fn read_part(self: Arc<Self>, hash: u128, _: usize, wanted: Range<usize>) -> Result<PagePart, String> {
+        self.1.fetch_add(wanted.len(), Relaxed);
+        Ok(PagePart { start: wanted.start, bytes: self.0.get(&hash).ok_or("it is gone")?.slice(wanted) })
+    }
+}
+
+/// Moves the pages out of memory.
+fn shelve(new: &[NewPage]) -> Arc<Shelf> {
+    let shelf = Arc::new(Shelf(new.iter().filter_map(NewPage::resident).collect(), 0.into()));
+    new.iter().for_each(|page| page.evict(&(shelf.clone() as _)));
+    shelf
+}
+
+#[test]
+fn a_page_gives_the_same_by_parts_and_one_reading_takes_a_small_one() {
+    let random = &mut Random::seed_from_u64(1);
+    for (keys, odd) in [(200, 0.0), (1, 0.0), (7000, 0.0), (200, 0.01)] {
+        let datum = |step| any_datum(random, step * keys / 20_000, START_MS + step * QUARTER_MS, odd);
+        let data = Vec::from_iter((0..20_000).map(datum));
+        let stretches = stretch::merge(data.iter().cloned().map(Into::into).collect());
+        let (page, new) = with_pages(|| SealedPage::new(&stretches)).unwrap();
+        let shelf = shelve(&new);
+        assert_eq!(page.open().get(12_345), data[12_345]);
+        assert!(keys > 200 || odd > 0.0 || shelf.1.load(Relaxed) < page.chunk().len() / 6);
+        for _ in 0..100 {
+            let (mut reader, rows) = (page.open(), [0; 5].map(|_| random.random_range(0..20_000)));
+            assert!(rows.into_iter().all(|row| reader.get(row) == data[row as usize]));
+        }
     }
 }
 
@@ -241,8 +273,7 @@ fn what_is_resident_shows_in_no_value_and_no_saved_byte() {
     let (evicted, new) = with_pages(|| dials(100, 560, 400)).unwrap();
     let saved = save(&evicted);
     assert!(saved.pages().any(Chunk::is_sealed) && !saved.pages().all(Chunk::is_sealed));
-    let shelf = Arc::new(Shelf(new.iter().filter_map(NewPage::resident).collect(), 0.into()));
-    new.iter().for_each(|page| page.evict(&(shelf.clone() as _)));
+    let shelf = shelve(&new);
     assert!(saved.pages().all(|page| page.resident().is_none()));
     let reference = |chunk: &Chunk| match chunk.is_pageable() {
         true => Chunk::by_reference(chunk.hash(), chunk.len(), shelf.clone()),
@@ -275,7 +306,7 @@ fn a_page_that_cannot_be_read_ends_the_work_and_is_no_value() {
 #[test]
 fn the_pages_that_a_slower_writer_has_merged_were_not_called_lasting() {
     let (mut store, random) = (KeyedStore::<1>::default(), &mut Random::seed_from_u64(1));
-    let mut write = |store: &mut KeyedStore, keys: std::ops::Range<u64>, days: std::ops::Range<u64>| {
+    let mut write = |store: &mut KeyedStore, keys: Range<u64>, days: Range<u64>| {
         for (day, key) in days.cartesian_product(keys) {
             let ints = [0; 95].map(|_| random.random_range(0..1000));
             store.insert_column(reading(key, START_MS + day * 96 * QUARTER_MS, 0), QUARTER_MS, &ints);

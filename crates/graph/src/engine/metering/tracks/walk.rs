@@ -105,7 +105,7 @@ impl<R: Rule> Landmarks<R> {
             for (stamp, group) in &since(series, key, from).chunk_by(stamp) {
                 let group = Vec::from_iter(group);
                 self.lag_ms = group.iter().map(|it| it.time_ms.saturating_sub(it.at_ms())).fold(self.lag_ms, u64::max);
-                self.pass(&mut state, (key, stamp), &group, &mut Made::default());
+                self.pass(&mut state, (key, stamp), true, &group, &mut Made::default());
             }
         }
         self.left_out.clear();
@@ -144,11 +144,12 @@ impl<R: Rule> Landmarks<R> {
     }
 
     /// Steps through a group, and leaves a mark there only if it needs one.
-    fn pass(&mut self, state: &mut R, place: (u64, u64), group: &[Sample], made: &mut Made) {
+    fn pass(&mut self, state: &mut R, place: (u64, u64), may_be_marked: bool, group: &[Sample], made: &mut Made) {
         match Self::steps_beyond_coasting(&self.params, state, group, made) {
-            true => self.marks.insert(place, state.clone()),
-            false => self.marks.remove(place),
-        };
+            true => _ = self.marks.insert(place, state.clone()),
+            false if may_be_marked => _ = self.marks.remove(place),
+            false => {}
+        }
         self.left_out.extend(state.has_left_out().then_some(place));
     }
 
@@ -168,14 +169,15 @@ impl<R: Rule> Landmarks<R> {
     /// Gives what one key's entries add and take back.
     pub fn follow(&mut self, series: &Series, entries: &[Entry], out: &mut Vec<Piece>) {
         let (key, start) = (entries[0].sample.key, out.len());
-        self.tips.remove(key);
         let lags = entries.iter().map(|Entry { sample, .. }| sample.time_ms.saturating_sub(sample.at_ms()));
         self.lag_ms = lags.fold(self.lag_ms, u64::max);
         let (floor, whole_from_ms) = (series.floor(key), series.whole_from_ms(key));
         let first = floor.as_ref().map_or(whole_from_ms << 1, |floor| stamp(floor) + 1);
         let mut entries = &entries[entries.partition_point(|entry| stamp(&entry.sample) < first)..];
         while !entries.is_empty() {
-            self.follow_stretch(series, &mut entries, out);
+            if !self.follow_stretch(series, &mut entries, out) {
+                self.tips.remove(key);
+            }
         }
         let final_ms = floor.map_or(0, |floor| self.forget_before(&floor));
         out[start..].iter_mut().for_each(|piece| piece.final_ms = final_ms);
@@ -228,7 +230,7 @@ impl<R: Rule> Landmarks<R> {
                     continue;
                 }
                 old.step(&self.params, &sample, &mut was);
-                self.pass(&mut new, (sample.key, stamp(&sample)), &[sample], &mut is);
+                self.pass(&mut new, (sample.key, stamp(&sample)), true, &[sample], &mut is);
                 give_difference(&mut was, &mut is, out);
             }
         }
@@ -291,19 +293,42 @@ impl<R: Rule> Landmarks<R> {
     }
 
     /// Goes on from the first entry until the entries make no more difference, and takes those that it passes.
-    fn follow_stretch(&mut self, series: &Series, entries: &mut &[Entry], out: &mut Vec<Piece>) {
+    /// False if they may have changed the state after the last sample.
+    fn follow_stretch(&mut self, series: &Series, entries: &mut &[Entry], out: &mut Vec<Piece>) -> bool {
         let (key, from) = (entries[0].sample.key, stamp(&entries[0].sample));
-        let mut new = self.state_before(series, key, from);
-        let (mut old, mut samples, mut group) = (new.clone(), since(series, key, from).peekable(), Vec::new());
-        let ([mut was, mut is], mut steps) = (<[Made; 2]>::default(), 0);
-        loop {
+        let Some((before, read_ms, samples)) = series.around(key, from >> 1).filter(|_| from & 1 == 0) else {
+            let state = self.state_before(series, key, from);
+            return self.follow_from((state, 0), since(series, key, from), series, entries, out);
+        };
+        // One search mostly shows that none of these samples has a mark.
+        let (marked, mut state) = self.mark_up_to(key, read_ms << 1).unwrap_or_default();
+        state.coast(&before);
+        let start = if marked <= stamp(&before) { (state, (read_ms << 1) + 1) } else { (self.state_after(&before), 0) };
+        self.follow_from(start, samples, series, entries, out)
+    }
+
+    /// Given the state before the first entry, and the samples from there on. Up to the given stamp, those have no
+    /// mark, and each is a group.
+    fn follow_from(
+        &mut self,
+        (mut new, unmarked_until): (R, u64),
+        samples: impl Iterator<Item = Sample>,
+        series: &Series,
+        entries: &mut &[Entry],
+        out: &mut Vec<Piece>,
+    ) -> bool {
+        let (key, mut old, mut group) = (entries[0].sample.key, new.clone(), Vec::new());
+        let (mut samples, [mut was, mut is], mut steps) = (samples.peekable(), <[Made; 2]>::default(), 0);
+        while !entries.is_empty() || old != new {
             let next_entry = entries.first().map(|entry| stamp(&entry.sample));
-            let Some(at) = samples.peek().map(stamp).into_iter().chain(next_entry).min() else { return };
+            let Some(at) = samples.peek().map(stamp).into_iter().chain(next_entry).min() else { return false };
             if next_entry != Some(at) && old == new {
-                return;
+                break;
             }
-            group.extend(samples.peeking_take_while(|sample| stamp(sample) == at));
-            self.pass(&mut new, (key, at), &group, &mut is);
+            // A look at the next sample may take another read.
+            let len_max = if at < unmarked_until { 1 } else { usize::MAX };
+            group.extend(samples.peeking_take_while(|sample| stamp(sample) == at).take(len_max));
+            self.pass(&mut new, (key, at), at >= unmarked_until, &group, &mut is);
             let count = entries.iter().take_while(|entry| stamp(&entry.sample) == at).count();
             entries.split_off(..count).into_iter().flatten().rev().for_each(|entry| entry.undo(&mut group));
             group.drain(..).for_each(|sample| old.step(&self.params, &sample, &mut was));
@@ -313,10 +338,12 @@ impl<R: Rule> Landmarks<R> {
             if steps == SINGLE_STEPS && entries.is_empty() && old != new && !series.has_undated_of(key) {
                 let mut rest = series.stretches(key, (at >> 1) + 1..=u64::MAX).peekable();
                 if rest.peek().is_some_and(|next| next.first.known_by == KnownBy::Span) {
-                    return self.catch_up(rest, [old, new], &mut |piece| out.push(piece));
+                    self.catch_up(rest, [old, new], &mut |piece| out.push(piece));
+                    return false;
                 }
             }
         }
+        true
     }
 
     /// Drops the marks that no state needs any more. Gives the time before which no amount will be taken back.
