@@ -105,7 +105,7 @@ pub use storage::state::shape_of;
 #[doc(hidden)]
 pub use storage::store::bits;
 #[doc(hidden)]
-pub use storage::store::{fuzz_page, sample_page};
+pub use storage::store::{fuzz_page, fuzz_row, sample_page, sample_row};
 pub use storage::table::{Key, Row, Table, TimeSeries};
 pub use top::harness::Harness;
 pub use top::keyed_harness::KeyedHarness;

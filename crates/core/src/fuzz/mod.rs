@@ -53,6 +53,8 @@ enum Decoder {
     Archive,
     /// The text of a formula.
     Expression,
+    /// Of one key's readings.
+    OpenDays,
 }
 
 /// The first byte picks the decoder. Tells whether that accepted the rest.
@@ -68,6 +70,7 @@ pub fn decode(input: &[u8]) -> bool {
             Decoder::Checkpoint => checkpoint(bytes),
             Decoder::Graph => graph(bytes),
             Decoder::Page => wavefront_graph::fuzz_page(bytes),
+            Decoder::OpenDays => wavefront_graph::fuzz_row(bytes),
             Decoder::Keys => keys(bytes),
             Decoder::Rows => rows(bytes),
             Decoder::Stripe => stripe(bytes),

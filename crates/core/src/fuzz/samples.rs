@@ -49,6 +49,7 @@ pub fn samples() -> Vec<Vec<u8>> {
     add(Decoder::Page, &wavefront_graph::sample_page());
     add(Decoder::Expression, b"hypot(p, q) / clamp(-p, 0.5, 1e3) - pow(abs(p), ln(q)) * min(exp(p), sqrt(q), 12)");
     add(Decoder::Expression, b"!(p <= q) && if(p != 0 || false, round(p), missing()) > max(q, 2E-3)");
+    add(Decoder::OpenDays, &wavefront_graph::sample_row());
     let id = StripeId::default().next();
     let coding = Coding { name: id.next(), id, k: 2, len: 100 };
     let files = StripeFragment::cut(1, coding, &[7; 100], &[1, 4]);

@@ -247,6 +247,9 @@ impl SourcePart {
 
     /// Starts the tracks that the graph now needs. A new `initial` shows in the next wave.
     pub(super) fn start(&mut self, source: &SourceRules, values: &KeyMap<Value>) {
+        if source.takes_runs() && source.rule_set >= RuleSet::Six {
+            self.book.series.dated.keep_days_open();
+        }
         if source.merge == Merge::Sum && source.rule_set >= RuleSet::Five {
             let retuned = values.unordered().filter(|&(key, value)| *value != self.total(key, source));
             self.retuned = retuned.map(|(key, _)| key).collect();

@@ -72,7 +72,7 @@ impl Logbook {
 
     /// Adds readings that are [new](Arrived).
     pub fn add_run(&mut self, run: Run, revision: impl Into<Revision>) {
-        self.series.dated.insert_column(first_of(run, revision.into()), run.step_ms, &run.ints[1..]);
+        self.series.dated.insert_column(first_of(run, revision.into()), run.step_ms, run.ints);
     }
 
     /// Takes a reading that is [revised](Arrived::Revised).

@@ -8,14 +8,13 @@
 
 use super::datum::{Datum, Place};
 use super::neighbours::Neighbours;
+use super::packed::DAY_MS;
 use super::run::{self, Extent, MergedRuns, SortedRun};
 use super::stretch::{self, Stretch, batch_len_max};
 use crate::Prospect;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize, Serializer};
 use std::ops::Range;
-
-const DAY_MS: u64 = 86_400_000;
 
 /// A merge of more data than this is done in steps, one with each batch, so that no wave waits long.
 fn step_len() -> usize {
@@ -43,6 +42,9 @@ pub(super) struct Buckets<const DAYS: u64> {
     /// How many data it has ever taken.
     taken: u64,
 }
+
+/// Gives the first of a bucket's runs that are merged when the writing moves on to a new bucket.
+type Leaving = fn(&Bucket) -> Option<usize>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Bucket {
@@ -109,15 +111,16 @@ impl<const DAYS: u64> Buckets<DAYS> {
         runs.for_each(|run| run.offer_to(found));
     }
 
-    /// Takes rising data, which hide those of the same places.
-    pub fn add(&mut self, data: Vec<Stretch>, horizons: Horizons) {
+    /// Takes rising data, which hide those of the same places. Where days come whole, a few late data merge none.
+    pub fn add(&mut self, data: Vec<Stretch>, are_days_whole: bool, horizons: Horizons) {
+        let leaving: Leaving = if are_days_whole { Bucket::pile } else { |left| (left.runs.len() > 1).then_some(0) };
         let (mut data, day) = (stretch::by_day(data, DAYS * DAY_MS), |it: &Stretch| Self::day(it.first.time_ms));
         data.sort_by_key(day);
         // Merging must keep up with the writing, however much comes at once.
         let steps = 1 + FAN_IN as usize * stretch::len_of(&data) / step_len();
         let mut rest = &mut data[..];
         while let Some(first) = rest.first() {
-            let (index, last_day) = self.bucket_for(day(first), horizons);
+            let (index, last_day) = self.bucket_for(day(first), leaving, horizons);
             let (mine, later) = rest.split_at_mut(rest.partition_point(|it| day(it) <= last_day));
             mine.sort_by_key(|it| it.first.key);
             self.taken += stretch::len_of(mine) as u64;
@@ -156,7 +159,7 @@ impl<const DAYS: u64> Buckets<DAYS> {
     }
 
     /// Finds or makes it, and gives the last day that it may take with this one.
-    fn bucket_for(&mut self, day: u64, horizons: Horizons) -> (usize, u64) {
+    fn bucket_for(&mut self, day: u64, leaving: Leaving, horizons: Horizons) -> (usize, u64) {
         let first_from = |buckets: &[Bucket]| buckets.partition_point(|it| Self::day(it.last_ms()) < day);
         let after = first_from(&self.buckets);
         let has_room = |index: usize| self.buckets.get(index).is_some_and(|it| it.len() < self.full_len());
@@ -168,7 +171,7 @@ impl<const DAYS: u64> Buckets<DAYS> {
             return (after, Self::day(self.buckets[after].last_ms()));
         }
         if !self.buckets.is_empty() {
-            self.change(after.saturating_sub(1), horizons, |left| (left.runs.len() > 1).then_some(0));
+            self.change(after.saturating_sub(1), horizons, |left| leaving(left));
         }
         let index = first_from(&self.buckets);
         self.buckets.reserve_exact(1);

@@ -1,7 +1,9 @@
-//! What the fuzzers need of pages.
+//! What the fuzzers need of pages and rows.
 
-use super::Datum;
+use super::days::OpenDays;
 use super::page::{PageReader, SealedPage};
+use super::row::Row;
+use super::{Datum, Extent, Place};
 use crate::{Chunk, Value};
 use bytes::Bytes;
 
@@ -21,4 +23,22 @@ pub fn sample_page() -> Bytes {
     SealedPage::new(&Vec::from_iter((0..12_u64).zip(values.into_iter().cycle()).map(datum).map(Into::into)))
         .chunk()
         .bytes()
+}
+
+/// Reads and cuts any bytes as a key's open days. `None` if they are refused.
+pub fn fuzz_row(bytes: &[u8]) -> Option<()> {
+    let row: Row = postcard::from_bytes(bytes).ok()?;
+    for datum in row.scan(Extent { last: Place::last(0, u64::MAX), ..Extent::from(Place::MIN) }).take(150) {
+        assert!(row.without(&datum).is_none_or(|(_, rest)| rest.count() <= 2));
+    }
+    Some(())
+}
+
+pub fn sample_row() -> Bytes {
+    let datum = |time_ms, value| Datum { time_ms, count: 1, value: Some(value), ..Datum::default() };
+    let mut days = OpenDays::default();
+    days.add(&datum(0, Value::Int(5)), 20_000_000, &[5, 7, 300, -9, 1 << 40, 0]);
+    days.add(&datum(200_000_000, Value::Float(0.5)), 0, &[]);
+    days.add(&datum(200_000_009, Value::Float(0.125)), 0, &[]);
+    postcard::to_stdvec(&days.row(0).expect("it has been added")).expect("numbers encode").into()
 }

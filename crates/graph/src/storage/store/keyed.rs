@@ -2,13 +2,15 @@
 
 use super::buckets::{Buckets, unexpired};
 use super::datum::{Datum, Direction, Place};
+use super::days::OpenDays;
 use super::neighbours::Neighbours;
 use super::open::{Heads, OpenLog, Origin};
+use super::row::Row;
 use super::run::Extent;
 use super::stretch::{self, Stretch, batch_len_max};
 use crate::{Result, Table, Value};
 use itertools::{EitherOrBoth, Itertools};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::ops::{Range, RangeInclusive};
 use std::sync::OnceLock;
 
@@ -23,8 +25,10 @@ const COLUMN_LEN_MAX: [usize; 2] = [128, 512];
 const NEIGHBOUR_STEPS: u64 = 2;
 
 /// `DAYS` is the length of a busy store's buckets. `journal/one-series-store.md` compares a day with a week.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct KeyedStore<const DAYS: u64 = 1> {
+    /// If it has these, they have all heads.
+    days: Option<Box<OpenDays>>,
     heads: Heads,
     /// It hides the heads of its keys, and the sealed data of its places.
     open: OpenLog,
@@ -33,14 +37,41 @@ pub(crate) struct KeyedStore<const DAYS: u64 = 1> {
     len: u64,
     expired: Option<Box<Expired>>,
     /// The keys that have grown in this wave, each with its length then.
-    #[serde(skip)]
     grown: Vec<(u64, u64)>,
     /// Once it has been [asked for](Self::end_ms).
-    #[serde(skip)]
     end_ms: OnceLock<u64>,
     /// The data of one time expire by age together. This makes them wait for the longest, where version 4 goes by the shortest.
-    #[serde(skip)]
     pub awaits_longest: bool,
+}
+
+/// Stored. The first two have the bytes of the `Option` that version 5 has here.
+#[derive(Serialize, Deserialize)]
+enum SavedRest<E, D> {
+    None,
+    Expired(E),
+    Days(Option<E>, D),
+}
+
+impl<const DAYS: u64> Serialize for KeyedStore<DAYS> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
+        let rest = match (&self.expired, &self.days) {
+            (expired, None) => expired.as_ref().map_or(SavedRest::None, SavedRest::Expired),
+            (expired, Some(days)) => SavedRest::Days(expired.as_ref(), days),
+        };
+        (&self.heads, &self.open, &self.sealed, self.len, rest).serialize(serializer)
+    }
+}
+
+impl<'de, const DAYS: u64> Deserialize<'de> for KeyedStore<DAYS> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Self, D::Error> {
+        let (heads, open, sealed, len, rest) = Deserialize::deserialize(deserializer)?;
+        let (expired, days) = match rest {
+            SavedRest::None => (None, None),
+            SavedRest::Expired(expired) => (Some(expired), None),
+            SavedRest::Days(expired, days) => (expired, Some(days)),
+        };
+        Ok(Self { days, heads, open, sealed, len, expired, ..Self::default() })
+    }
 }
 
 /// What is known of a key without reading a page. It is kept short enough for a table to pack.
@@ -131,18 +162,42 @@ pub(super) fn include(hull: &mut Option<Range<u64>>, range: Range<u64>) {
 }
 
 impl<const DAYS: u64> KeyedStore<DAYS> {
+    /// From now on. It suits a store of many keys with regular readings.
+    pub fn keep_days_open(&mut self) {
+        if self.days.is_none() {
+            (self.days, self.heads) = (Some(OpenDays::new(self.heads()).into()), Heads::default());
+        }
+    }
+
+    #[inline]
+    fn row(&self, key: u64) -> Option<&Row> {
+        self.days.as_ref()?.row(key)
+    }
+
+    /// Without those that only the log has yet.
+    fn key_count(&self) -> usize {
+        self.days.as_ref().map_or(self.heads.len(), |days| days.key_count())
+    }
+
     pub fn is_blank(&self) -> bool {
-        self.heads.is_empty() && self.open.is_empty() && self.expired.is_none()
+        self.key_count() == 0 && self.open.is_empty() && self.expired.is_none()
     }
 
     #[inline]
     pub fn head(&self, key: u64) -> KeyHead {
-        self.open.head(key, &self.heads).or_else(|| Some(self.heads.get(key)?.0)).unwrap_or_default()
+        let head = match &self.days {
+            Some(days) => days.row(key).map(|row| row.head),
+            None => self.open.head(key, &self.heads).or_else(|| Some(self.heads.get(key)?.0)),
+        };
+        head.unwrap_or_default()
     }
 
     /// Fetches the heads of keys that are about to be written.
     pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
-        self.open.prefetch(keys);
+        match &self.days {
+            Some(days) => days.prefetch(keys),
+            None => self.open.prefetch(keys),
+        }
     }
 
     pub fn len(&self, key: Option<u64>) -> u64 {
@@ -151,7 +206,8 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
 
     /// In order of key.
     pub fn heads(&self) -> impl Iterator<Item = (u64, KeyHead)> {
-        let open = self.open.heads(&self.heads).into_iter();
+        let open =
+            self.days.as_ref().map_or_else(|| self.open.heads(&self.heads), |it| it.heads().collect()).into_iter();
         open.merge_join_by(self.heads.iter().map(|(key, (head, _))| (key, head)), |open, sealed| open.0.cmp(&sealed.0))
             .map(EitherOrBoth::into_left)
     }
@@ -186,14 +242,16 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
 
     pub fn get(&self, place: Place) -> Option<Datum> {
         let extent = self.head(place.key).narrow(Extent { first: place, last: place, direction: Direction::Rising })?;
-        self.open.get(&extent, &self.heads).or_else(|| self.sealed.get(&extent))
+        let in_row = self.row(place.key).and_then(|row| row.read(extent).next()).map(|found| found.first);
+        in_row.or_else(|| self.open.get(&extent, &self.heads)).or_else(|| self.sealed.get(&extent))
     }
 
     /// Reads each layer once. `None` unless the key has only points in time there.
     pub fn neighbours(&self, (key, head): (u64, KeyHead), time_ms: u64) -> Option<Neighbours> {
         let mean_step_ms = head.newest_ms.saturating_sub(head.oldest_ms) / head.len.saturating_sub(1).max(1);
         let mut found = Neighbours::new(key, time_ms, mean_step_ms.saturating_mul(NEIGHBOUR_STEPS));
-        found.extent = head.narrow(found.extent).filter(|_| head.span_ms_max == 0)?;
+        found.extent = head.narrow(found.extent).filter(|_| head.span_ms_max == 0 && time_ms >= head.oldest_ms)?;
+        self.row(key).into_iter().for_each(|row| row.offer_to(&mut found));
         self.open.offer_to(&mut found, &self.heads);
         self.sealed.offer_to(&mut found);
         found.are_points.then_some(found)
@@ -221,10 +279,11 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         let (direction, extent) = (extent.direction, head.narrow(extent));
         let mut open = extent.map(|extent| self.open.scan(extent, &self.heads));
         let mut sealed = extent.map(|extent| self.sealed.scan(extent));
+        let mut in_row = extent.and_then(|extent| Some(Box::new(self.row(extent.first.key)?.scan(extent))));
+        let order = move |one: &Datum, other: &Datum| direction.compare(one.place(), other.place());
         std::iter::from_fn(move || open.as_mut()?.next())
-            .merge_join_by(std::iter::from_fn(move || sealed.as_mut()?.next()), move |open, sealed| {
-                direction.compare(open.place(), sealed.place())
-            })
+            .merge_by(std::iter::from_fn(move || in_row.as_mut()?.next()), move |one, other| order(one, other).is_le())
+            .merge_join_by(std::iter::from_fn(move || sealed.as_mut()?.next()), order)
             .map(EitherOrBoth::into_left)
     }
 
@@ -237,7 +296,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         let (first, last) = (Place::first(key, *times.start()), Place::last(key, *times.end()));
         head.narrow(Extent { first, last, direction: Direction::Rising }).into_iter().flat_map(move |extent| {
             let sealed = self.sealed.read(extent).filter(|data| !data.is_empty()).chain([Vec::new()]);
-            let (mut first, open) = (extent.first, self.open.read(&extent, &self.heads));
+            let (mut first, open) = (extent.first, self.read_open(&extent));
             // Each bucket takes the open data up to its last time, and the empty one at the end takes the rest.
             sealed.flat_map(move |mut data| {
                 let last_ms = data.last().map(Stretch::last_ms);
@@ -250,6 +309,14 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         })
     }
 
+    /// One key's data that are not sealed, rising.
+    fn read_open(&self, extent: &Extent) -> Vec<Stretch> {
+        let mut data = self.open.read(extent, &self.heads);
+        let in_log = data.len();
+        data.extend(self.row(extent.first.key).into_iter().flat_map(|row| row.read(*extent)));
+        if (1..data.len()).contains(&in_log) { stretch::merge(data) } else { data }
+    }
+
     /// Adds a datum whose place is free. One from before its key's `first_ms` is lost at once.
     pub fn insert(&mut self, datum: Datum) {
         match self.expired.is_some() && datum.time_ms < self.head(datum.key).first_ms {
@@ -258,25 +325,35 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         }
     }
 
-    /// Adds an int, and a like one a step later for each of `more`. The key still takes those times, and has nothing among them.
+    /// Adds a datum for each int, a step apart, of which this is the first. The key still takes those times, and has
+    /// nothing among them.
     #[inline]
-    pub fn insert_column(&mut self, first: Datum, step_ms: u64, more: &[i64]) {
-        self.add(first, step_ms, more, Origin::Column);
+    pub fn insert_column(&mut self, first: Datum, step_ms: u64, ints: &[i64]) {
+        self.add(first, step_ms, ints, Origin::Column);
     }
 
     #[inline]
-    fn add(&mut self, first: Datum, step_ms: u64, more: &[i64], origin: Origin) {
-        let key = first.key;
-        let head = self.open.push(first, step_ms, more, origin, &self.heads);
+    fn add(&mut self, first: Datum, step_ms: u64, ints: &[i64], origin: Origin) {
+        let (key, more) = (first.key, ints.get(1..).unwrap_or_default());
+        let (head, is_in_row) = match self.days.as_mut().map(|days| days.add(&first, step_ms, ints)) {
+            Some((head, true)) => (head, true),
+            counted => {
+                let in_log = self.open.push(first, step_ms, more, origin, &self.heads);
+                (counted.map_or(in_log, |(head, _)| head), false)
+            }
+        };
         self.end_ms.get_mut().into_iter().for_each(|end_ms| *end_ms = head.end_ms().max(*end_ms));
         self.grown.pop_if(|(last, _)| *last == key);
         self.grown.push((key, head.len));
         self.len += 1 + more.len() as u64;
-        self.seal_if_full();
+        if is_in_row { self.seal_due_days() } else { self.seal_if_full() }
     }
 
     /// Takes the place of a datum that it has.
     pub fn replace(&mut self, datum: Datum) {
+        if self.days.as_mut().is_some_and(|days| days.replace(&datum)) {
+            return self.seal_due_days();
+        }
         self.open.push(datum, 0, &[], Origin::Replacement, &self.heads);
         self.seal_if_full();
     }
@@ -288,13 +365,16 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     }
 
     fn set_head(&mut self, key: u64, head: KeyHead) {
-        self.open.set_head(key, head, &mut self.heads);
+        match &mut self.days {
+            Some(days) => days.set_head(key, head),
+            None => self.open.set_head(key, head, &mut self.heads),
+        }
     }
 
     #[inline]
     fn seal_if_full(&mut self) {
         let (index, batch) = (self.open.index(&self.heads), batch_len_max());
-        let keys = self.heads.len().max(index.key_count()).max(2);
+        let keys = self.key_count().max(index.key_count()).max(2);
         let writes_max = |batches| (OPEN_LEN_PER_KEY * keys).min(batches * batch);
         let len_max = (COLUMN_LEN_MAX[0] * keys).clamp(4 * batch, COLUMN_LEN_MAX[1] * batch);
         let is_full = |count: usize, max: usize| 2 * count >= max && count >= self.open.staggered(max);
@@ -308,18 +388,33 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
 
     #[inline(never)]
     fn seal(&mut self) {
-        let Self { heads, open, sealed, len, expired, .. } = self;
-        let data = open.drain(heads);
-        let has_expired = expired.is_some();
-        let first_ms = |key| if has_expired { heads.get(key).map_or(0, |(head, _)| head.first_ms) } else { 0 };
-        sealed.add(unexpired(data, &first_ms), &first_ms);
-        // Going through all heads is paid for by as many data that have expired.
-        if let Some(expired) = expired.as_mut().filter(|it| it.unswept >= heads.len() as u64) {
-            let oldest_ms = heads.iter().filter_map(|(_, (head, _))| (head.len > 0).then_some(head.oldest_ms)).min();
-            sealed.drop_before(oldest_ms.unwrap_or(u64::MAX));
-            sealed.sweep(*len, &first_ms);
-            expired.unswept = 0;
+        let data = match self.days {
+            Some(_) => std::mem::take(&mut self.open).all(&self.heads),
+            None => self.open.drain(&mut self.heads),
+        };
+        self.add_sealed(data);
+    }
+
+    #[inline]
+    fn seal_due_days(&mut self) {
+        if let Some(data) = self.days.as_mut().and_then(|days| days.take_due()) {
+            self.add_sealed(data);
         }
+    }
+
+    fn add_sealed(&mut self, data: Vec<Stretch>) {
+        // Going through all heads is paid for by as many data that have expired.
+        let is_swept = self.expired.as_ref().is_some_and(|it| it.unswept >= self.key_count() as u64);
+        let mut sealed = std::mem::take(&mut self.sealed);
+        let first_ms = |key| if self.expired.is_some() { self.head(key).first_ms } else { 0 };
+        sealed.add(unexpired(data, &first_ms), self.days.is_some(), &first_ms);
+        if is_swept {
+            let oldest_ms = self.heads().filter_map(|(_, head)| (head.len > 0).then_some(head.oldest_ms)).min();
+            sealed.drop_before(oldest_ms.unwrap_or(u64::MAX));
+            sealed.sweep(self.len, &first_ms);
+            self.expired.iter_mut().for_each(|expired| expired.unswept = 0);
+        }
+        self.sealed = sealed;
     }
 
     /// Notes that data of these times have counted, and are not here.
@@ -406,7 +501,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
             let Some(value) = &datum.value else { return Ok(Some(datum)) };
             Ok(convert(value)?.map(|value| Datum { value: Some(value), ..datum }))
         };
-        let mut new = Self::default();
+        let mut new = Self { days: self.days.as_ref().map(|_| Box::default()), ..Self::default() };
         new.expired =
             self.expired.clone().map(|old| Box::new(Expired { floors: Table::default(), unswept: 0, ..*old }));
         for (key, head) in self.heads() {
@@ -424,6 +519,6 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     /// With what is hidden or has expired.
     #[cfg(test)]
     pub(super) fn stored_len(&self) -> u64 {
-        self.sealed.len() + self.open.index(&self.heads).len as u64
+        self.sealed.len() + self.open.index(&self.heads).len as u64 + self.days.as_ref().map_or(0, |days| days.len())
     }
 }

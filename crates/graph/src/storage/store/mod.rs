@@ -1,11 +1,12 @@
 //! The series store, in which a signal's updates are kept once for all who read them again.
 //!
-//! [`Series`] is what readers see. Below it, a [`KeyedStore`] has a head for each key and a log of open data, and seals
-//! the rest into buckets of time, which are made of sorted runs of bit-packed pages.
+//! [`Series`] is what readers see. Below it, a [`KeyedStore`] has a head for each key and a log of open data. That of a
+//! keyed source also has open days. It seals the rest into buckets of time, which are made of sorted runs of bit-packed pages.
 
 pub mod bits;
 mod buckets;
 mod datum;
+mod days;
 mod fuzz;
 mod keyed;
 #[cfg(test)]
@@ -14,9 +15,11 @@ mod measure;
 mod neighbours;
 mod open;
 mod open_pages;
+mod packed;
 mod page;
 mod page_list;
 mod rises;
+mod row;
 mod run;
 mod series;
 mod straddlers;
@@ -25,7 +28,7 @@ mod stretch;
 mod tests;
 
 pub(crate) use datum::{Datum, Direction, KnownBy, Place};
-pub use fuzz::{fuzz_page, sample_page};
+pub use fuzz::{fuzz_page, fuzz_row, sample_page, sample_row};
 pub(crate) use keyed::{KeyHead, KeyedStore};
 pub(crate) use open_pages::keeping_pages_open;
 pub(crate) use run::Extent;

@@ -1,12 +1,10 @@
 //! A key's reading of one time, with those before and after it, which is all that most corrections need.
 
 use super::datum::{Datum, Direction, KnownBy, Place};
+use super::packed::DAY_MS;
 use super::run::Extent;
 use super::stretch::Stretch;
 use std::cmp::Ordering;
-
-/// It looks no further, so it meets few buckets.
-const REACH_MS_MAX: u64 = 86_400_000;
 
 /// Each layer of a store offers it the data that it has nearest to the time, the uppermost layer first.
 pub(crate) struct Neighbours {
@@ -22,7 +20,8 @@ pub(crate) struct Neighbours {
 
 impl Neighbours {
     pub(super) fn new(key: u64, time_ms: u64, reach_ms: u64) -> Self {
-        let reach_ms = reach_ms.min(REACH_MS_MAX);
+        // So it meets few buckets.
+        let reach_ms = reach_ms.min(DAY_MS);
         let first = Place::first(key, time_ms.saturating_sub(reach_ms));
         let last = Place::last(key, time_ms.saturating_add(reach_ms));
         let extent = Extent { first, last, direction: Direction::Rising };

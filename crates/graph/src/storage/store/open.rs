@@ -14,6 +14,7 @@ use crate::storage::row_map::RowMap;
 use crate::types::append::append;
 use crate::{Chunk, Table};
 use bytes::Bytes;
+use itertools::Itertools;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::sync::OnceLock;
@@ -89,6 +90,8 @@ pub(super) struct Index {
     /// How many data it has, and how many of those came alone and without a column.
     pub len: usize,
     pub lone_count: usize,
+    /// A store with open days keeps its heads there, so the tips know nothing of the times of what is replaced.
+    has_replacements: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -142,7 +145,8 @@ impl Index {
         let (before, head) = (if had > 0 { self.links.pop().map_or(NONE, |it| it.before) } else { tip.last }, tip.head);
         tip.last = self.links.len() as u32;
         // That spares looking at the link before, which is seldom in the cache.
-        let reach_ms = match head.newest_ms() == last_ms {
+        self.has_replacements |= *origin == Origin::Replacement;
+        let reach_ms = match head.newest_ms() == last_ms && !self.has_replacements {
             true => last_ms,
             false => self.links.get(before as usize).map_or(0, |link| link.reach_ms).max(last_ms),
         };
@@ -399,16 +403,22 @@ impl OpenLog {
         })
     }
 
-    /// Empties it into the heads, and gives all its data, rising.
-    pub fn drain(&mut self, heads: &mut Heads) -> Vec<Stretch> {
-        let (changed, index) = (self.heads(heads), self.index(heads));
-        let (mut data, mut links) = (Vec::with_capacity(changed.len()), Vec::new());
-        for &(key, _) in &changed {
+    /// All its data, rising.
+    pub fn all(&self, heads: &Heads) -> Vec<Stretch> {
+        let index = self.index(heads);
+        let (mut data, mut links) = (Vec::with_capacity(index.keys.len()), Vec::new());
+        for &key in index.keys.iter().sorted_unstable() {
             let all = Extent { last: Place::last(key, u64::MAX), ..Extent::from(Place::first(key, 0)) };
             links.extend(index.chain(key));
             let layers = links.drain(..).rev().filter_map(|link| self.entry(index, link, &all));
             layers.for_each(|layer| stretch::overlay(&mut data, layer));
         }
+        data
+    }
+
+    /// Empties it into the heads, and gives all its data.
+    pub fn drain(&mut self, heads: &mut Heads) -> Vec<Stretch> {
+        let (changed, data) = (self.heads(heads), self.all(heads));
         let Index { mut tips, unstored, len, lone_count, .. } = *self.index.take().expect("it has just been read");
         *self = Self::default();
         if 2 * lone_count < len {

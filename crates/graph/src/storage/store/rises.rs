@@ -1,25 +1,45 @@
-//! A column of ints in the open log: each one's rise from the one before, in as many whole bytes as the largest needs.
+//! A column of ints: each one's rise from the one before, in as many whole bytes as the largest needs.
 
 #[inline]
-fn zigzag(rise: i64) -> u64 {
-    (rise << 1 ^ rise >> 63) as u64
+fn zigzags(first: i64, more: &[i64]) -> (u64, impl ExactSizeIterator<Item = u64> + Clone) {
+    let zigzag = |before: i64, int: i64| (int.wrapping_sub(before) << 1 ^ int.wrapping_sub(before) >> 63) as u64;
+    (zigzag(first, more[0]), more.iter().zip(&more[1..]).map(move |(&before, &int)| zigzag(before, int)))
 }
 
-/// Appends the width and the rises of the ints that follow a first, of which there is at least one.
+/// For the ints that follow a first, of which there is at least one.
+#[inline]
+pub(super) fn width_of(first: i64, more: &[i64]) -> u8 {
+    let (first, rises) = zigzags(first, more);
+    match rises.fold(first, |any, rise| any | rise).leading_zeros() / 8 {
+        7.. => 1,
+        6 => 2,
+        4 | 5 => 4,
+        _ => 8,
+    }
+}
+
+/// Appends their width and their rises.
 #[inline]
 pub(super) fn put(out: &mut Vec<u8>, first: i64, more: &[i64]) {
-    let rises = more.iter().zip(&more[1..]).map(|(before, int)| zigzag(int.wrapping_sub(*before)));
-    let first = zigzag(more[0].wrapping_sub(first));
-    match rises.clone().fold(first, |any, rise| any | rise).leading_zeros() / 8 {
-        7.. => put_in::<1>(out, first, rises),
-        6 => put_in::<2>(out, first, rises),
-        4 | 5 => put_in::<4>(out, first, rises),
+    let width = width_of(first, more);
+    out.push(width);
+    put_as(out, width, first, more);
+}
+
+/// Appends only their rises, which must fit the width.
+#[inline]
+pub(super) fn put_as(out: &mut Vec<u8>, width: u8, first: i64, more: &[i64]) {
+    let (first, rises) = zigzags(first, more);
+    match width {
+        1 => put_in::<1>(out, first, rises),
+        2 => put_in::<2>(out, first, rises),
+        4 => put_in::<4>(out, first, rises),
         _ => put_in::<8>(out, first, rises),
     }
 }
 
+#[inline]
 fn put_in<const WIDTH: usize>(out: &mut Vec<u8>, first: u64, rises: impl ExactSizeIterator<Item = u64>) {
-    out.push(WIDTH as u8);
     out.extend_from_slice(&first.to_le_bytes()[..WIDTH]);
     let start = out.len();
     out.resize(start + WIDTH * rises.len(), 0);

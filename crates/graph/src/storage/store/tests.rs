@@ -35,6 +35,7 @@ fn any_datum(random: &mut Random, key: u64, time_ms: u64, odd: f64) -> Datum {
         None,
         Some(Value::Int(*[i64::MIN, i64::MAX, -1, 0].choose(random).unwrap())),
         Some(Value::Float(f64::from_bits(random.random()))),
+        Some(Value::Float(f64::from(random.random_range(-9999..9999)) / 1000.0)),
         Some(Value::Bool(random.random())),
         Some(Value::Json("é".repeat(random.random_range(0..99)).into())),
         Some(Value::Error("cause".into())),
@@ -55,6 +56,9 @@ fn play(seed: u64) {
     let (mut model, mut first_ms) = (BTreeMap::<Place, Datum>::new(), BTreeMap::<u64, u64>::new());
     let (mut stores, mut now, mut lateness) = (<[KeyedStore; 2]>::default(), 2000_u64, 1);
     for step in 0..2000 {
+        if step == [u64::MAX, 0, 700][seed as usize % 3] {
+            stores.iter_mut().for_each(KeyedStore::keep_days_open);
+        }
         lateness = if step % 400 == 0 { 1 << random.random_range(0..11) } else { lateness };
         now += u64::from(random.random_range(0..keys.len()) == 0);
         let key = *keys.choose(random).unwrap();
@@ -66,9 +70,9 @@ fn play(seed: u64) {
         if seed.is_multiple_of(2) && at_ms >= *first_ms.entry(key).or_default() && model.range(gap).next().is_none() {
             let ints = (0..random.random_range(1..10)).map(|_| random.random_range(-999..999)).collect();
             let stretch = Stretch::new(reading(key, at_ms + step_ms, 0), step_ms, ints);
-            let more = &stretch.ints().unwrap()[1..];
+            let ints = stretch.ints().unwrap();
             model.extend(stretch.data().map(|datum| (datum.place(), datum)));
-            stores.iter_mut().for_each(|store| store.insert_column(stretch.first.clone(), step_ms, more));
+            stores.iter_mut().for_each(|store| store.insert_column(stretch.first.clone(), step_ms, ints));
         }
         for store in &mut stores {
             let old = store.get(datum.place());
@@ -98,6 +102,17 @@ fn play(seed: u64) {
                 scan(Direction::Rising).eq(right.clone()) && scan(Direction::Falling).eq(right.rev()),
                 "seed {seed}"
             );
+            if let Some(found) = stores[1].neighbours((key, stores[1].head(key)), at_ms) {
+                let of_key = || model.range(Place::first(key, 0)..=Place::last(key, u64::MAX)).map(|(_, it)| it);
+                let right = [of_key().rfind(|it| it.time_ms < at_ms), of_key().find(|it| it.time_ms > at_ms)];
+                assert!(
+                    [found.before, found.after]
+                        .iter()
+                        .zip(right)
+                        .all(|(it, right)| it.is_none() || it.as_ref() == right)
+                );
+                assert_eq!(found.own.as_ref(), of_key().find(|it| it.time_ms == at_ms), "seed {seed}");
+            }
             assert!(stores[1].stored_len() >= model.len() as u64);
             stores[1] = restore(&save(&stores[1]));
         }
@@ -109,7 +124,7 @@ fn play(seed: u64) {
 
 #[test]
 fn a_store_acts_as_a_sorted_map_and_saves_the_same_whenever_it_was_restored() {
-    (0..150).for_each(play);
+    (0..240).for_each(play);
 }
 
 fn dials(keys: u64, quarters: u64, len_max: u64) -> KeyedStore {
@@ -163,11 +178,50 @@ fn expired_data_are_freed_in_spite_of_a_silent_key_and_within_one_day() {
 fn days_that_come_from_writers_of_unlike_pace_end_in_one_page_each() {
     let mut store = <KeyedStore>::default();
     for (day, key) in (0..60).cartesian_product(0..100) {
-        let more = Vec::from_iter((1..96).map(|quarter| (quarter * key) as i64 % 251));
+        let more = Vec::from_iter((0..96).map(|quarter| (quarter * key) as i64 % 251));
         store.insert_column(reading(key, START_MS + (day + key % 5) * 96 * QUARTER_MS, 0), QUARTER_MS, &more);
         store.expire(u64::MAX, u64::MAX);
     }
     assert!(save(&store).chunks.len() < 80, "{}", save(&store).chunks.len());
+}
+
+#[test]
+fn open_days_are_written_once_also_with_silent_keys_and_corrections() {
+    for len in [1, 24, 96] {
+        let mut store = <KeyedStore>::default();
+        store.keep_days_open();
+        let mut lens = Vec::new();
+        for (first, key) in (0..5 * 96).step_by(len).cartesian_product(0..100) {
+            let ints = Vec::from_iter((first..first + len as u64).map(|it| (it * 400 + it * key % 397) as i64));
+            let ((), new) = with_pages(|| {
+                if key % 50 < 49 || first < 200 {
+                    store.insert_column(reading(key, START_MS + first * QUARTER_MS, ints[0]), QUARTER_MS, &ints);
+                }
+                if first % 96 == 0 && first > 96 {
+                    store.replace(Datum {
+                        tag: 1,
+                        ..reading(key % 49, START_MS + (first - 100 - key / 2) * QUARTER_MS, 5)
+                    });
+                }
+            })
+            .unwrap();
+            lens.extend(new.iter().filter_map(NewPage::resident).map(|(_, bytes)| bytes.len()));
+        }
+        assert!(lens.len() == 4 && lens.iter().all(|&len| len < 96 * 100 * 3 / 2), "{lens:?}");
+    }
+}
+
+#[test]
+fn a_damaged_row_is_refused_or_read_without_a_panic() {
+    let (random, sample) = (&mut Random::seed_from_u64(1), fuzz::sample_row());
+    assert!(fuzz::fuzz_row(&sample).is_some());
+    for _ in 0..20_000 {
+        let mut bytes = sample.to_vec();
+        for _ in 0..random.random_range(1..4) {
+            bytes[random.random_range(0..sample.len())] = *[0, 1, 0xff, 0x7f, random.random()].choose(random).unwrap();
+        }
+        fuzz::fuzz_row(&bytes);
+    }
 }
 
 #[test]
@@ -308,7 +362,7 @@ fn the_pages_that_a_slower_writer_has_merged_were_not_called_lasting() {
     let (mut store, random) = (KeyedStore::<1>::default(), &mut Random::seed_from_u64(1));
     let mut write = |store: &mut KeyedStore, keys: Range<u64>, days: Range<u64>| {
         for (day, key) in days.cartesian_product(keys) {
-            let ints = [0; 95].map(|_| random.random_range(0..1000));
+            let ints: [_; 96] = std::array::from_fn(|nth| if nth == 0 { 0 } else { random.random_range(0..1000) });
             store.insert_column(reading(key, START_MS + day * 96 * QUARTER_MS, 0), QUARTER_MS, &ints);
         }
     };
