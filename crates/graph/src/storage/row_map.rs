@@ -62,9 +62,12 @@ impl<T> RowMap<T> {
     /// Brings these keys' rows into the processor's cache. Their misses overlap here, and would not in the work itself.
     #[inline]
     pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
-        let line = 64_usize.div_ceil(size_of::<Option<(NonZeroU64, T)>>());
+        // A search mostly ends within two rows. The hint takes any index, also one beyond its slice.
+        let start: &[u8] = &[];
+        let lines = (2 * size_of::<Option<(NonZeroU64, T)>>()).div_ceil(64).clamp(2, 6);
         for home in keys.map(|key| self.home(key)).take_while(|_| self.filled > 0) {
-            [home, home + line].into_iter().for_each(|place| prefetch_index(&self.slots[..], place));
+            let address = self.slots.as_ptr().wrapping_add(home).addr().wrapping_sub(start.as_ptr().addr());
+            (0..lines).for_each(|line| prefetch_index(start, address.wrapping_add(64 * line)));
         }
     }
 

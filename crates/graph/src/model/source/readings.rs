@@ -6,7 +6,7 @@
 use super::logbook::{Intake, Logbook, Unusual, datum_of};
 use super::overlaps::SHORT_SPAN_MS_MAX;
 use crate::limits::DUE_LEAD_MS;
-use crate::storage::store::{Datum, Direction, KeyHead, KnownBy, Place};
+use crate::storage::store::{Datum, Direction, KeyHead, KnownBy};
 use crate::{Cause, OnConflict, Revision, Run, Sender, Shape};
 use itertools::Either;
 
@@ -31,14 +31,15 @@ struct Addressed {
 
 impl Logbook {
     /// `None` if these readings must be judged one by one.
-    pub fn judge_run(&self, run: Run, revision: impl Into<Revision>, clock_ms: u64) -> Option<Arrived> {
-        let (store, last, revision) = (&self.series.dated, run.ints.len() - 1, revision.into());
+    pub fn judge_run(&mut self, run: Run, revision: impl Into<Revision>, clock_ms: u64) -> Option<Arrived> {
+        let gap_ms = self.series.gap_ms();
+        let (store, last, revision) = (&mut self.series.dated, run.ints.len() - 1, revision.into());
         let (head, times) = (store.head(run.key), run.times());
         let is_usual = |it: &Unusual| {
             let is_held = || (0..=last).any(|step| it.held.at(run.key, run.time_ms(step)).next().is_some());
             run.start_ms >= it.forgotten_before_ms && (it.held.first_due_ms().is_none() || !is_held())
         };
-        if run.start_ms < head.horizon_ms().max(self.series.gap_ms())
+        if run.start_ms < head.horizon_ms().max(gap_ms)
             || run.until_ms(last).unwrap_or(run.time_ms(last)) > clock_ms + DUE_LEAD_MS
             || (run.shape != Shape::Point && run.step_ms > SHORT_SPAN_MS_MAX)
             || !self.unusual.as_deref().is_none_or(is_usual)
@@ -51,7 +52,7 @@ impl Logbook {
         let from_ms = times.start.saturating_sub(head.span_ms_max.saturating_sub(1));
         let (mut known, span_ms) = (0, if run.shape == Shape::Point { 0 } else { run.step_ms });
         let all = match (run.ints, head.span_ms_max.max(span_ms)) {
-            ([_], 0) => Either::Left(store.get(Place::first(run.key, run.start_ms)).map(Into::into).into_iter()),
+            ([_], 0) => Either::Left(store.get_to_replace((run.key, head), run.start_ms).map(Into::into).into_iter()),
             _ => Either::Right(store.stretches((run.key, head), from_ms..=times.end - 1)),
         };
         for stored in all {
@@ -97,7 +98,8 @@ impl Logbook {
             self.count_alone(None, fact, head.horizon_ms(), intake);
         } else if is_prompt && fact.span_ms == 0 && head.span_ms_max == 0 {
             self.check_remembered(fact, false, head)?;
-            let old = self.series.dated.get(fact.place()).map(|reading| Addressed { reading, is_stored: true });
+            let old = self.series.dated.get_to_replace((fact.key, head), fact.time_ms);
+            let old = old.map(|reading| Addressed { reading, is_stored: true });
             let is_news = old.as_ref().is_none_or(|old| revises(fact, &old.reading));
             if self.may_revise(fact, old.as_slice(), sender, intake)? && is_news {
                 let old = old.as_ref().map(|old| &old.reading);

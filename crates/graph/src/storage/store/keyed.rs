@@ -8,6 +8,7 @@ use super::open::{Heads, OpenLog, Origin};
 use super::row::Row;
 use super::run::Extent;
 use super::stretch::{self, Stretch, batch_len_max};
+use crate::storage::row_map::RowMap;
 use crate::{Result, Table, Value};
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -38,6 +39,8 @@ pub(crate) struct KeyedStore<const DAYS: u64 = 1> {
     expired: Option<Box<Expired>>,
     /// The keys that have grown in this wave, each with its length then.
     grown: Vec<(u64, u64)>,
+    /// By key, what this wave has [found](Self::get_to_replace) and not changed since, but for its own datum.
+    found: Option<Box<RowMap<Box<Neighbours>>>>,
     /// Once it has been [asked for](Self::end_ms).
     end_ms: OnceLock<u64>,
     /// The data of one time expire by age together. This makes them wait for the longest, where version 4 goes by the shortest.
@@ -248,6 +251,9 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
 
     /// Reads each layer once. `None` unless the key has only points in time there.
     pub fn neighbours(&self, (key, head): (u64, KeyHead), time_ms: u64) -> Option<Neighbours> {
+        if let Some(found) = self.found.as_ref().and_then(|all| all.get(key)).filter(|it| it.time_ms == time_ms) {
+            return Some(Neighbours::clone(found));
+        }
         let mean_step_ms = head.newest_ms.saturating_sub(head.oldest_ms) / head.len.saturating_sub(1).max(1);
         let mut found = Neighbours::new(key, time_ms, mean_step_ms.saturating_mul(NEIGHBOUR_STEPS));
         found.extent = head.narrow(found.extent).filter(|_| head.span_ms_max == 0 && time_ms >= head.oldest_ms)?;
@@ -255,6 +261,22 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         self.open.offer_to(&mut found, &self.heads);
         self.sealed.offer_to(&mut found);
         found.are_points.then_some(found)
+    }
+
+    /// The reading of a point in time, given its key's head. If another takes its place, a track will need its
+    /// neighbours in this wave, so a store of many keys remembers those.
+    pub fn get_to_replace(&mut self, (key, head): (u64, KeyHead), time_ms: u64) -> Option<Datum> {
+        let Some(found) = self.days.as_ref().and_then(|_| self.neighbours((key, head), time_ms)) else {
+            return self.get(Place::first(key, time_ms));
+        };
+        let own = found.own.clone()?;
+        self.found.get_or_insert_default().insert(key, found.into());
+        Some(own)
+    }
+
+    #[inline]
+    fn forget_found(&mut self, key: u64) {
+        self.found.iter_mut().for_each(|all| _ = all.remove(key));
     }
 
     /// Fetches what a lone datum of this key will touch.
@@ -335,6 +357,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     #[inline]
     fn add(&mut self, first: Datum, step_ms: u64, ints: &[i64], origin: Origin) {
         let (key, more) = (first.key, ints.get(1..).unwrap_or_default());
+        self.forget_found(key);
         let (head, is_in_row) = match self.days.as_mut().map(|days| days.add(&first, step_ms, ints)) {
             Some((head, true)) => (head, true),
             counted => {
@@ -351,6 +374,11 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
 
     /// Takes the place of a datum that it has.
     pub fn replace(&mut self, datum: Datum) {
+        let own = self.found.as_mut().and_then(|all| all.get_mut(datum.key)?.own.as_mut());
+        match own.filter(|own| own.place() == datum.place()) {
+            Some(own) => own.clone_from(&datum),
+            None => self.forget_found(datum.key),
+        }
         if self.days.as_mut().is_some_and(|days| days.replace(&datum)) {
             return self.seal_due_days();
         }
@@ -365,6 +393,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     }
 
     fn set_head(&mut self, key: u64, head: KeyHead) {
+        self.forget_found(key);
         match &mut self.days {
             Some(days) => days.set_head(key, head),
             None => self.open.set_head(key, head, &mut self.heads),
@@ -441,6 +470,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     /// Ends a wave. Each key that has grown beyond `len_max` loses its oldest times, as far as they are over.
     #[inline]
     pub fn expire(&mut self, len_max: u64, now_ms: u64) {
+        self.found = None;
         let mut grown = std::mem::take(&mut self.grown);
         if self.len <= len_max {
             grown.clear();

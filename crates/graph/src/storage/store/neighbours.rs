@@ -7,6 +7,7 @@ use super::stretch::Stretch;
 use std::cmp::Ordering;
 
 /// Each layer of a store offers it the data that it has nearest to the time, the uppermost layer first.
+#[derive(Clone)]
 pub(crate) struct Neighbours {
     pub(super) time_ms: u64,
     pub(super) extent: Extent,

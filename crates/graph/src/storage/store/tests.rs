@@ -77,10 +77,17 @@ fn play(seed: u64) {
         for store in &mut stores {
             let old = store.get(datum.place());
             assert_eq!(old.as_ref(), model.get(&datum.place()), "seed {seed}");
+            if step % 3 == 0 && datum.span_ms == 0 {
+                assert_eq!(store.get_to_replace((key, store.head(key)), at_ms), old, "seed {seed}");
+            }
             if old.is_some() {
                 store.replace(datum.clone())
             } else {
                 store.insert(datum.clone())
+            }
+            if step % 3 == 0 {
+                let found = |store: &KeyedStore| store.neighbours((key, store.head(key)), at_ms).map(|it| it.own);
+                assert!(found(store).is_none_or(|own| own == store.get(Place::first(key, at_ms))), "seed {seed}");
             }
             store.expire(len_max, u64::MAX);
         }

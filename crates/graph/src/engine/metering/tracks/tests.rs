@@ -229,7 +229,7 @@ fn columns_give_the_amounts_that_single_samples_give() {
             book.add_run(run, 1);
             tracks.add_run(&book.series, run, arrived == Arrived::Newest, Arrival::new(1, NOW.into()), &mut appended);
             let others = Vec::from_iter(ints.iter().map(|int| int + 1));
-            let judged = |ints, revision| book.judge_run(Run { ints, ..run }, revision, NOW);
+            let mut judged = |ints, revision| book.judge_run(Run { ints, ..run }, revision, NOW);
             assert_eq!([judged(&ints, 1), judged(&others, 0)], [Some(Arrived::Again); 2]);
             let revised = (ints.len() == 1).then_some(Arrived::Revised { old: ints[0], final_ms: 0 });
             assert_eq!([judged(&ints, 2), judged(&others, 1)], [revised, None]);
