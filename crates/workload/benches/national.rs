@@ -2,7 +2,8 @@
 //!
 //! `UNTIL=day` ends after that step, `WAVE=20000` puts that many meters in a wave, and `SHUFFLED=1` gives each meter
 //! its days in an order of its own. The thread has the name of its step, for `perf report --comm`.
-//! `SAVES=50` takes a checkpoint after every 50 waves, whose time is not counted, and lists the signals' saved bytes.
+//! `SAVES=50` takes a checkpoint after every 50 waves, whose time is counted apart, and lists the signals' saved bytes.
+//! `DECLINED=1` makes the slotted plan decline every key.
 //! The last line is a hash of all that the engine has shown, which no tuning may change.
 #![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it measures time and memory")]
 
@@ -36,6 +37,7 @@ struct Saves {
     states: BTreeMap<SignalId, SignalState>,
     /// Of roots, and of the other chunks and the pages that the save before lacked.
     new_bytes: [usize; 3],
+    spent_ns: u64,
 }
 
 impl Saves {
@@ -100,7 +102,9 @@ impl Site {
         self.spent_ns += processor_ns() - start_ns;
         self.readings += self.values.drain(..).len() as u64;
         if self.wave.is_multiple_of(self.saves.every) {
+            let start_ns = processor_ns();
             self.saves.take(engine);
+            self.saves.spent_ns += processor_ns() - start_ns;
         }
     }
 }
@@ -112,12 +116,13 @@ fn main() {
     national.add_to(&mut spec);
     let (load, graph) = (Load::new(national), Graph::new(&spec, &Kinds::standard()).unwrap());
     let all = Vec::from_iter(graph.ids().chain(graph.part_ids()));
-    let engine = Engine::new(graph.into(), &all, &mut |_| None).unwrap();
+    let mut engine = Engine::new(graph.into(), &all, &mut |_| None).unwrap();
+    engine.decline_slots(std::env::var("DECLINED").is_ok());
     let saves = Saves { every: std::env::var("SAVES").map_or(0, |count| count.parse().unwrap()), ..Saves::default() };
     let mut site = Site { engine, wave: 0, hash: 0, writes: vec![], values: vec![], readings: 0, spent_ns: 0, saves };
     let (resident, is_shuffled) = (number_in("/proc/self/statm", 1), std::env::var("SHUFFLED").is_ok());
     println!(
-        "{:18}{:>11}{:>12}{:>10}{:>12}  B saved each in roots, chunks and pages",
+        "{:18}{:>11}{:>12}{:>10}{:>12}  B saved each in roots, chunks and pages, and its ns",
         "step", "values", "ns each", "ms", "B a meter"
     );
     let meters_in_a_wave = std::env::var("WAVE").map_or(METERS_IN_A_WAVE, |count| count.parse().unwrap());
@@ -139,7 +144,8 @@ fn main() {
         let (each, ms) = (spent_ns as f64 / count.max(1) as f64, spent_ns / 1_000_000);
         let bytes = number_in("/proc/self/statm", 1).saturating_sub(resident) * 4096 / meters;
         let saved = std::mem::take(&mut site.saves.new_bytes).map(|it| it as f64 / count.max(1) as f64);
-        println!("{:18}{count:>11}{each:>12.1}{ms:>10}{bytes:>12}  {saved:.1?}", step.name());
+        let saving = std::mem::take(&mut site.saves.spent_ns) as f64 / count.max(1) as f64;
+        println!("{:18}{count:>11}{each:>12.1}{ms:>10}{bytes:>12}  {saved:.1?} {saving:.1}", step.name());
         if std::env::var("UNTIL").is_ok_and(|name| name == step.name()) {
             break;
         }

@@ -180,7 +180,7 @@ impl KeyDelta {
 }
 
 /// A [`Value`] of one key, as it lies in the bytes.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 enum Shown<'a> {
     Int(i64),
     Float(f64),
@@ -258,9 +258,16 @@ impl DeltaWriter {
         append(&mut self.0, &(key, value)).expect("numbers and values encode");
     }
 
+    /// As [`push`](Self::push), with one check of the room for all bytes.
     #[inline]
     pub fn push_int(&mut self, key: u64, int: i64) {
-        append(&mut self.0, &(key, Some(Shown::Int(int)))).expect("numbers encode");
+        let (start, mut entry) = (self.0.len(), [0; 24]);
+        let mut len = put_varint(&mut entry, 0, key);
+        // It is there, and is an int.
+        entry[len] = 1;
+        len = put_varint(&mut entry, len + 2, ((int << 1) ^ (int >> 63)).cast_unsigned());
+        self.0.extend_from_slice(&entry);
+        self.0.truncate(start + len);
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -270,6 +277,16 @@ impl DeltaWriter {
     pub fn finish(self) -> KeyDelta {
         KeyDelta(self.0.into())
     }
+}
+
+/// As postcard writes it. Gives its end.
+#[inline]
+fn put_varint(out: &mut [u8], mut end: usize, mut number: u64) -> usize {
+    while number >= 0x80 {
+        (out[end], end, number) = (number as u8 | 0x80, end + 1, number >> 7);
+    }
+    out[end] = number as u8;
+    end + 1
 }
 
 #[cfg(test)]
@@ -293,6 +310,18 @@ mod tests {
 
     fn delta(keys: &BTreeMap<u64, Option<Value>>) -> KeyDelta {
         KeyDelta::changed(keys.iter().rev().map(|(&key, value)| (key, value.as_ref())))
+    }
+
+    #[test]
+    fn an_int_has_the_bytes_of_its_value() {
+        let mut rng = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1);
+        let [mut ints, mut values] = [false; 2].map(DeltaWriter::new);
+        let drawn = (0..2000).map(|nth| (rng.random::<u64>() >> (nth % 64), rng.random::<i64>() >> (nth / 7 % 64)));
+        for (key, int) in drawn.chain([(0, 0), (u64::MAX, i64::MIN), (u64::MAX, i64::MAX)]) {
+            ints.push_int(key, int);
+            values.push(key, Some(&Value::Int(int)));
+        }
+        assert_eq!(ints.finish(), values.finish());
     }
 
     #[test]

@@ -177,7 +177,7 @@ impl KeyedSignal {
                 }
             }
             self.write(index, wave, time, (&[], &mut []), |part, writing| part.settle(writing, given));
-            self.settle(index, (split_part(&mut rest, index), given), (tables, wave), delta);
+            self.settle(index, (self.split_part(tables, &mut rest, index), given), (tables, wave), delta);
         }
         self.return_given(by_slots);
     }
@@ -186,6 +186,13 @@ impl KeyedSignal {
     fn take_given(&mut self) -> Vec<Given> {
         self.slots.given.sort_by_key(|it| it.slot.part);
         std::mem::take(&mut self.slots.given)
+    }
+
+    /// Takes a part's from the start of the rest.
+    fn split_part<'a>(&self, tables: &[RowTable], rest: &mut &'a mut [Given], index: u32) -> &'a mut [Given] {
+        let len = rest.iter().take_while(|it| it.slot.part == index).count();
+        self.prefetch_values(tables, rest, len);
+        rest.split_off_mut(..len).expect("it has so many")
     }
 
     fn return_given(&mut self, mut room: Vec<Given>) {
@@ -328,7 +335,12 @@ impl KeyedSignal {
                 nth += 1;
             }
             let number = wave.facts.arrival().wave;
-            self.settle(index, (split_part(&mut rest, index), given), (wave.tables, number), &mut delta);
+            self.settle(
+                index,
+                (self.split_part(wave.tables, &mut rest, index), given),
+                (wave.tables, number),
+                &mut delta,
+            );
             if !self.slots.is_quiet {
                 self.tell(wave.part(index), &mut ran);
             }
@@ -354,12 +366,6 @@ impl KeyedSignal {
             ran.jumps.extend((!part.news.jumped.is_empty()).then(|| (index, part.news.jumped.clone())));
         }
     }
-}
-
-/// Takes a part's from the start of the rest.
-fn split_part<'a>(rest: &mut &'a mut [Given], index: u32) -> &'a mut [Given] {
-    let len = rest.iter().take_while(|it| it.slot.part == index).count();
-    rest.split_off_mut(..len).expect("it has so many")
 }
 
 fn of_part<'a>(all: &'a [Declined<'a>], index: u32) -> &'a [Declined<'a>] {

@@ -311,6 +311,10 @@ impl<N: Number> Slotted for KeyedBill<N> {
         Some([as_int::<N>(&owed)?, times.start.cast_signed(), times.end.cast_signed(), early_ms.cast_signed()])
     }
 
+    fn prefetch_key(accounts: &Accounts<N>, key: u64) {
+        accounts.all.prefetch([key].into_iter());
+    }
+
     fn unpack(accounts: &mut Accounts<N>, key: u64, words: Words) {
         accounts.all.entry(key).unpack::<N>(words, &mut accounts.until_ms);
     }

@@ -246,6 +246,10 @@ impl<N: Number, K: PeriodKind<N>> Slotted for ByPeriods<N, K> {
         Some([*sum, open.start.cast_signed(), open.end.cast_signed(), due_ms.cast_signed()])
     }
 
+    fn prefetch_key(rows: &Rows, key: u64) {
+        rows.all.prefetch([key].into_iter());
+    }
+
     fn unpack(rows: &mut Rows, key: u64, [sum, ..]: Self::Words) {
         rows.all.entry(key).sum = sum;
     }

@@ -45,6 +45,10 @@ impl<N: Number> Slotted for KeyedTotal<N> {
         Some([totals.sums.get(key).map_or(Some(0), as_int::<N>)?])
     }
 
+    fn prefetch_key(totals: &Totals<N>, key: u64) {
+        totals.sums.prefetch([key].into_iter());
+    }
+
     fn unpack(totals: &mut Totals<N>, key: u64, [sum]: Self::Words) {
         totals.sums.insert(key, sum_of::<N>(sum));
     }

@@ -1,6 +1,6 @@
 //! Which signals have columns, and who reads whose runs.
 
-use super::mappings::{NEVER, UNKNOWN};
+use super::mappings::{NEVER, put_mapping};
 use super::table::WORDS;
 use super::{Column, Feed, Given, KeySlot, RowTable, SlotPlan};
 use crate::engine::keyed::circuit::{KeyedSignal, Role};
@@ -171,8 +171,10 @@ impl KeyedSignal {
         let SignalSlots { table, feed, mapping, news, unusual, given, .. } = &mut self.slots;
         for (&index, column) in self.touched.iter().zip(mapping.iter().cycle()) {
             let (part, table) = (self.parts[index as usize].as_deref().expect("it is touched"), &tables[*table]);
-            let slots = part.news.changes.iter().filter_map(|change| table.find(index, change.key));
-            slots.for_each(|slot| table.words(slot, *column)[0].set(UNKNOWN));
+            let Body::Source(source) = &part.body else { unreachable!("only sources are mappings") };
+            for (key, slot) in part.news.changes.iter().filter_map(|it| Some((it.key, table.find(index, it.key)?))) {
+                put_mapping(table.words(slot, *column), source.newest.known(key));
+            }
         }
         assert!(given.is_empty(), "a signal settles all its values");
         feed.clear();

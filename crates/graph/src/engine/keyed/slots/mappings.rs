@@ -5,10 +5,18 @@ use crate::SignalId;
 use crate::engine::keyed::circuit::KeyedSignal;
 use crate::engine::keyed::part::Body;
 use crate::engine::keyed::{KeyedWave, PartView};
+use std::cell::Cell;
 
 /// A mapping's first word is 0 until it is looked up, and else 1 more than its time.
-pub(super) const UNKNOWN: i64 = 0;
+const UNKNOWN: i64 = 0;
 pub(super) const NEVER: i64 = -1;
+
+/// `None` leaves it to be looked up.
+pub(super) fn put_mapping(cells: &[Cell<i64>], newest: Option<(u64, i64)>) {
+    let (since, to) = newest.map_or((UNKNOWN, 0), |(since_ms, to)| (since_ms.saturating_add(1).cast_signed(), to));
+    cells[0].set(since);
+    cells[1].set(to);
+}
 
 /// A mapping as it stands from each key's newest reading on, which is where most amounts lie.
 #[derive(Clone, Copy)]
@@ -48,13 +56,11 @@ impl NewestMappings<'_> {
     pub fn of(self, key: PlacedKey) -> (u64, i64) {
         // Each key that the open wave has written has a slot.
         let Some(number) = key.number else { return self.find(key) };
-        let [since, to] = self.table.words(KeySlot { number, part: key.part }, self.column) else {
+        let cells @ [since, to] = self.table.words(KeySlot { number, part: key.part }, self.column) else {
             unreachable!("a mapping has two words")
         };
         if since.get() == UNKNOWN {
-            let found = self.find(key);
-            since.set(found.0.saturating_add(1).cast_signed());
-            to.set(found.1);
+            put_mapping(cells, Some(self.find(key)));
         }
         (if since.get() == NEVER { u64::MAX } else { since.get().cast_unsigned() - 1 }, to.get())
     }

@@ -27,6 +27,9 @@ pub(crate) trait Slotted: Operator<State: Clone> + Sized {
     /// `None` if the key's state is unusual.
     fn pack(state: &Self::State, key: u64) -> Option<Self::Words>;
 
+    /// Fetches what packing or unpacking the key will touch.
+    fn prefetch_key(_: &Self::State, _key: u64) {}
+
     /// Takes back words that have changed since they were packed.
     fn unpack(state: &mut Self::State, key: u64, words: Self::Words);
 
@@ -52,6 +55,7 @@ pub(crate) trait Slotted: Operator<State: Clone> + Sized {
 pub(crate) struct SlotPlan {
     pub(super) word_count: usize,
     pub(super) unpack: fn(&mut AnyState, u64, &[Cell<i64>]),
+    pub(super) prefetch_key: fn(&AnyState, u64),
     /// Whether the state packs to these words.
     pub(super) packs_to: fn(&AnyState, u64, &[Cell<i64>]) -> bool,
     pub(super) copy: fn(&AnyState) -> AnyState,
@@ -77,6 +81,7 @@ impl SlotPlan {
         Self {
             word_count: O::Words::default().as_ref().len(),
             unpack: |own, key, cells| O::unpack(state::<O>(own), key, load::<O>(cells)),
+            prefetch_key: |own, key| O::prefetch_key(own.downcast_ref().expect(OWN), key),
             packs_to: |own, key, cells| O::pack(own.downcast_ref().expect(OWN), key) == Some(load::<O>(cells)),
             copy: |own| Box::new(own.downcast_ref::<O::State>().expect(OWN).clone()),
             note_skipped: |own, clock_ms| O::note_skipped(state::<O>(own), clock_ms),
@@ -162,8 +167,14 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
         for (place, lead) in intake.leads(wave).iter().enumerate() {
             let (amounts, slots) = wave.signal(lead.input).slots.feed.runs(lead.tap.supply);
             for (nth, (run, &slot)) in amounts.runs().zip(slots).enumerate() {
-                if let (Some(&ahead), Some(column)) = (slots.get(nth + RUNS_AHEAD), column) {
+                if let (Some(&ahead), Some(column)) = (slots.get(nth + 2 * RUNS_AHEAD), column) {
                     table.prefetch(ahead, column);
+                }
+                if let Some(&ahead) = slots.get(nth + RUNS_AHEAD).filter(|_| has_words)
+                    && cells_of(ahead)[MARK].get() & mark::HAS_WORDS == 0
+                    && let Some(state) = state_of::<O>(parts, ahead)
+                {
+                    O::prefetch_key(state, table.key(ahead));
                 }
                 let (key, lane) = (run.key, &mut lanes[slot.part as usize]);
                 let is_usual = lane.gate == Gate::Offered
@@ -174,7 +185,7 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
                     _ if !is_usual => None,
                     _ if !has_words => Some(O::Words::default()),
                     mark::HAS_WORDS => Some(load::<O>(cells_of(slot))),
-                    0 => pack::<O>(parts, slot, key),
+                    0 => O::pack(state_of::<O>(parts, slot).expect("only owned parts are offered runs"), key),
                     _ => None,
                 };
                 let mut out = SlotOutput { key, slot, feed, given, has_told: false };
@@ -204,11 +215,9 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
 }
 
 #[inline(never)]
-fn pack<O: Slotted>(parts: &[Option<Box<HeldPart>>], slot: KeySlot, key: u64) -> Option<O::Words> {
-    let Some(HeldPart { body: Body::Reactor(running), .. }) = parts[slot.part as usize].as_deref() else {
-        unreachable!("only owned parts are offered runs")
-    };
-    O::pack(running.state.downcast_ref().expect(OWN), key)
+fn state_of<O: Slotted>(parts: &[Option<Box<HeldPart>>], slot: KeySlot) -> Option<&O::State> {
+    let HeldPart { body: Body::Reactor(running), .. } = parts[slot.part as usize].as_deref()? else { return None };
+    Some(running.state.downcast_ref().expect(OWN))
 }
 
 impl Lane {

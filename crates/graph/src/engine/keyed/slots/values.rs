@@ -6,7 +6,10 @@ use crate::Value;
 use crate::engine::keyed::circuit::KeyedSignal;
 use crate::engine::keyed::part::{HeldPart, keep_last};
 use crate::types::key_delta::DeltaWriter;
+use prefetch_index::prefetch_index;
 use std::cell::Cell;
+
+const VALUES_AHEAD: usize = 12;
 
 /// The value that a run has left.
 #[derive(Clone, Copy)]
@@ -31,13 +34,17 @@ impl Settling<'_> {
         let old = match cells[MARK].get() & mark::HAS_VALUE != 0 {
             true => cells[VALUE].get(),
             false => match self.part.values.get(key) {
-                Some(&Value::Int(old)) => old,
+                Some(&Value::Int(old)) => {
+                    cells[MARK].set(cells[MARK].get() | mark::HAS_VALUE);
+                    cells[VALUE].set(old);
+                    old
+                }
                 _ => return false,
             },
         };
         if old != int {
             cells[VALUE].set(int);
-            self.lane.note_change(slot, &cells[MARK], mark::HAS_VALUE | mark::NEW_VALUE);
+            self.lane.note_change(slot, &cells[MARK], mark::NEW_VALUE);
             *self.growth.get_or_insert(0) += i128::from(int) - i128::from(old);
             if self.part.is_owned {
                 self.delta.push_int(key, int);
@@ -61,6 +68,20 @@ impl Settling<'_> {
 }
 
 impl KeyedSignal {
+    /// Fetches what settling later ones among these values will touch, as many as the next part has.
+    pub(crate) fn prefetch_values(&self, tables: &[RowTable], rest: &[Given], count: usize) {
+        let (Some(column), true) = (self.slots.column, self.slots.is_quiet) else { return };
+        let table = &tables[self.slots.table];
+        rest.iter().skip(2 * VALUES_AHEAD).take(count).for_each(|it| table.prefetch(it.slot, column));
+        for &Given { slot, key, .. } in rest.iter().skip(VALUES_AHEAD).take(count) {
+            let part = self.parts[slot.part as usize].as_deref().expect("it is held");
+            match table.words(slot, column)[MARK].get() & mark::HAS_VALUE {
+                0 => part.values.prefetch([key].into_iter()),
+                _ => prefetch_index(std::slice::from_ref(&part.outputs), 0),
+            }
+        }
+    }
+
     /// Takes the values that a part's keys were given by its runs, and then by its operator or its source.
     pub(crate) fn settle(
         &mut self,

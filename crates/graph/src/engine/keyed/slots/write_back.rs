@@ -51,6 +51,7 @@ impl KeyedSignal {
             own.put_values(&mut part.values, true);
             (part.is_unsaved, part.current_values) = (true, Default::default());
             if let (Some(plan), Body::Reactor(running)) = (self.slots.plan, &mut part.body) {
+                own.each_new(mark::NEW_WORDS, false, |key, _| (plan.prefetch_key)(&running.state, key));
                 own.each_new(mark::NEW_WORDS, true, |key, cells| (plan.unpack)(&mut running.state, key, cells));
             }
             own.each_new(mark::LISTED, true, |_, _| {});
