@@ -29,8 +29,6 @@ pub(crate) struct RowTable {
     chunks: Vec<Box<[Cell<i64>]>>,
     len: u32,
     width: usize,
-    by_columns: bool,
-    columns: Vec<Column>,
 }
 
 /// A signal's column begins with these bits and the key's value. Its operator's words follow.
@@ -55,13 +53,12 @@ const KEY: Column = Column { start: 0, len: 1 };
 
 impl RowTable {
     pub(super) fn new(parts: u32) -> Self {
-        Self { numbers: (0..parts).map(|_| RowMap::default()).collect(), chunks: Vec::new(), len: 0, width: KEY.len, columns: Vec::new(), by_columns: std::env::var("COLUMNS_APART").is_ok() }
+        Self { numbers: (0..parts).map(|_| RowMap::default()).collect(), chunks: Vec::new(), len: 0, width: KEY.len }
     }
 
     /// Its words begin as 0. No key has a slot yet.
     pub(super) fn add_column(&mut self, len: usize) -> Column {
         assert_eq!(self.len, 0, "columns come before rows");
-        self.columns.push(Column { start: self.width, len });
         self.width += len;
         Column { start: self.width - len, len }
     }
@@ -94,7 +91,7 @@ impl RowTable {
     #[inline]
     fn place(&self, slot: KeySlot, column: Column) -> (&[Cell<i64>], usize) {
         let number = slot.number as usize;
-        (&self.chunks[number / CHUNK_SLOTS], if self.by_columns { column.start * CHUNK_SLOTS + number % CHUNK_SLOTS * column.len } else { number % CHUNK_SLOTS * self.width + column.start })
+        (&self.chunks[number / CHUNK_SLOTS], number % CHUNK_SLOTS * self.width + column.start)
     }
 
     #[inline]
@@ -116,9 +113,6 @@ impl RowTable {
 
     #[inline]
     pub(super) fn prefetch_row(&self, slot: KeySlot) {
-        if self.by_columns {
-            return self.columns.iter().for_each(|&column| self.prefetch(slot, column));
-        }
         self.prefetch(slot, Column { start: 0, len: self.width });
     }
 
