@@ -38,8 +38,8 @@ recall, since `Return` then follows the recall in one log and is saved only with
 ## A wrong guess: lending by what the leader takes
 
 The first policy counted the batches in the leader's blocks, and lent past 8 MiB a second. A leader on a small machine or a slow link never takes that much, so it never lent.
-`scenarios/lanes/the-leaders-link-is-full.toml` offers about 1 MB a second in small batches to 24 nodes on links of 50 Mbit/s. The leader now counts what it is asked for, and also lends when its
-waves have been full for a second. It remembers that rate for a minute, or it would recall the writers at once.
+`scenarios/lanes/the-leaders-link-is-full.toml` offers about 1 MB a second in small batches to 24 nodes on links of 50 Mbit/s. The leader now counts what it is asked for, and also lends when it
+has been full for 750 ms. Full waves alone did not show that here: the blocks queued on the link instead, so a queue to most keepers counts too. It remembers that rate for a minute, or it would recall the writers at once.
 
 A span in which a load begins understates each writer, and would put all on one shard. So two spans in a row must be over the limit. That also keeps the backlog after a failover from moving the alarms' writers.
 
@@ -56,6 +56,21 @@ All are simulated, on one seed each, in ms.
 |---|---|---|
 | `alarms-behind-shards` | 152, 281 | 44, 74 |
 | `alarms-beside-bulk` | 154, 241 | 45, 73 |
+
+| `the-leaders-link-is-full` | Updates saved | p50, p99 | The alarm writer's p99 |
+|---|---|---|---|
+| hashed to 3 shards from the start | 1.33 million | 27, 110 | 110 |
+| lending past 8 MiB a second, or when waves are full | 0.82 million | 2,170, 5,288 | 1,991 |
+| also when the leader's link is full | 1.33 million | 223, 2,663 | 1,241 |
+
+So this case is worse than before. The first writers go 1.3 s after the load begins and the last after 3.2 s, since each step lends only half. The backlog then drains for some seconds.
+Lending all but the lightest writers at the first step would be quicker, but would move alarms' writers whenever the link is full for another reason. It was not tried.
+
+On 16 real processes with default settings, a national load of 30,000 meters woke both shards for 15 writers, and they slept again 14 s later. Every key was verified. The machine was too busy for timings.
+
+## What the checks can see
+
+Two planted bugs are found within a hundred seeds that lend writers: a batch that the leader both logs and sends on, and a loan without receipts. The second shows that repeats do cross a hand-over.
 
 ## Left open
 

@@ -35,6 +35,20 @@ fn a_shard_with_too_much_hands_writers_to_another() {
 }
 
 #[test]
+fn a_leader_on_a_slow_link_lends_small_writers_too() {
+    let sweep = play("the-leaders-link-is-full.toml");
+    assert!(times(&sweep, "writer_lent") > 0 && times(&sweep, "batch_shed_by_full_writer") == 0, "{:?}", sweep.reached);
+}
+
+#[test]
+fn the_raise_takes_the_writers_from_their_hashed_shards() {
+    let sweep = play("raise-with-shards.toml");
+    for event in ["shards_changed", "struck_on_writer_lent", "writer_returned"] {
+        assert!(times(&sweep, event) > 0, "{event}");
+    }
+}
+
+#[test]
 fn writers_change_lanes_under_drawn_faults() {
     let sweep = Simulation::new(Kinds::standard()).check(WITH_LOANS..WITH_LOANS + 12);
     for event in ["writer_returned", "batch_moved_from_leader", "batch_moved_from_shard", "old_batch_resent"] {

@@ -25,6 +25,8 @@ const BULK_BATCHES_MIN: usize = 3;
 const RECEIPTS_MAX: usize = 24_000;
 /// In one wave. Each of those stands still until its row is back.
 const RECALLS_MAX: usize = 256;
+/// A leader that is full for this long has more than a backlog.
+const CROWDED_US: Micros = 3 * REVIEW_US / 4;
 /// A shard's writers have by then told their new rates.
 const SETTLING_US: Micros = 3 * REVIEW_US / 2;
 
@@ -44,7 +46,7 @@ pub struct Lender {
     own: BySize<u64>,
     /// Whether that was more than its lane.
     was_over: bool,
-    /// Since when every wave has been full. And the bytes a second at which that last went on for long, with when.
+    /// Since when the leader has been full. And the bytes a second at which that last went on for long, with when.
     crowded_us: Option<Micros>,
     capacity: Option<(u64, Micros)>,
     lent: ByWriter<Lent>,
@@ -151,11 +153,12 @@ impl Lender {
         }
     }
 
-    /// Adds a wave's hand-overs. `is_full` says whether batches were left over for want of room in it.
+    /// Adds a wave's hand-overs. `is_full` says whether the leader cannot send all that it is asked to.
     pub fn on_closing(&mut self, cx: &mut Context, is_full: bool, mut books: Books) {
         self.crowded_us = is_full.then(|| self.crowded_us.unwrap_or(cx.mono_us()));
-        if self.span.bytes > cx.settings.lane_bytes_per_s || cx.since(self.span.since_us) >= REVIEW_US {
-            self.end_span(cx);
+        let is_crowded = self.crowded_us.take_if(|since_us| cx.since(*since_us) >= CROWDED_US).is_some();
+        if is_crowded || self.span.bytes > cx.settings.lane_bytes_per_s || cx.since(self.span.since_us) >= REVIEW_US {
+            self.end_span(cx, is_crowded);
         }
         for (writer, handover) in self.returning.drain(..self.returning.len().min(RECALLS_MAX)) {
             cx.debug("writer_returned", format!("{} from shard {}", name(&writer), handover.shard));
@@ -192,19 +195,20 @@ impl Lender {
         }
     }
 
-    /// The leader's lane, which on a small machine or a slow link may carry less than a shard is given.
+    /// What a lane carries. Where small machines or slow links let the leader carry less, a shard is no better off.
     fn lane_bytes(&self, cx: &Context) -> u64 {
         let measured = self.capacity.filter(|&(_, at_us)| cx.since(at_us) < OPERATION_US);
         measured.map_or(u64::MAX, |(bytes, _)| bytes).min(cx.settings.lane_bytes_per_s)
     }
 
-    fn end_span(&mut self, cx: &Context) {
+    fn end_span(&mut self, cx: &Context, is_crowded: bool) {
         let mut span = replace(&mut self.span, Span { since_us: cx.mono_us(), ..Span::default() });
         let mut all = Vec::from_iter(span.tally.take(span.ms(cx)));
         all.retain(|(writer, _)| !self.lent.contains_key(writer) && !self.leaving.contains_key(writer));
         all.sort_by_key(|(_, traffic)| Reverse(traffic.bytes));
         let mut left: u64 = all.iter().map(|(_, traffic)| traffic.bytes).sum();
-        let is_crowded = self.crowded_us.take_if(|since_us| cx.since(*since_us) >= REVIEW_US).is_some();
+        // So little is not what fills the leader.
+        let is_crowded = is_crowded && left > cx.settings.lane_bytes_per_s / BULK_PARTS.1;
         if is_crowded {
             self.capacity = Some((left, cx.mono_us()));
         }
@@ -251,9 +255,8 @@ impl Lender {
             if books.shard_of(&writer).is_some() {
                 continue;
             }
-            let has_room = |&shard: &usize| {
-                loads[shard] + traffic.bytes <= cx.settings.lane_bytes_per_s / 2 && !self.is_pressed(cx, shard)
-            };
+            let has_room =
+                |&shard: &usize| loads[shard] + traffic.bytes <= self.lane_bytes(cx) / 2 && !self.is_pressed(cx, shard);
             let fitting = || (0..loads.len()).find(has_room).unwrap_or_else(|| self.lightest(cx, &loads)) as Shard;
             let (shard, mut row) = (chosen.unwrap_or_else(fitting), books.dedup_table.row(&writer));
             if planted!(cx, ReceiptsNotLent) {
@@ -316,7 +319,7 @@ impl Lender {
         for shard in 0..books.shards {
             let (to, load) = (self.lightest(cx, &loads), loads[shard]);
             let is_settled = self.changed_us.get(&(shard as Shard)).is_none_or(|&at_us| cx.since(at_us) > SETTLING_US);
-            let is_full = load > cx.settings.lane_bytes_per_s || self.is_pressed(cx, shard);
+            let is_full = load > self.lane_bytes(cx) || self.is_pressed(cx, shard);
             if !is_settled || !is_full || 2 * loads[to] >= load || self.is_pressed(cx, to) {
                 continue;
             }
