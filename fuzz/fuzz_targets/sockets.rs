@@ -22,7 +22,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     assert_eq!(packets(usize::from(chunk) + 1), whole);
     let _ = whole.first().map(|hello| handshake::Hello::parse(hello));
 
+    let mut quickly = wavefront_proto::Updates::default();
+    assert_eq!(quickly.decode_quickly(bytes).err(), wavefront_proto::Updates::decode(bytes).err());
     if let Ok(updates) = wavefront_proto::Updates::decode(bytes) {
+        assert_eq!(quickly.further_ints, updates.further_ints);
         assert!(updates.unpack().map_or(true, |unpacked| unpacked.count() == updates.sources.len()));
     }
 });

@@ -51,8 +51,7 @@ fn main() {
                 let mut last = Instant::now();
                 let mut note =
                     |stage: usize| spent_ns[stage] += std::mem::replace(&mut last, Instant::now()).elapsed().as_nanos();
-                packed.clear();
-                packed.merge(&bytes[..]).unwrap();
+                packed.decode_quickly(bytes).unwrap();
                 note(0);
                 let readings = packed.int_readings(&mut ints).unwrap();
                 note(1);

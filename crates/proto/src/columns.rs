@@ -1,13 +1,29 @@
 //! Encodes [`Updates`] in one pass. The generated code sums the varints' lengths twice and then writes byte by byte,
-//! which was half of a writer's work.
+//! which was half of a writer's work. It also reads a series with a branch for each byte, which was half of a gateway's.
 
 use crate::Updates;
-use prost::encoding::{WireType, encode_key, encode_varint, message, uint64};
+use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, encode_key, encode_varint, message, uint64};
+use prost::{DecodeError, Message};
 
 /// Numbers below this take at most four bytes.
 const SHORT_END: u64 = 1 << 28;
+const FURTHER_INTS: u32 = 23;
 
 impl Updates {
+    /// Becomes what [`decode`](Message::decode) would give, and keeps its memory.
+    pub fn decode_quickly(&mut self, mut bytes: &[u8]) -> Result<(), DecodeError> {
+        self.clear();
+        while !bytes.is_empty() {
+            let (field, wire_type) = decode_key(&mut bytes)?;
+            let is_column = (field, wire_type) == (FURTHER_INTS, WireType::LengthDelimited);
+            match is_column.then(|| take_ints(bytes, &mut self.further_ints)).flatten() {
+                Some(rest) => bytes = rest,
+                None => self.merge_field(field, wire_type, &mut bytes, DecodeContext::default())?,
+            }
+        }
+        Ok(())
+    }
+
     /// Decodes like [`encode_to_vec`](prost::Message::encode_to_vec)'s bytes.
     pub fn encode_quickly(&self) -> Vec<u8> {
         let mut out = Vec::with_capacity(32 + 7 * self.sources.len() + 2 * self.further_ints.len());
@@ -24,7 +40,7 @@ impl Updates {
         put_column(&mut out, 28, self.estimated.iter().map(|&flag| flag.into()));
         put_column(&mut out, 21, self.further_counts.iter().map(|&count| count.into()));
         put_column(&mut out, 22, self.step_ms.iter().copied());
-        put_column(&mut out, 23, self.further_ints.iter().map(zigzag));
+        put_column(&mut out, FURTHER_INTS, self.further_ints.iter().map(zigzag));
         for (field, sources) in (25..).zip([&self.plain_sources, &self.event_sources, &self.reading_sources]) {
             put_column(&mut out, field, sources.iter().map(|&source| source.into()));
         }
@@ -52,6 +68,31 @@ impl Updates {
 #[inline]
 fn zigzag(&int: &i64) -> u64 {
     ((int << 1) ^ (int >> 63)) as u64
+}
+
+/// Adds a column's ints, and gives the bytes after it. If it is damaged, or an int has ten bytes, it adds none.
+fn take_ints<'a>(mut bytes: &'a [u8], out: &mut Vec<i64>) -> Option<&'a [u8]> {
+    let len = decode_varint(&mut bytes).ok()?.try_into().ok()?;
+    let (column, rest) =
+        bytes.split_at_checked(len).filter(|(column, _)| column.last().is_some_and(|&it| it < 0x80))?;
+    let (start, count) = (out.len(), column.iter().filter(|&&byte| byte < 0x80).count());
+    out.resize(start + count, 0);
+    let (ints, mut place, mut number, mut shift, mut shift_max) = (&mut out[start..], 0, 0_u64, 0_u64, 0);
+    // Each byte is stored, and only an int's last moves on to the next.
+    for &byte in column {
+        let goes_on = u64::from(byte >> 7).wrapping_neg();
+        number |= u64::from(byte & 0x7f).wrapping_shl(shift as u32);
+        ints[place] = number.cast_signed();
+        place += usize::from(byte < 0x80);
+        (number, shift) = (number & goes_on, (shift + 7) & goes_on);
+        shift_max = shift_max.max(shift);
+    }
+    if shift_max >= 63 {
+        out.truncate(start);
+        return None;
+    }
+    ints.iter_mut().for_each(|int| *int = (int.cast_unsigned() >> 1).cast_signed() ^ -(*int & 1));
+    Some(rest)
 }
 
 /// The length is written afterwards, as a varint that is padded to four bytes.
@@ -87,7 +128,23 @@ fn short_varint(number: u32, len: usize) -> [u8; 4] {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use prost::Message;
+
+    #[test]
+    fn any_bytes_decode_as_the_generated_code_has_it() {
+        let mut decoded = Updates::default();
+        for bits in 0..64 {
+            let edges = [(1_i64 << bits).wrapping_sub(1), 0, -1 << bits, 300];
+            let sound =
+                Updates { further_ints: edges.into(), sender: 1, ..Updates::default() }.encode_to_vec().repeat(2);
+            let damaged = (0..sound.len()).flat_map(|place| {
+                let with = |byte: u8| [&sound[..place], &[byte], &sound[place + 1..]].concat();
+                [sound[..place].to_vec(), with(0), with(sound[place] ^ 0x80), with(sound[place] ^ 2), with(0xff)]
+            });
+            for bytes in damaged.chain([sound.clone()]) {
+                assert_eq!(decoded.decode_quickly(&bytes).map(|()| decoded.clone()), Updates::decode(&bytes[..]));
+            }
+        }
+    }
 
     #[test]
     fn the_generated_code_reads_numbers_of_every_length_back() {

@@ -9,7 +9,6 @@ use crate::naming::{self, Packed};
 use crate::{Answer, Handle};
 use futures_util::stream::{BoxStream, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
-use prost::Message;
 use rustc_hash::FxHashMap;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -158,8 +157,7 @@ impl WriteStream {
 
     fn encode(&mut self, program: &Program, writer: u32, seq: u64, bytes: &[u8]) -> Result<Packed, Unfit> {
         let packed = &mut self.packed;
-        packed.clear();
-        packed.merge(bytes).map_err(|error| Refusal::Invalid(format!("the batch's `updates`: {error}")))?;
+        packed.decode_quickly(bytes).map_err(|error| Refusal::Invalid(format!("the batch's `updates`: {error}")))?;
         let unnamed = || Refusal::Invalid(format!("writer {writer} has no name on this stream: set `writer_name`"));
         let writer = self.writers.get(&writer).ok_or_else(unnamed)?;
         Handle::check_batch(writer, seq, packed.sources.len())?;
