@@ -9,17 +9,18 @@ use wavefront_graph::{Quality, RuleSet, Update, Value};
 
 const STEP: u64 = 3 * 3_600_000;
 
-fn signals(kind: &str, settle_after_ms: u64) -> [Json; 4] {
+/// An invoice with only the first two lines goes by slots.
+fn signals(kind: &str, line_count: usize, settle_after_ms: u64) -> [Json; 4] {
     let lines = json!([
         {"name": "all", "of": "used", "price": 1},
+        {"name": "days", "each": "day", "price": 7},
         {"name": "nights", "of": "used", "price": 2, "when": [{"from": "22:00", "to": "06:15"}]},
         {"name": "planned", "of": "used", "price": 3, "plans": [1]},
         {"name": "demand", "of": "used", "price": 5, "highest": 2, "interval": "hour"},
-        {"name": "days", "each": "day", "price": 7},
     ]);
     let params = json!({
         "zone": "UTC", "period": "week", "settle_after_ms": settle_after_ms,
-        "meter": "wh", "no_meter": -1, "plan": "plan", "lines": lines,
+        "meter": "wh", "no_meter": -1, "plan": "plan", "lines": lines.as_array().unwrap()[..line_count],
     });
     let used = reactor("used", kind, &["wh"], if kind == "register" { json!({"no_meter": -1}) } else { json!({}) });
     [source("wh", "last"), source("plan", "last"), used, reactor("it", "invoice", &["used", "wh", "plan"], params)]
@@ -27,10 +28,11 @@ fn signals(kind: &str, settle_after_ms: u64) -> [Json; 4] {
 
 #[test]
 fn an_invoice_by_key_issues_what_a_plain_one_does() {
-    for seed in 0..24_u64 {
+    for seed in 0..32_u64 {
         let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(seed);
         let (is_dial, has_spans) = (seed % 2 == 0, seed % 4 < 2);
-        let signals = signals(if is_dial { "register" } else { "total" }, seed % 3 * 10 * STEP);
+        let signals =
+            signals(if is_dial { "register" } else { "total" }, if seed % 8 < 4 { 2 } else { 5 }, seed % 3 * 10 * STEP);
         let mut meters = [None, Some("meter")].map(|per| Meter::new(&signals, per, RuleSet::NEWEST));
         let (mut next, mut revision) = (0, 0);
         meters.iter_mut().for_each(|meter| meter.now_ms = day(0));

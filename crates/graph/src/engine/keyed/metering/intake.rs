@@ -140,7 +140,9 @@ impl Intake {
     /// The runs that were not taken by [slots](crate::engine::keyed::Slotted).
     pub fn declined<'a>(&self, part: PartView<'a>) -> Remaining<'a> {
         let items = match part.declined {
-            Some(declined) => declined.iter().map(|it| (it.run.key, Item::Run(it.lead, it.run))).collect(),
+            Some(declined) => {
+                declined.iter().filter_map(|it| Some((it.run.key, Item::Run(it.lead?, it.run)))).collect()
+            }
             None => {
                 let leads = self.leads(part.wave).iter().enumerate();
                 let runs =

@@ -1,6 +1,7 @@
 //! `invoice`, by key.
 
 mod heard;
+mod slotted;
 
 use super::doubts::is_dated;
 use super::grain::period_of;
@@ -8,7 +9,7 @@ use super::intake::KeyNews;
 use super::periods::expired_ms;
 use super::pull::{ALWAYS, join};
 use super::{Intake, Sought, value_of};
-use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Site};
+use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Site, SlotPlan, Slotted};
 use crate::engine::metering::invoices::{self, Book, Changed, Input, Past, Readings, Source, SpellList, Terms, Tip};
 use crate::engine::metering::periods::PackedStatements;
 use crate::engine::metering::pile::quarter_hour_of;
@@ -37,6 +38,8 @@ pub(crate) struct KeyedInvoices<N> {
     blank: Result<Value>,
     /// Empty ones that have room, until the wave ends.
     spare: Vec<Amounts>,
+    /// By part, its `skew_ms` as far as is known here.
+    skews_ms: rustc_hash::FxHashMap<u32, u64>,
 }
 
 type KeyBook<N> = Book<N, PackedStatements, SpellList>;
@@ -57,7 +60,7 @@ struct Row {
     book: Vec<u8>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(crate) struct Books<N: Number> {
     rows: KeyMap<Row>,
@@ -159,8 +162,8 @@ where
     Invoice<N>: Custom,
 {
     pub fn new(Site { graph, id }: Site, settle_after_ms: u64) -> Self {
-        let ((terms, intakes, spare), blank) = (Default::default(), Invoice::<N>::default().into_value());
-        Self { graph: graph.clone(), id, settle_after_ms, terms, intakes, blank, spare }
+        let ((terms, intakes, spare, skews_ms), blank) = (Default::default(), Invoice::<N>::default().into_value());
+        Self { graph: graph.clone(), id, settle_after_ms, terms, intakes, blank, spare, skews_ms }
     }
 
     /// Not before the graph has been settled.
@@ -349,6 +352,10 @@ where
         self.intakes(part.wave).iter().take(1).for_each(|(_, intake)| books.tips.prefetch(intake.run_keys(part)));
     }
 
+    fn slot_plan(&self, _: &Graph, _: SignalId) -> Option<SlotPlan> {
+        self.plan()
+    }
+
     fn finish(&mut self, _: KeyedWave) -> Option<bytes::Bytes> {
         self.spare = Vec::new();
         None
@@ -359,7 +366,7 @@ where
         let (intakes, arrival) = (self.intakes(part.wave), part.wave.facts.arrival());
         let (are_all_due, meter) =
             (self.are_all_due(books, part.wave), self.terms().ok().and_then(Terms::present_meter));
-        let (mut keys, heard) = (self.due(books, part, are_all_due), Heard::of(part, self.sources()));
+        let (mut keys, heard) = (self.due(books, part, are_all_due), Heard::of(part, self.sources(), meter));
         self.add_heard(books, part, &heard, &mut keys);
         books.is_reviewed = self.graph.rule_set() >= RuleSet::Five;
         books.counts_gaps = self.graph.rule_set() >= RuleSet::Six;
@@ -370,6 +377,7 @@ where
         let mut news = vec![Amounts::default(); self.terms().map_or(0, |terms| terms.inputs.len())];
         let (mut rest, skew_ms) = (&mut brought[..], books.skew_ms);
         for key in keys {
+            part.evict::<Self>(key).into_iter().for_each(|words| Self::unpack(books, key, words));
             let count = rest.iter().take_while(|it| it.key == key).count();
             let (own, mut lost, heard) =
                 (rest.split_off_mut(..count).expect("it has them"), Lost::default(), heard.of_key(key));
@@ -393,6 +401,7 @@ where
         }
         spare.extend(brought.into_iter().map(|it| it.amounts));
         self.spare = spare;
+        self.skews_ms.insert(part.index, skew_ms);
         if !books.rows.is_empty() {
             out.wake_at_clock(if books.backlog.is_empty() { books.due_ms } else { 0 });
         }

@@ -33,4 +33,4 @@ pub(crate) use periods::by_periods;
 pub(crate) use pull::{Puller, Sought};
 pub(crate) use so_far::KeyedSoFar;
 pub(crate) use total::KeyedTotal;
-pub(crate) use wiring::leads_of;
+pub(crate) use wiring::{Lead, leads_of};

@@ -4,7 +4,7 @@ use super::mappings::{NEVER, put_mapping};
 use super::table::WORDS;
 use super::{Column, Feed, Given, KeySlot, RowTable, SlotPlan};
 use crate::engine::keyed::circuit::{KeyedSignal, Role};
-use crate::engine::keyed::metering::leads_of;
+use crate::engine::keyed::metering::{Lead, leads_of};
 use crate::engine::keyed::part::Body;
 use crate::engine::plain::taps::Supply;
 use crate::types::amounts::empty_for_like_wave;
@@ -113,7 +113,8 @@ impl KeyedSignal {
         }
         // A key's first run also brings it all amounts of a plain input.
         self.slots.plan = plan.filter(|_| leads.iter().all(|lead| lead.is_keyed));
-        for lead in leads.iter().filter(|_| self.slots.plan.is_some()) {
+        let watched = plan.and_then(|plan| plan.watched).map(|source| Lead::whole(source, true));
+        for lead in leads.iter().chain(&watched).filter(|_| self.slots.plan.is_some()) {
             let place = Self::place(before, lead.input, false).expect("what a reactor uses is held");
             let supplies = &mut before[place].slots.supplies;
             supplies.extend(Some(lead.tap.supply).filter(|it| !supplies.contains(it)));

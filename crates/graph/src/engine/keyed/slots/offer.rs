@@ -5,7 +5,7 @@ use super::table::{MARK, WORDS, mark};
 use super::{Column, Feed, Given, KeySlot, Lane, PlacedKey, RowTable, SignalSlots};
 use crate::SignalId;
 use crate::engine::keyed::circuit::{KeyedSignal, Role};
-use crate::engine::keyed::metering::Intake;
+use crate::engine::keyed::metering::{Intake, Lead};
 use crate::engine::keyed::operator::{AnyOperator, AnyState};
 use crate::engine::keyed::part::{Body, HeldPart, Running};
 use crate::engine::keyed::{KeyedWave, Operator, PartView, Run};
@@ -54,6 +54,8 @@ pub(crate) trait Slotted: Operator<State: Clone> + Sized {
 #[derive(Clone, Copy)]
 pub(crate) struct SlotPlan {
     pub(super) word_count: usize,
+    /// A source of which it takes the readings too, though no lead brings them.
+    pub(super) watched: Option<SignalId>,
     pub(super) unpack: fn(&mut AnyState, u64, &[Cell<i64>]),
     pub(super) prefetch_key: fn(&AnyState, u64),
     /// Whether the state packs to these words.
@@ -79,6 +81,7 @@ impl SlotPlan {
             state.downcast_mut().expect(OWN)
         }
         Self {
+            watched: None,
             word_count: O::Words::default().as_ref().len(),
             unpack: |own, key, cells| O::unpack(state::<O>(own), key, load::<O>(cells)),
             prefetch_key: |own, key| O::prefetch_key(own.downcast_ref().expect(OWN), key),
@@ -90,14 +93,19 @@ impl SlotPlan {
             run: |operator, all| operator.downcast_mut::<O>().expect(OWN).run_slots(Offer(all, PhantomData)),
         }
     }
+
+    #[must_use]
+    pub fn watching(self, watched: Option<SignalId>) -> Self {
+        Self { watched, ..self }
+    }
 }
 
 /// A run that its part's operator must count.
 #[derive(Clone, Copy)]
 pub(crate) struct Declined<'a> {
     pub slot: KeySlot,
-    /// The place of its lead.
-    pub lead: usize,
+    /// The place of its lead, unless it is of the [watched](SlotPlan::watching) source.
+    pub lead: Option<usize>,
     pub run: Run<'a>,
 }
 
@@ -159,12 +167,24 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
         intake: &Intake,
         mut take: impl FnMut(Run, PlacedKey, &mut O::Words, &mut SlotOutput) -> Option<()>,
     ) {
-        let Offered { wave, parts, slots: SignalSlots { table, column, lanes, feed, given, news, .. }, declined } =
+        self.each_with_watched(intake, |_, run, key, words, out| take(run, key, words, out));
+    }
+
+    /// The same, and before those the runs of the [watched](SlotPlan::watching) source, for which `take` gets true.
+    #[inline]
+    pub fn each_with_watched(
+        self,
+        intake: &Intake,
+        mut take: impl FnMut(bool, Run, PlacedKey, &mut O::Words, &mut SlotOutput) -> Option<()>,
+    ) {
+        let Offered { wave, parts, slots: SignalSlots { table, column, plan, lanes, feed, given, news, .. }, declined } =
             self.0;
         let (table, column, has_errors) = (&wave.tables[*table], *column, intake.has_errors(wave));
         let has_words = size_of::<O::Words>() > 0;
         let cells_of = |slot| table.words(slot, column.expect("it has words"));
-        for (place, lead) in intake.leads(wave).iter().enumerate() {
+        let watched = plan.and_then(|plan| plan.watched).map(|source| Lead::whole(source, true));
+        let leads = intake.leads(wave).iter().enumerate().map(|(place, lead)| (Some(place), lead));
+        for (place, lead) in watched.iter().map(|lead| (None, lead)).chain(leads) {
             let (amounts, slots) = wave.signal(lead.input).slots.feed.runs(lead.tap.supply);
             for (nth, (run, &slot)) in amounts.runs().zip(slots).enumerate() {
                 if let (Some(&ahead), Some(column)) = (slots.get(nth + 2 * RUNS_AHEAD), column) {
@@ -190,7 +210,9 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
                 };
                 let mut out = SlotOutput { key, slot, feed, given, has_told: false };
                 let placed = PlacedKey { key, part: slot.part, number: Some(slot.number) };
-                match words.and_then(|mut words| take(run, placed, &mut words, &mut out).map(|()| words)) {
+                match words
+                    .and_then(|mut words| take(place.is_none(), run, placed, &mut words, &mut out).map(|()| words))
+                {
                     Some(words) if has_words => {
                         let cells = cells_of(slot);
                         words.as_ref().iter().zip(&cells[WORDS..]).for_each(|(&word, cell)| cell.set(word));
@@ -243,7 +265,12 @@ pub(crate) struct OwnWords<'a> {
     pub(super) changed: &'a [KeySlot],
 }
 
-impl PartView<'_> {
+impl<'a> PartView<'a> {
+    /// The runs of the [watched](SlotPlan::watching) source that it must count. `None` if those are all in its news.
+    pub fn declined_of_watched(self) -> Option<impl Iterator<Item = Run<'a>>> {
+        Some(self.declined?.iter().filter(|it| it.lead.is_none()).map(|it| it.run))
+    }
+
     /// Whether [`run_slots`](Slotted::run_slots) has had all that an input has made in this part.
     pub fn has_offered_all(self, input: SignalId) -> bool {
         self.declined.is_some() && self.news(input).is_fed

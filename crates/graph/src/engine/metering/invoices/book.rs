@@ -2,7 +2,7 @@
 
 mod tip;
 
-pub(crate) use tip::{Reach, Tip};
+pub(crate) use tip::{Reach, Tip, TipWords};
 
 use super::coverage::{News, Shortfall};
 use super::gaps::Gaps;

@@ -13,7 +13,7 @@ mod sources;
 mod spells;
 mod terms;
 
-pub(crate) use book::{Book, Reach, Tip};
+pub(crate) use book::{Book, Reach, Tip, TipWords};
 pub(crate) use coverage::Changed;
 pub(crate) use grid::by_quarters;
 pub(crate) use page::Page;

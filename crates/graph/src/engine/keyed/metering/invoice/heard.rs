@@ -20,11 +20,15 @@ enum What<'a> {
 }
 
 impl<'a> Heard<'a> {
-    pub fn of(part: PartView<'a>, sources: &[Source]) -> Self {
+    pub fn of(part: PartView<'a>, sources: &[Source], meter: Option<&Source>) -> Self {
         let mut all = Vec::new();
         for source in sources.iter().filter_map(|source| source.id).unique() {
             let news = part.news(source);
-            all.extend(news.amounts.runs().map(|run| Report { key: run.key, source, what: What::Run(run) }));
+            let report = |run: Run<'a>| Report { key: run.key, source, what: What::Run(run) };
+            match part.declined_of_watched().filter(|_| meter.is_some_and(|it| it.id == Some(source))) {
+                Some(declined) => all.extend(declined.map(report)),
+                None => all.extend(news.amounts.runs().map(report)),
+            }
             all.extend(news.changes.iter().map(|it| Report { key: it.key, source, what: What::Change(it) }));
         }
         all.sort_by_key(|report| report.key);

@@ -54,13 +54,85 @@ impl Reach {
             .then(|| Self { until_ms: run.until_ms(last).unwrap_or(run.time_ms(last)), ..self })
     }
 
+    #[inline]
+    fn word(self) -> i64 {
+        (self.until_ms << 2 | u64::from(self.has_spans) << 1 | 1).cast_signed()
+    }
+
+    #[inline]
+    fn of_word(meter: u64, word: i64) -> Option<Self> {
+        (word != 0).then_some(Self { meter, until_ms: word.cast_unsigned() >> 2, has_spans: word & 2 != 0 })
+    }
+
     /// Whether readings that have led here change no gap.
     pub fn is_of_points(self) -> bool {
         !self.has_spans
     }
 }
 
+#[inline]
+fn lies_in(times: Range<u64>, period: &Range<u64>) -> bool {
+    period.start <= times.start && times.end <= period.end
+}
+
+/// Of a tip that only adds up: when it is due, its period, its growth, and 0 or else its reach.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct TipWords([i64; 5]);
+
+impl AsRef<[i64]> for TipWords {
+    fn as_ref(&self) -> &[i64] {
+        &self.0
+    }
+}
+
+impl AsMut<[i64]> for TipWords {
+    fn as_mut(&mut self) -> &mut [i64] {
+        &mut self.0
+    }
+}
+
+/// Each step is one that [`Tip::follow`] would take.
+impl TipWords {
+    #[inline]
+    fn admits(&self, clock_ms: u64, times: Range<u64>) -> Option<()> {
+        let [due_ms, start_ms, end_ms, ..] = self.0.map(i64::cast_unsigned);
+        (clock_ms < due_ms && lies_in(times, &(start_ms..end_ms))).then_some(())
+    }
+
+    #[inline]
+    pub fn add(&mut self, clock_ms: u64, run: Run) -> Option<()> {
+        self.admits(clock_ms, run.times())?;
+        self.0[3] = (i128::from(self.0[3]) + run.total()).try_into().ok()?;
+        Some(())
+    }
+
+    /// `then` gives the reach after some readings.
+    #[inline]
+    pub fn read(&mut self, clock_ms: u64, meter: &Source, then: impl FnOnce(Reach) -> Option<Reach>) -> Option<()> {
+        let old = Reach::of_word(meter.hash, self.0[4])?;
+        let new = then(old)?;
+        self.admits(clock_ms, old.until_ms..new.until_ms)?;
+        self.0[4] = new.word();
+        Some(())
+    }
+}
+
 impl<N: Number> Tip<N> {
+    /// `None` if it has a page.
+    pub fn words(&self) -> Option<TipWords> {
+        let Open::Growth { int, .. } = self.open else { return None };
+        let [due_ms, start_ms, end_ms] = [self.due_ms, self.period.start, self.period.end].map(u64::cast_signed);
+        Some(TipWords([due_ms, start_ms, end_ms, int, self.reach.map_or(0, Reach::word)]))
+    }
+
+    /// Those that it gave, after some steps.
+    pub fn take_words(&mut self, TipWords([.., growth, reach]): TipWords) {
+        if let Open::Growth { int, .. } = &mut self.open {
+            *int = growth;
+        }
+        self.reach = self.reach.and_then(|old| Reach::of_word(old.meter, reach));
+    }
+
     pub fn reach(&self) -> Option<Reach> {
         self.reach
     }
@@ -77,7 +149,7 @@ impl<N: Number> Tip<N> {
         news: &[Amounts],
         reach: Option<Reach>,
     ) -> bool {
-        let has = |times: Range<u64>| self.period.start <= times.start && times.end <= self.period.end;
+        let has = |times| lies_in(times, &self.period);
         let has_all = |amounts: &Amounts| {
             let mut pieces = amounts.pieces.iter().chain(&amounts.doubts);
             amounts.runs().all(|run| has(run.times())) && pieces.all(|piece| has(piece.window()))
