@@ -1,7 +1,7 @@
 //! Readings that mostly come in order and in time. An invoice by key takes those without opening its book, and a plain one
 //! does not. In debug builds the former also checks each such step against its book.
 
-use crate::mended_invoices::{Meter, day};
+use crate::mended_invoices::{Meter, day, with};
 use crate::rig::{reactor, source};
 use rand::{Rng, SeedableRng};
 use serde_json::{Value as Json, json};
@@ -33,6 +33,9 @@ fn an_invoice_by_key_issues_what_a_plain_one_does() {
         let (is_dial, has_spans) = (seed % 2 == 0, seed % 4 < 2);
         let signals =
             signals(if is_dial { "register" } else { "total" }, if seed % 8 < 4 { 2 } else { 5 }, seed % 3 * 10 * STEP);
+        let has_floats = seed % 16 >= 12;
+        let signals =
+            signals.map(|it| if has_floats && it["name"] == "wh" { with(it, &json!({"type": "float"})) } else { it });
         let mut meters = [None, Some("meter")].map(|per| Meter::new(&signals, per, RuleSet::NEWEST));
         let (mut next, mut revision) = (0, 0);
         meters.iter_mut().for_each(|meter| meter.now_ms = day(0));
@@ -62,7 +65,9 @@ fn an_invoice_by_key_issues_what_a_plain_one_does() {
             }
             let [plain, keyed] = meters.each_mut().map(|meter| {
                 for &(name, value, at_ms, until_ms, quality, revision) in &writes {
-                    let update = Update::new(meter.rig.id(name), 7, value.map(Value::Int));
+                    let typed =
+                        |int| if has_floats && name == "wh" { Value::Float(int as f64) } else { Value::Int(int) };
+                    let update = Update::new(meter.rig.id(name), 7, value.map(typed));
                     meter.rig.update(Update { at_ms: Some(at_ms), until_ms, revision, ..update }.with_quality(quality));
                 }
                 meter.now_ms = day(0) + (next + 1) * STEP;

@@ -270,7 +270,7 @@ where
         has_followed
     }
 
-    /// Any case. `reach` is that of the present meter after this wave, if it is known.
+    /// Any case. `reach` is that of the present meter's newest reading, if it is known.
     fn follow_book(
         &self,
         books: &mut Books<N>,
@@ -385,13 +385,15 @@ where
                 std::mem::swap(&mut news[it.place], &mut it.amounts);
                 join(&mut lost, std::mem::take(&mut it.lost));
             }
-            let before = books.tips.get(key).and_then(Tip::reach).filter(|_| !are_all_due);
-            let reach = meter.zip(before).and_then(|(meter, before)| heard.reach(part, meter, before));
+            let past = self.terms().map(|terms| KeyPast { part, key, terms, intakes, skew_ms, heard, gapless: None });
+            let before = meter.zip(books.tips.get(key).and_then(Tip::reach)).filter(|_| !are_all_due);
+            let reach = before.and_then(|(meter, before)| heard.reach(part, meter, before, past.as_ref().ok()?));
             let followed = meter.and_then(|meter| meter.id).filter(|_| reach.is_some());
             let gapless = followed.filter(|_| reach.is_some_and(invoices::Reach::is_of_points));
-            let past = self.terms().map(|terms| KeyPast { part, key, terms, intakes, skew_ms, heard, gapless });
+            let past = past.map(|past| KeyPast { gapless, ..past });
             let is_usual = !are_all_due && lost == Lost::default() && heard.is_only_of(followed);
             if !(is_usual && past.as_ref().is_ok_and(|past| self.follow_tip(books, past, &mut news, reach))) {
+                let reach = reach.or(before.filter(|&(meter, it)| heard.keeps_newest(meter, it)).map(|(_, it)| it));
                 match self.follow_book(books, (key, past), (&mut news, lost), reach, out) {
                     due_ms if due_ms <= arrival.clock_ms() => _ = books.backlog.insert(key),
                     due_ms => books.due_ms = books.due_ms.min(due_ms),

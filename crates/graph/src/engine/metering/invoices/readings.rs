@@ -96,8 +96,11 @@ impl Readings<'_> {
         let whole_from_ms = series.whole_from_ms(key);
         // An empty socket may go on reporting for years, so neither search passes what is known already.
         let unserved_ms = before.first_quarter.saturating_sub(1) * QUARTER_HOUR_MS;
-        let first = series.since(key, unserved_ms.min(known.changed_ms)).find(|it| !source.is_no_meter(it));
-        let expired = if unserved_ms + 1 < whole_from_ms { before } else { Reported::NEVER };
+        let is_first_known =
+            known.changed_ms.div_ceil(QUARTER_HOUR_MS) > before.first_quarter && before != Reported::NEVER;
+        let later = (!is_first_known).then(|| series.since(key, unserved_ms.min(known.changed_ms)));
+        let first = later.into_iter().flatten().find(|it| !source.is_no_meter(it));
+        let expired = if is_first_known || unserved_ms + 1 < whole_from_ms { before } else { Reported::NEVER };
         let first_quarter =
             first.iter().map(|it| it.time_ms.div_ceil(QUARTER_HOUR_MS)).fold(expired.first_quarter, u64::min);
         if !source.is_no_meter(newest) {
@@ -125,6 +128,13 @@ impl Readings<'_> {
             true => Reported { first_quarter, end_quarter: Some(last.time_ms / QUARTER_HOUR_MS), until_ms: u64::MAX },
             false => Reported { first_quarter, end_quarter: None, until_ms: last.until_ms.unwrap_or(last.time_ms) },
         }
+    }
+
+    /// Whether a dial doubts anything that readings from this time on bear on.
+    pub(super) fn has_doubts(&self, source: &Source, newest: &Sample, changed_ms: u64) -> bool {
+        let mut doubted = Vec::new();
+        self.add_doubted(source, &Known { reported: Reported::NEVER, doubted: &[], changed_ms }, newest, &mut doubted);
+        !doubted.is_empty()
     }
 
     fn add_doubted(&self, source: &Source, known: &Known, newest: &Sample, out: &mut Vec<Doubted>) {

@@ -1,8 +1,8 @@
 //! What the meters and plans of an `invoice` have had in the open wave.
 
 use crate::engine::keyed::{PartView, Run};
-use crate::engine::metering::invoices::{Changed, Reach, Source};
-use crate::{Change, SignalId, Value};
+use crate::engine::metering::invoices::{Changed, Past, Reach, Source};
+use crate::{Change, Data, SignalId, Value};
 use itertools::Itertools;
 
 /// Of one part. By key, and then as written.
@@ -75,13 +75,26 @@ impl<'a> KeyHeard<'a> {
         }))
     }
 
-    /// How far the present meter reaches after this wave, if that follows from how far it did before.
+    /// How far the present meter reaches after this wave, if it has only gone on from how far it did before.
     #[inline]
-    pub fn reach(self, part: PartView, meter: &Source, before: Reach) -> Option<Reach> {
-        self.of_source(meter.id?).try_fold(before, |reach, what| match *what {
+    pub fn reach(self, part: PartView, meter: &Source, before: Reach, past: &impl Past) -> Option<Reach> {
+        let is_later = |what: &What| matches!(what, What::Change(it) if it.at_ms.is_some_and(|ms| !before.has(ms)));
+        let (id, mut all) = (meter.id?, self.of_source(meter.id?));
+        // Floats come in no runs, so neither plan has taken any of them.
+        if all.clone().next().is_some_and(is_later) && part.wave.graph().value_type(id) == f64::TYPE {
+            return all.all(is_later).then(|| before.then_kept(meter, &past.readings(id)))?;
+        }
+        all.try_fold(before, |reach, what| match *what {
             What::Run(run) => reach_after(part, meter, reach, run),
             What::Change(_) => None,
         })
+    }
+
+    /// Whether the wave has only changed readings before the meter's newest.
+    pub fn keeps_newest(self, meter: &Source, before: Reach) -> bool {
+        let is_earlier =
+            |what: &What| matches!(what, What::Change(it) if it.at_ms.is_some_and(|ms| before.has_passed(ms)));
+        meter.id.is_some_and(|id| self.of_source(id).all(is_earlier))
     }
 }
 

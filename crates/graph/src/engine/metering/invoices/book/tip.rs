@@ -3,10 +3,10 @@
 use super::Book;
 use crate::engine::metering::invoices::page::OpenPage;
 use crate::engine::metering::invoices::spells::Spells;
-use crate::engine::metering::invoices::{Page, Past, Source, Terms};
+use crate::engine::metering::invoices::{Page, Past, Readings, Source, Terms};
 use crate::engine::metering::periods::{Stated, StatedPeriods};
-use crate::storage::store::Direction;
-use crate::types::amounts::{Amounts, Run, Shape};
+use crate::storage::store::{Direction, Sample};
+use crate::types::amounts::{Amounts, Run};
 use crate::{ExactSum, IntSum, Number};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -48,10 +48,38 @@ impl Reach {
     /// After further actual readings. `None` unless they leave no gap, and keep the meter in service.
     #[inline]
     pub fn then(self, meter: &Source, run: Run) -> Option<Self> {
-        let (last, has_spans) = (run.ints.len() - 1, run.shape != Shape::Point);
-        let goes_on = if has_spans { run.start_ms == self.until_ms } else { run.start_ms > self.until_ms };
-        (goes_on && has_spans == self.has_spans && !meter.may_retire(run.ints))
-            .then(|| Self { until_ms: run.until_ms(last).unwrap_or(run.time_ms(last)), ..self })
+        let last = run.ints.len() - 1;
+        self.then_times(run.start_ms, run.time_ms(last), run.until_ms(last)).filter(|_| !meter.may_retire(run.ints))
+    }
+
+    /// The same for readings that are in no run, and so are read from the series. None of [this reach](Self::has) has changed.
+    pub fn then_kept(self, meter: &Source, readings: &Readings) -> Option<Self> {
+        let (from_ms, mut newest) = (self.until_ms + u64::from(!self.has_spans), None);
+        let mut kept = readings.series.counted(readings.keys[0], from_ms..u64::MAX, Direction::Rising);
+        let reach = kept.try_fold(self, |reach, datum| {
+            let is_actual = datum.revision().quality.is_actual();
+            let sample = newest.insert(Sample::of(datum).filter(|it| is_actual && !meter.is_no_meter(it))?);
+            reach.then_times(sample.time_ms, sample.time_ms, sample.until_ms)
+        })?;
+        newest.is_none_or(|newest| !readings.has_doubts(meter, &newest, from_ms)).then_some(reach)
+    }
+
+    /// Given the times of the first and the last of some readings, and the end of the last.
+    #[inline]
+    fn then_times(self, first_ms: u64, last_ms: u64, until_ms: Option<u64>) -> Option<Self> {
+        let goes_on = if self.has_spans { first_ms == self.until_ms } else { first_ms > self.until_ms };
+        (goes_on && until_ms.is_some() == self.has_spans)
+            .then(|| Self { until_ms: until_ms.unwrap_or(last_ms), ..self })
+    }
+
+    /// Whether a reading of this time lies within it.
+    pub fn has(self, at_ms: u64) -> bool {
+        at_ms < self.until_ms + u64::from(!self.has_spans)
+    }
+
+    /// Whether a reading of this time is surely not its newest.
+    pub fn has_passed(self, at_ms: u64) -> bool {
+        !self.has_spans && at_ms < self.until_ms
     }
 
     #[inline]
@@ -188,7 +216,7 @@ impl<N: Number> Tip<N> {
 impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
     /// Of one key's book that has been settled until `due_ms`. Its page is that of the meter's reach, or else of the clocks.
     ///
-    /// `known` is the reach, if the caller has it.
+    /// `known` is that of the newest reading, if the caller knows it to be actual.
     pub fn tip(
         &self,
         terms: &Terms<N>,
@@ -196,7 +224,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         known: Option<Reach>,
         [clock_ms, due_ms, retain_ms]: [u64; 3],
     ) -> Tip<N> {
-        let reach = known.or_else(|| self.reach(terms.present_meter()?, past));
+        let reach = terms.present_meter().and_then(|meter| self.reach(meter, past, known));
         let time_ms = reach.map_or(clock_ms, |reach| reach.until_ms);
         let is_open = |(end_ms, Stated { start_ms, amount, .. }): &(u64, Stated<Page<N>>)| {
             let is_in_force = self.around(time_ms, terms).is_ok_and(|period| period == (*start_ms..*end_ms));
@@ -219,11 +247,14 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         Tip { due_ms: due_ms.min(expiry_ms.unwrap_or(u64::MAX)), reach, period, open }
     }
 
-    fn reach(&self, meter: &Source, past: &impl Past) -> Option<Reach> {
+    fn reach(&self, meter: &Source, past: &impl Past, known: Option<Reach>) -> Option<Reach> {
         let (reported, readings) = (self.reported.get(&meter.hash)?, past.readings(meter.id?));
         let (series, key) = (readings.series, *readings.keys.first()?);
         let is_served = reported.end_quarter.is_none() && self.gaps.doubted_of(meter.hash).is_empty();
         (is_served && !series.has_undated_of(key)).then_some(())?;
+        if known.is_some_and(|known| known.until_ms == reported.until_ms) {
+            return known;
+        }
         let newest = series.counted(key, 0..u64::MAX, Direction::Falling).next()?;
         let until_ms = newest.until_ms().unwrap_or(newest.time_ms);
         (reported.until_ms == until_ms && self.gaps.coverage.as_ref()?.ends_with(meter, &newest)).then_some(Reach {
