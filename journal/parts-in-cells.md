@@ -40,7 +40,7 @@ in tier 3, and keeps each reading twice. Moving signals as late as their readers
 `group_sum` pins `register` early. So each space in turn tries to start all its reactors in its last tier, and keeps that if it leaves fewer groups.
 
 **How many cells.** A cell runs on one thread, and the cut does not know the nodes' cores. A space gets one cell for 4,096 keys, at least enough to reach every node, and
-at most four a node. Past 64 it gets only what reaches every node, since each cell has a link to each cell that gathers. A space of groups has no such least number. These
+at most four a node. Past 64 it gets only what reaches every node, since each cell has a link to each cell that gathers. A space of groups had no such least number, and [has a smaller one now](billing-costs.md#groups). These
 numbers are judgement, and have not been tuned.
 
 | Meters | Nodes | Cells of meters | Cells of feeders | Copies of a reading |
