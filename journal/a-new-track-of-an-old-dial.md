@@ -28,5 +28,5 @@ and the second must be billed.
   Both now count a doubt only for the times in which its amounts reach the invoice.
 - **Drawing expiry, edits and odd meters together** gave 3 failures in 100 seeds. A group's ledger expired in an edit's wave, before the new invoice had pulled from it, so a period had no statement.
   The oracle did not know that an interval which overlaps an expired one is set aside. And it still applies an invoice's new `no_meter` to expired readings, which the engine cannot (seed 20 with `WITH=keys,expiry,edits`).
-  500 such seeds had four of that kind, and two wrong counts of gaps behind an expired point. Seed 433 is mended: the counts are unknown up to the first kept interval.
-  In seed 156, new terms clear the cover from the last expired reading on, though an earlier interval reached beyond it. Not clearing broke a first reading of the meter, which takes its neighbours in the same step.
+  500 such seeds had four of that kind, and two wrong counts of gaps behind an expired point. Both are mended. In seed 433 the counts are unknown up to the first interval. A stand-in spell marks that, so it also holds if that interval comes later or is withdrawn.
+  In seed 156, new terms cleared the cover from the last expired reading on, though an earlier interval reached beyond it. They now only add the interval before the kept readings.

@@ -204,3 +204,12 @@ fn a_source_that_becomes_the_meter_again_is_read_again() {
         assert_eq!(meter.edit(by("wh"), Some(0)).stated(0), json!([2400, true, 0, 22 * 60]));
     }
 }
+
+#[test]
+fn new_terms_leave_what_an_interval_has_covered_beyond_an_expired_point() {
+    let mut meter = Meter::new(&signals("total", &json!({"remember": 2})), None, RuleSet::NEWEST);
+    meter.reading(day(0), 10 * HOUR, Some(100), (Actual, 0)).reading(day(0) + HOUR, 0, Some(0), (Actual, 0)).settle();
+    (10..12).for_each(|hour| _ = meter.hours([hour], Actual).settle());
+    assert_eq!(meter.stated(0)[2], 0);
+    assert_eq!(meter.edit(json!({"retune": [{"name": "it", "params": {"no_meter": -2}}]}), None).stated(0)[2], 0);
+}

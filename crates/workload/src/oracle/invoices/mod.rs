@@ -35,6 +35,8 @@ struct Issued {
     /// The times of its meters' readings from before version 6, or that may have expired before it had those meters.
     uncounted: Vec<Range<u64>>,
     meters: BTreeSet<String>,
+    /// Each of those, with the time from which readings were kept when it became one.
+    adopted: BTreeMap<String, u64>,
 }
 
 fn number(json: &Json) -> Number {
@@ -129,6 +131,10 @@ impl Invoices {
         let kept_ms = scene.facts.written.iter().map(|it| it.kept_from_ms).fold(keys.horizon_ms(graph), u64::max);
         let had = std::mem::replace(&mut issued.meters, account.meters());
         issued.uncounted.extend(issued.meters.difference(&had).filter_map(|name| account.unknown(name, kept_ms)));
+        issued.adopted.extend(issued.meters.difference(&had).map(|name| (name.clone(), kept_ms)));
+        // The first interval after the expired readings may come later, or be withdrawn.
+        let adopted = issued.adopted.iter().filter(|(name, _)| issued.meters.contains(*name));
+        let unseen = Vec::from_iter(adopted.filter_map(|(name, &kept_ms)| account.unknown(name, kept_ms)));
         let is_new = issued.shown.replace(shown.clone()).as_ref() != Some(shown);
         issued.has_failed |= shown.is_error();
         let listings = scene.facts.definitions[id.index()].listings.iter().filter(|it| it.input.index() < graph.len());
@@ -156,7 +162,7 @@ impl Invoices {
                 let (start_ms, last) = (row["start_ms"].as_u64().unwrap_or(0), issued.last.get(&end_ms));
                 let may_lack_counts = |shortfall| {
                     graph.rule_set() < RuleSet::Six
-                        || issued.uncounted.iter().any(|it| it.start < end_ms && start_ms < it.end)
+                        || issued.uncounted.iter().chain(&unseen).any(|it| it.start < end_ms && start_ms < it.end)
                         || (shortfall == [0; 2] && last == Some(row))
                 };
                 check(row, account.statement(end_ms), may_lack_counts)

@@ -396,6 +396,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         // One that version 5 has issued is not issued again merely to say that it has no gaps.
         let is_as_issued = || before.is_some_and(|before| before.hash == hash_of(&statement));
         let has_counts = self.gaps.coverage.as_ref().is_some_and(|it| it.knows(terms.meters(&period), &period))
+            && shortfall != Shortfall::UNKNOWN
             && (shortfall != Shortfall::default() || !is_as_issued());
         let statement = statement.map(|it| if has_counts { with_shortfall(it, shortfall) } else { it });
         let hash = hash_of(&statement);

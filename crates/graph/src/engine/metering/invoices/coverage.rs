@@ -16,29 +16,30 @@ use xxhash_rust::xxh3::xxh3_64;
 const HOLE_MS_MAX: u64 = 60_000;
 /// Changes that are no further apart are read in one pass.
 const PASS_MS: u64 = 86_400_000;
+/// Stands for the intervals that may have expired before a meter was followed. Nobody knows whether the hole after it is a gap.
+const UNSEEN: Range<u64> = 0..1;
 
 /// Times in which some of a key's readings have changed in the open wave.
 #[derive(Clone)]
 pub(crate) struct Changed {
     pub key: u64,
     pub times: Range<u64>,
-    /// An interval has ceased to count.
-    pub has_loss: bool,
+    /// The start of the first interval that has ceased to count, or else `u64::MAX`.
+    lost_ms: u64,
     /// They are those of one reading, which has got this value in place of another.
     revised: Option<Value>,
 }
 
 impl Changed {
     pub fn added(key: u64, times: Range<u64>) -> Self {
-        Self { key, times, has_loss: false, revised: None }
+        Self { key, times, lost_ms: u64::MAX, revised: None }
     }
 
     /// `None` if it is undated.
     pub fn of(change: &Change<Value>) -> Option<Self> {
         let times = change.at_ms?..change.until_ms.unwrap_or(change.at_ms? + 1);
-        let (has_loss, revised) =
-            (change.until_ms.is_some() && change.new.is_none(), change.old.as_ref().and(change.new.clone()));
-        Some(Self { key: change.key, times, has_loss, revised })
+        let lost_ms = if change.until_ms.is_some() && change.new.is_none() { times.start } else { u64::MAX };
+        Some(Self { key: change.key, times, lost_ms, revised: change.old.as_ref().and(change.new.clone()) })
     }
 
     /// By key and time.
@@ -46,7 +47,7 @@ impl Changed {
         let join = |one: Self, next: Self| match one.key == next.key && next.times.start <= one.times.end + PASS_MS {
             true => {
                 let times = one.times.start..one.times.end.max(next.times.end);
-                Ok(Self { times, has_loss: one.has_loss || next.has_loss, revised: None, ..one })
+                Ok(Self { times, lost_ms: one.lost_ms.min(next.lost_ms), revised: None, ..one })
             }
             false => Err((one, next)),
         };
@@ -59,6 +60,10 @@ impl Changed {
 pub(super) struct Shortfall {
     pub missing_ms: u64,
     pub estimated_ms: u64,
+}
+
+impl Shortfall {
+    pub const UNKNOWN: Self = Self { missing_ms: u64::MAX, estimated_ms: 0 };
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -114,6 +119,7 @@ impl<S: Spells> Coverage<S> {
                 self.sources.push(None);
                 self.sources.len() - 1
             });
+        let is_new = self.sources[place].is_none();
         let Followed { terms: known, unknown, .. } = self.sources[place].get_or_insert_with(|| {
             let unknown = keys.iter().filter_map(|&key| unknown_times(series, key, news.is_raised));
             let unknown = unknown.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end));
@@ -121,7 +127,10 @@ impl<S: Spells> Coverage<S> {
         });
         let since_ms = (std::mem::replace(known, terms) != terms).then(|| news.first_ms.max(unknown.end));
         let kept = |key| Some(since_ms?.max(series.dated.head(key).first_ms)..OPEN_MS);
-        let whole = keys.iter().filter_map(|&key| Some(Changed { has_loss: true, ..Changed::added(key, kept(key)?) }));
+        for (key, times) in keys.iter().filter_map(|&key| Some((key, kept(key)?))) {
+            Meter::new(place, key).go_on_from(&mut self.spells, series, times.start, is_new);
+        }
+        let whole = keys.iter().filter_map(|&key| Some(Changed::added(key, kept(key)?)));
         let undated = keys.iter().filter(|&&key| series.has_undated_of(key));
         let undated = undated.map(|&key| Changed::added(key, news.time_ms..news.time_ms + 1));
         let follow =
@@ -160,7 +169,11 @@ impl<S: Spells> Coverage<S> {
             let is_dial =
                 source.trackings.iter().any(|it| matches!(it.0, Tracking::Dial { .. }) && overlap_ms(&it.1) > 0);
             for meter in self.spells.keys().map(|key| Meter::new(place, key)) {
-                let [missing, estimated] = meter.gaps(&self.spells, period).map(|it| it.iter().map(overlap_ms).sum());
+                let gaps = meter.gaps(&self.spells, period);
+                let [missing, estimated, unseen]: [u64; 3] = gaps.map(|it| it.iter().map(overlap_ms).sum());
+                if unseen > 0 && !is_dial {
+                    return Shortfall::UNKNOWN;
+                }
                 sum.missing_ms += if is_dial { 0 } else { missing };
                 sum.estimated_ms += estimated;
             }
@@ -182,13 +195,7 @@ fn hash_of_terms(source: &Source, first_ms: u64) -> u32 {
 }
 
 fn unknown_times(series: &Series, key: u64, is_raised: bool) -> Option<Range<u64>> {
-    let head = series.dated.head(key);
-    // A point does not tell whether an interval came before it, and so whether a gap follows.
-    let first_interval_ms = |floor: Datum| {
-        let kept = series.counted(key, head.horizon_ms()..u64::MAX, Direction::Rising);
-        kept.take_while(|_| floor.until_ms().is_none() && head.span_ms_max > 0).find_map(|it| Some(span(&it)?.start))
-    };
-    let expired = series.dated.floor(key).map(|floor| 0..first_interval_ms(floor).unwrap_or(head.horizon_ms()));
+    let expired = series.dated.floor(key).map(|_| 0..series.dated.head(key).horizon_ms());
     if !is_raised {
         return expired;
     }
@@ -211,13 +218,25 @@ impl Meter {
         Self { covered, estimated, retired }
     }
 
-    /// The spells that are missing and those that are estimated: all that touch these times, and maybe others.
-    fn gaps(self, all: &impl Spells, times: &Range<u64>) -> [Vec<Range<u64>>; 2] {
+    /// Takes the last interval before the readings that are about to be read, which tells whether they begin after a gap.
+    fn go_on_from(self, all: &mut impl Spells, series: &Series, time_ms: u64, is_new: bool) {
+        let key = self.covered.key;
+        if series.dated.head(key).span_ms_max > 0 {
+            let last = series.counted(key, 0..time_ms, Direction::Falling).find_map(|it| span(&it));
+            let is_unseen = is_new && series.dated.floor(key).is_some_and(|floor| floor.until_ms().is_none());
+            last.into_iter().chain(is_unseen.then_some(UNSEEN)).for_each(|it| self.covered.add(all, it, HOLE_MS_MAX));
+        }
+    }
+
+    /// The spells that are missing, those that are estimated, and those that [may be missing](UNSEEN): all that touch these
+    /// times, and maybe others.
+    fn gaps(self, all: &impl Spells, times: &Range<u64>) -> [Vec<Range<u64>>; 3] {
         let covered =
             self.covered.before(all, times.start + 1).into_iter().chain(self.covered.since(all, times.start + 1));
         let holes = covered.tuple_windows().map(|(one, next)| one.end..next.start);
-        let mut missing = Vec::new();
+        let (mut missing, mut unseen) = (Vec::new(), Vec::new());
         for Range { mut start, end } in holes.take_while(|hole| hole.start <= times.end) {
+            let missing = if start == UNSEEN.end { &mut unseen } else { &mut missing };
             for retired in
                 self.retired.since(all, start).take_while(|it| it.start < end).chain(std::iter::once(end..end))
             {
@@ -225,12 +244,12 @@ impl Meter {
                 start = retired.end;
             }
         }
-        [missing, self.estimated.since(all, times.start).take_while(|it| it.start <= times.end).collect()]
+        [missing, self.estimated.since(all, times.start).take_while(|it| it.start <= times.end).collect(), unseen]
     }
 
     /// Reads the changed times again, up to the readings beside them. Gives the hull of what its gaps differ in.
     fn follow(self, all: &mut impl Spells, series: &Series, source: &Source, changed: Changed) -> Option<Range<u64>> {
-        let Changed { key, times, has_loss, revised } = changed;
+        let Changed { key, times, lost_ms, revised } = changed;
         let has = |set: Times| set.since(all, times.start + 1).next().is_some_and(|spell| spell.start <= times.start);
         // No estimate takes the place of an actual reading.
         if revised.is_some_and(|value| !source.retires(times.start, &value))
@@ -244,9 +263,10 @@ impl Meter {
         let (previous, next_ms) = (earlier().next(), later().next().map(|it| it.time_ms));
         let read = previous.as_ref().map_or(times.start, |it| it.time_ms)..next_ms.unwrap_or(OPEN_MS);
         let head = series.dated.head(key);
-        let bare = (has_loss && head.span_ms_max > 0).then(|| {
+        let bare = (lost_ms < u64::MAX).then(|| {
             let (before, after) = (earlier().find_map(|it| span(&it)), later().find_map(|it| span(&it)));
-            let start_ms = before.as_ref().map_or(head.horizon_ms(), |it| it.end).min(times.start);
+            // An expired interval may reach beyond readings that are kept.
+            let start_ms = before.as_ref().map_or(head.horizon_ms(), |it| it.end).min(lost_ms);
             (start_ms..after.as_ref().map_or(OPEN_MS, |it| it.start), [before, after])
         });
         let seen = bare.iter().fold(read.clone(), |it, (bare, _)| it.start.min(bare.start)..it.end.max(bare.end));
