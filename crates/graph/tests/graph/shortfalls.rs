@@ -213,3 +213,16 @@ fn new_terms_leave_what_an_interval_has_covered_beyond_an_expired_point() {
     assert_eq!(meter.stated(0)[2], 0);
     assert_eq!(meter.edit(json!({"retune": [{"name": "it", "params": {"no_meter": -2}}]}), None).stated(0)[2], 0);
 }
+
+#[test]
+fn the_time_from_an_expired_point_to_the_next_interval_has_no_counts_in_a_new_invoice() {
+    let [wh, used, it] = signals("total", &json!({"remember": 2}));
+    let other = with(it.clone(), &json!({"name": "other"}));
+    let mut meter = Meter::new(&[wh, used, other], None, RuleSet::NEWEST);
+    meter.hours([0], Actual);
+    (1..6).for_each(|hour| _ = meter.reading(day(0) + hour * HOUR, 0, Some(0), (Actual, 0)).rig.wave(day(40)));
+    meter.edit(json!({"reactors": [it]}), Some(day(1)));
+    assert_eq!(meter.hours([2 * 24 + 5], Actual).stated(2), json!([100, false, null, null]));
+    assert_eq!(meter.hours([3 * 24 + 23], Actual).stated(3), json!([100, false, 23 * 60, 0]));
+    assert_eq!(meter.reading(day(2) + 5 * HOUR, 0, None, (Actual, 0)).stated(3), json!([100, true, null, null]));
+}
