@@ -68,6 +68,23 @@ Lending all but the lightest writers at the first step would be quicker, but wou
 
 On 16 real processes with default settings, a national load of 30,000 meters woke both shards for 15 writers, and they slept again 14 s later. Every key was verified. The machine was too busy for timings.
 
+### On 150 small machines
+
+One run each, with 4 million meters declared, and outputs not verified. The storm alone had p50 65, p99 108 and a longest wait of 134 ms when its clients chose their gateways, and 129 and 274 with `--spread`.
+
+Beside the history load, with `--spread`, the alarms' p50 was 115 to 175 ms, where it had been 550 to 750. But the load fell from 7.7 to 5.8 million readings a second, on other machines and with other changes in the build.
+Two things showed:
+
+- **Loans churn.** 128 loaders were lent 511 times and recalled 381 times in 40 s, and all 18 shards woke for about 10 MB a second. The likely cause is that a primary counts as pressed whenever it refuses.
+  It takes only 256 KiB once its oldest blob is 300 ms old, which across far sites is nearly the usual age. So more shards may well be what carries the load, and that limit should be looked at first.
+  A throttled loader also looks light, and is recalled until its batches have it lent again.
+- **Frames were missed 5,000 times a second.** Seven nodes had half of them, so they were not the deduplicators' sparse streams, which end on all keyed nodes.
+
+### Short waves do not suit hashed writers
+
+With 200 nodes on two cores and all writers hashed to 8 shards, the live path's short waves doubled the blobs. Blobs were sent again 9 to 17 times in three seeds, and 0 to 2 times without the live path. So where
+writers are hashed, waves are as long as before.
+
 ## What the checks can see
 
 Two planted bugs are found within a hundred seeds that lend writers: a batch that the leader both logs and sends on, and a loan without receipts. The second shows that repeats do cross a hand-over.
