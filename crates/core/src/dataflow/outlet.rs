@@ -219,14 +219,16 @@ impl Outlet {
             *sent += frames.len() as Wave;
             // Behind a full link, a consumer of a hub's cell asks for each burst too. Else writes would queue behind them.
             let is_jammed = self.is_hub && self.lane.is_some() && cx.bus.net.is_jammed(node, cx.mono_us(), OVERDUE);
-            // The end of a backlog is bulk too, unless the link takes it at once.
+            // The end of a backlog is bulk too, unless the link takes it at once, or it would overtake a relay.
+            let route = route(self.lane, self.is_hub, *is_crowded);
             let is_backlog = frames.len() > BURST_WAVES_MIN
                 && node != cx.me
+                && cx.bus.relay_for(route, node).is_none()
                 && frames.iter().map(|it| it.bytes.len()).sum::<usize>() > cx.bus.net.bulk_window(cx.mono_us());
             let more = *sent < last || is_jammed || is_backlog;
             (*is_paused, *told_us) = (more, cx.mono_us());
             let flow = Flow::Frames { pull: puller.pull, first, frames, more };
-            cx.bus.send_by(route(self.lane, self.is_hub, *is_crowded), node, Message::Flow(*stream, flow));
+            cx.bus.send_by(route, node, Message::Flow(*stream, flow));
             true
         });
     }
