@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_core::Apply;
 use wavefront_graph::{Edit, Graph, GraphSpec, Kept, Merge, ReactorSpec, SignalId, SourceSpec};
-use wavefront_workload::{Accounts, KeyedAccounts, billing};
+use wavefront_workload::{Accounts, KeyedAccounts, billing, formulas};
 
 /// A source that drawn changes add and remove in turn. The last graph has it.
 const SPARE_NAME: &str = "sim/spare";
@@ -225,6 +225,9 @@ fn mutate(graph: &Graph, spec: &mut GraphSpec, new_name: String, random: &mut Ra
             ("window", true) => chosen.params["ms"] = random.random_range(1..3_000).into(),
             ("digest", true) => chosen.params = json!({"rounds": random.random_range(1..4)}),
             ("threshold", true) => (chosen.params["on_above"], chosen.params["off_below"]) = (10.into(), (-10).into()),
+            ("formula" | "model", _) if chosen.name.contains("/formula") => {
+                chosen.params = formulas::params(chosen, random)
+            }
             _ => {}
         },
         4 if is_int(&id) && graph.inputs(id).iter().all(is_int) => {

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_graph::{Graph, GraphSpec, Kinds, Quality, ReactorSpec, SignalId, Update, Value};
 use wavefront_workload::{
-    Accounts, Dater, Draw, KeyedAccounts, KeyedTraffic, Schedule, Size, Traffic, Workload, billing,
+    Accounts, Dater, Draw, KeyedAccounts, KeyedTraffic, Schedule, Size, Traffic, Workload, billing, formulas,
 };
 
 /// The first sink of generated traffic follows at most this many signals.
@@ -90,6 +90,9 @@ impl<'a> Setup<'a> {
             (None, None) => {
                 let Workload { mut graph, calm, storm, day } = generate(&scenario.graph, seed, scenario.seconds);
                 add_billing(scenario, seed, &mut graph);
+                if has_newest_version(scenario) {
+                    formulas::add(&mut graph, scenario.graph.formulas, &mut stream(seed, "formulas", 1));
+                }
                 (graph, Some([calm, storm, day]))
             }
         };
@@ -168,13 +171,8 @@ impl<'a> Setup<'a> {
             (stream(self.seed, "exchanges", 1), hostile::poison(&scenario.graph, &self.graph));
         let (mut dater, mut estimates) = (Dater::new(*intervals), stream(self.seed, "estimates", 1));
         // A batch may arrive under any graph and version of the run, and a cluster refuses other estimates.
-        let takes_estimates = |&id: &SignalId| {
-            #[cfg(feature = "rehearsal")]
-            if scenario.begins_at_oldest_version {
-                return false;
-            }
-            self.editions.all_take_estimates(self.graph.name(id))
-        };
+        let takes_estimates =
+            |&id: &SignalId| has_newest_version(scenario) && self.editions.all_take_estimates(self.graph.name(id));
         let estimable = BTreeSet::from_iter(sources.iter().copied().filter(takes_estimates));
         let mut keyed = self
             .graph
@@ -223,6 +221,15 @@ impl<'a> Setup<'a> {
             Some(Batch { at: from_seconds(at_s.min(1e9)), writer: random.random_range(0..plan.writers), updates })
         })
     }
+}
+
+/// From the run's start.
+fn has_newest_version(_scenario: &Scenario) -> bool {
+    #[cfg(feature = "rehearsal")]
+    if _scenario.begins_at_oldest_version {
+        return false;
+    }
+    true
 }
 
 fn add_billing(Scenario { graph: plan, traffic, .. }: &Scenario, seed: u64, spec: &mut GraphSpec) {

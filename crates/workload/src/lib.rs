@@ -9,5 +9,7 @@ mod shapes;
 mod traffic;
 
 pub use oracle::{Oracle, advised_ms, edited_engine, graph_under, raised_engine, whole_engine};
-pub use shapes::{Accounts, KeyedAccounts, Shape, Size, Workload, billing, chain, halvard, mesh, metering, scramble};
+pub use shapes::{
+    Accounts, KeyedAccounts, Shape, Size, Workload, billing, chain, formulas, halvard, mesh, metering, scramble,
+};
 pub use traffic::{Dater, Draw, KeyedTraffic, Phase, Schedule, Stream, StreamSchedule, Targets, Traffic, TrafficError};

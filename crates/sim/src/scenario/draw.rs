@@ -46,12 +46,14 @@ const SEEDS_PER_HALVARD: u32 = 4_000;
 const FAULTS_MIN: usize = 3;
 
 /// Each of these seeds gets the pattern of that name, so that a sweep can keep to it.
-const SURE_SEEDS: [(&str, std::ops::Range<u64>); 4] = [
+const SURE_SEEDS: [(&str, std::ops::Range<u64>); 5] = [
     (LOANS, 600_000_000..700_000_000),
+    (FORMULAS, 500_000_000..600_000_000),
     (SLEWS, 700_000_000..800_000_000),
     (STRIPES, 800_000_000..900_000_000),
     (KEYS, 900_000_000..1_000_000_000),
 ];
+const FORMULAS: &str = "formulas";
 const KEYS: &str = "graph with keys";
 const LOANS: &str = "lent writers";
 const SLEWS: &str = "slewing clocks";
@@ -108,6 +110,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("changes that are refused", 25, changes::that_are_refused),
     ("reactors that differ beside drains", 15, reactors::that_differ_beside_drains),
     ("estimates", 50, billing::with_estimates),
+    (FORMULAS, 25, billing::with_formulas),
     ("live nodes", 12, hardware::with_live_nodes),
     (LOANS, 20, lanes::with_lent_writers),
 ];

@@ -58,6 +58,7 @@ impl Scenario {
             ("graph.failing_by_key", graph.failing_by_key as f64, 0.0, 1e3),
             ("graph.keyed", graph.keyed as f64, 0.0, 1e3),
             ("graph.invoices", graph.invoices as f64, 0.0, 1e3),
+            ("graph.formulas", graph.formulas as f64, 0.0, 1e3),
             ("graph.latches", graph.latches as f64, 0.0, 1e3),
             ("graph.panicking", graph.panicking as f64, 0.0, 1e3),
             ("traffic.updates_per_s", traffic.updates_per_s, 0.0, 1e8),

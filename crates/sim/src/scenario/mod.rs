@@ -68,6 +68,8 @@ pub struct GraphPlan {
     /// Adds this many invoices, and this many latches, to the shapes `accounts` and `keyed`.
     pub invoices: usize,
     pub latches: usize,
+    /// Adds up to this many formulas and models to a generated graph, as prices and as levels.
+    pub formulas: usize,
     /// The size at which tables cut their chunks, in place of the real one.
     pub chunk_bytes: Option<usize>,
     /// An operator applies these in turn, with leave to drop whatever state they drop.
@@ -294,6 +296,7 @@ impl Default for GraphPlan {
             keyed: 0,
             invoices: 0,
             latches: 0,
+            formulas: 0,
             chunk_bytes: None,
             changes: Vec::new(),
             refused_changes: false,

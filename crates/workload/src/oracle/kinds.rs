@@ -3,6 +3,7 @@
 use super::books::Books;
 use super::by_key::KeyTotals;
 use super::doubts::Doubt;
+use super::formulas::{self, Stepper};
 use super::fresh::Freshness;
 use super::number::Number;
 use super::periods::PeriodSums;
@@ -86,6 +87,10 @@ impl View<'_> {
         self.input_error(values_needed).map_or(Verdict::Comes(result), Verdict::Is)
     }
 
+    fn may_lack_a_price(&self) -> bool {
+        matches!(self.memory, Memory::Facts(books) if books.facts.definitions[self.id.index()].may_lack_a_price())
+    }
+
     /// Whether some input that it has had is unknown, and says just this.
     pub fn is_error_of_former(&self, shown: &Value) -> bool {
         let Memory::Facts(books) = self.memory else { return false };
@@ -98,7 +103,7 @@ impl View<'_> {
     pub fn settle(&self, verdict: Verdict) -> Value {
         let allowed = self.witnessed.filter(|&shown| match &verdict {
             _ if self.graph.rests_on_keys(self.id) => true,
-            _ if self.doubt.may_be_unknown && is_forgotten(shown) => true,
+            _ if is_forgotten(shown) && (self.doubt.may_be_unknown || self.may_lack_a_price()) => true,
             _ if self.doubt.is_circular && self.doubt.has_dates && says(shown, UNANSWERABLE) => true,
             _ if self.doubt.was_circular && says(shown, UNANSWERABLE) => true,
             _ if self.is_error_of_former(shown) => true,
@@ -138,6 +143,8 @@ pub enum Model {
         rounds: i64,
         hash: u64,
     },
+    /// A `model`.
+    Stepper(Box<Stepper>),
     Tallier(Box<Tallier>),
     /// A `total`, `register`, `energy` or `bill`.
     Total {
@@ -174,6 +181,7 @@ impl Model {
             (_, Rule::Stateless(kind), _) => Some(Self::Stateless(kind)),
             (_, Rule::Tariff(tariff), _) => Some(Self::Tariff(tariff)),
             ("threshold", ..) => threshold(),
+            ("model", ..) => Stepper::new(&params).map(Box::new).map(Self::Stepper),
             ("digest", ..) => {
                 has_plain_updates().then(|| Self::Digest { rounds: params["rounds"].as_i64().unwrap_or(1), hash: 0 })
             }
@@ -198,6 +206,7 @@ impl Model {
             (Self::Digest { hash, .. }, Self::Digest { hash: kept, .. }) => *hash = kept,
             (Self::Recent(recent), Self::Recent(kept)) => recent.inherit(*kept, now),
             (Self::Periods(periods), Self::Periods(kept)) => periods.inherit(*kept),
+            (Self::Stepper(stepper), Self::Stepper(kept)) => stepper.inherit(*kept),
             (Self::Fresh(fresh), Self::Fresh(kept)) => fresh.inherit(*kept),
             (model @ Self::ByKey(_), earlier @ Self::ByKey(_)) => *model = earlier,
             (Self::Total { .. }, Self::Total { .. }) => {}
@@ -222,6 +231,8 @@ impl Model {
             (Self::Stateless(Stateless::SumKnown | Stateless::CountKnown), _) if grave.clone().next().is_some() => {
                 Verdict::Is(grave.clone().find(|it| is_unknown(it)).or(grave.next()).expect("there is one").clone())
             }
+            (Self::Stateless(Stateless::Formula(formula)), _) => formulas::judge(formula, view),
+            (Self::Stepper(stepper), _) => stepper.judge(view),
             (Self::Stateless(kind), _) => match kind.of(values.map(Number::of)) {
                 Some(number) => Verdict::Comes(number),
 

@@ -7,6 +7,7 @@ mod books;
 mod by_key;
 mod change;
 mod doubts;
+mod formulas;
 mod fresh;
 mod handovers;
 mod invoices;

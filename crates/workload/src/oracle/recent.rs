@@ -11,7 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use wavefront_graph::{RuleSet, SignalId};
 
 /// The kinds that show a function of their inputs' values.
-const FUNCTIONS: [&str; 9] = ["sum", "linear", "min", "max", "sum_known", "count_known", "group_sum", "pick", "lookup"];
+const FUNCTIONS: [&str; 10] =
+    ["sum", "linear", "formula", "min", "max", "sum_known", "count_known", "group_sum", "pick", "lookup"];
 
 pub struct Recent {
     kind: Summary,

@@ -1,6 +1,6 @@
 //! A random graph of meters, prices and statements in which every wiring has a right answer, and edits that keep it so.
 
-use super::{Draft, Size, Workload, stream};
+use super::{Draft, Size, Workload, formulas, stream};
 use crate::Stream;
 use rand::seq::{IndexedMutRandom, IndexedRandom};
 use rand::{Rng, SeedableRng};
@@ -16,6 +16,9 @@ const INCREMENTS: Class = &["r/use/"];
 const AMOUNTS: Class = &["in/amount/", "in/event/", "r/use/"];
 const TOTALS: Class = &["in/event/", "r/use/", "r/total/"];
 const PRICES: Class = &["in/price/", "r/price/"];
+
+/// The kinds that cannot gain or lose an input alone.
+const FIXED: [&str; 6] = ["linear", "so_far", "close", "tariff", "formula", "model"];
 
 pub(super) const ZONES: [&str; 3] = ["UTC", "Europe/Oslo", "Asia/Kathmandu"];
 
@@ -48,7 +51,7 @@ fn class_of_input(reactor: &ReactorSpec, place: usize) -> Class {
         ("register", _) => DIALS,
         ("energy", _) => POWERS,
         ("bill", _) if place == 0 => PRICES,
-        ("sum" | "linear" | "min" | "max" | "sum_known", Some("price")) => PRICES,
+        ("sum" | "linear" | "min" | "max" | "sum_known" | "formula", Some("price")) => PRICES,
         ("sum" | "linear", Some("use")) => INCREMENTS,
         ("sum" | "linear" | "so_far" | "close", _) => TOTALS,
         _ => AMOUNTS,
@@ -144,6 +147,7 @@ impl Accounts {
                 let rates = Vec::from_iter((first..1440).step_by(120).map(rate));
                 json!({"zone": zone, "price": self.number(1..50, random), "rates": rates})
             }
+            "formula" | "model" => formulas::params(reactor, random),
             "so_far" => json!({"zone": zone, "period": period}),
             "close" => json!({"zone": zone, "period": period, "settle_after_ms": pick(&[0, 0, 1_000_000], random)}),
             "peak" if random.random() => json!({}),
@@ -159,7 +163,7 @@ impl Accounts {
         let Some(reactor) = spec.reactors.choose_mut(random) else { return };
         let place = random.random_range(0..reactor.inputs.len().max(1));
         let class = class_of_input(reactor, place);
-        let is_list = !["linear", "so_far", "close", "tariff"].contains(&reactor.kind.as_str()) && class != PRICES;
+        let is_list = !FIXED.contains(&reactor.kind.as_str()) && class != PRICES;
         match (random.random_range(0..12), one_of(&before, class, random), reactor.inputs.get_mut(place)) {
             (0..3, Some(other), Some(input)) => *input = other,
             (3, Some(other), _) if is_list => reactor.inputs.push(other),

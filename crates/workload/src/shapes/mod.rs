@@ -2,6 +2,7 @@
 
 mod accounts;
 pub mod billing;
+pub mod formulas;
 mod halvard;
 mod keyed;
 mod mesh;

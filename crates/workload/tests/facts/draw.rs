@@ -1,7 +1,7 @@
 //! Draws a graph, its edits and its facts. Each seed has only some of the features, which reaches deeper than a mix of all.
 
 use crate::case::{Case, MINUTE_MS, START_MS, Step};
-use crate::{exchanges, setting};
+use crate::{exchanges, formulas, setting};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -59,6 +59,7 @@ impl Drawn {
         let mut drawn = Self { seed, features, graph: GraphSpec::default(), waves: vec![], facts: vec![] };
         drawn.graph = drawn.accounts().graph(random.random_range(2..16), random);
         exchanges::add_to(&mut drawn.graph, seed, random);
+        formulas::add_to(&mut drawn.graph, seed, random);
         drawn.add_waves(random);
         drawn.add_edits(random).values().for_each(|source| drawn.add_facts(source, random));
         drawn

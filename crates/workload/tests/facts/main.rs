@@ -10,6 +10,7 @@ mod case;
 mod draw;
 mod exchanges;
 mod forgetting;
+mod formulas;
 mod invoices;
 mod play;
 mod refusals;

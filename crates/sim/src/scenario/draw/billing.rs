@@ -20,6 +20,13 @@ pub(super) fn with_latches(draw: &mut Draw, scenario: &mut Scenario) {
     }
 }
 
+/// The oracle of Halvard's graph is quick only without floats.
+pub(super) fn with_formulas(draw: &mut Draw, scenario: &mut Scenario) {
+    if scenario.graph.shape != Shape::Halvard {
+        scenario.graph.formulas = draw.pick(&[2, 4, 8]);
+    }
+}
+
 pub(super) fn with_exchanges(draw: &mut Draw, scenario: &mut Scenario) {
     if has_meters(scenario) {
         scenario.traffic.exchanges = draw.pick(&[0.02, 0.15]);

@@ -77,6 +77,7 @@ impl Walk<'_> {
             let next = self.next_change(plan, key, later, &|update| later.sees(update), false);
             // Nothing says which price an amount waits for if its plan is another by then.
             let is_mixed = self.scene.graph.rests_on_keys(plan) && !self.scene.graph.is_source(plan);
+            let is_mixed = is_mixed || self.scene.facts.is_formula_over_a_tariff(plan, later);
             self.is_open.update(|is_open| is_open || is_mixed || edited_ms < next.map_or(NEVER, |it| it.time_ms + 1));
             let date_ms = next?.time_ms.wrapping_add(at.date_ms).wrapping_sub(at.time_ms);
             later = Moment { date_ms, is_before_waves: next?.is_dated(), ..next? };
@@ -99,7 +100,7 @@ impl Walk<'_> {
             (Rule::Stateless(kind), inputs) if !definition.is_total => {
                 let quotes = Vec::from_iter(inputs.iter().map(|&input| self.quote(input, key, at)));
                 quotes.contains(&Err(Lack::Target)).then_some(Lack::Target).map_or(Ok(()), Err)?;
-                Some(kind.of(quotes.into_iter().map(Result::ok)))
+                Some(kind.of(quotes.into_iter().map(Result::ok))).filter(|it| !it.is_some_and(Number::is_none))
             }
             _ => None,
         };

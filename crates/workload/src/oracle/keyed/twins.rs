@@ -69,7 +69,7 @@ impl Twins {
     pub fn of(graph: &Graph) -> Self {
         let has_state = |&id: &SignalId| {
             graph.has_own_kind(id)
-                || ["threshold", "digest"]
+                || ["threshold", "digest", "model"]
                     .iter()
                     .chain(&TAKING_UPDATES)
                     .chain(&fresh::KINDS)

@@ -276,8 +276,8 @@ fn patched(then: &Form, [before, after]: [&Form; 2], namesakes: &[SignalId], kin
     let is_set = |id: &&SignalId| old.iter().filter(|it| it == id).count() != new.iter().filter(|it| it == id).count();
     let inputs: Vec<_> = match kind {
         _ if old == new => own.clone(),
-        "linear" if own.len() != old.len() || old.len() != new.len() => return after.clone(),
-        "linear" => (0..own.len()).map(|at| if old[at] == new[at] { own[at] } else { new[at] }).collect(),
+        "linear" | "formula" if own.len() != old.len() || old.len() != new.len() => return after.clone(),
+        "linear" | "formula" => (0..own.len()).map(|at| if old[at] == new[at] { own[at] } else { new[at] }).collect(),
         "sum" | "min" | "max" | "sum_known" | "count_known" => own
             .iter()
             .filter(|it| !is_set(it) && !namesakes.contains(it))
@@ -286,7 +286,7 @@ fn patched(then: &Form, [before, after]: [&Form; 2], namesakes: &[SignalId], kin
             .collect(),
         _ => new.clone(),
     };
-    let weights = params.get("weights").and_then(|weights| weights.as_array());
+    let weights = params.get("weights").or(params.get("names")).and_then(|weights| weights.as_array());
     let is_unfit = inputs.is_empty() && !new.is_empty();
     if is_unfit || weights.is_some_and(|it| it.len() != inputs.len()) {
         return after.clone();

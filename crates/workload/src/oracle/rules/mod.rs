@@ -6,12 +6,15 @@
 //! | `dial`, `tracks` | the amounts that a `register` or an `energy` makes of them |
 //! | `growth` | how amounts reach a running total, and are cut on their way |
 //! | `definition`, `edits` | which wiring and params hold when |
+//! | `stateless`, `formula`, `expression` | what a function of values gives |
 //! | `price`, `calendar` | what an amount costs, and which period it lies in |
 
 pub mod calendar;
 pub mod definition;
 mod dial;
 pub mod edits;
+pub mod expression;
+pub mod formula;
 pub mod growth;
 mod price;
 pub mod readings;

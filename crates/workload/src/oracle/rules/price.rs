@@ -6,6 +6,7 @@ use super::readings::Updates;
 use super::time::{Moment, NEVER, Steps};
 use crate::oracle::number::Number;
 use crate::oracle::revised::Scope;
+use std::sync::atomic::Ordering::Relaxed;
 use wavefront_graph::limits::FORMULA_SIGNALS_MAX;
 use wavefront_graph::{Merge, SignalId};
 
@@ -21,6 +22,8 @@ impl Facts {
             if let Some(price) = self.price(bill, at, scope) {
                 return price;
             }
+            let has_failed = self.is_formula_over_a_tariff(*self.price_signals(bill).at(at), at);
+            self.definitions[bill.index()].has_met_a_failure.fetch_or(has_failed, Relaxed);
             let update = self.next_update(bill, scope, |update| at.sees(update));
             let edit = Some(self.next_definition(bill, at)).filter(|&ms| ms != NEVER).map(Moment::dated);
             let Some(next) = update.into_iter().chain(edit).min() else { return Number::ZERO };
@@ -28,6 +31,13 @@ impl Facts {
             let date_ms = next.time_ms.wrapping_add(at.date_ms).wrapping_sub(at.time_ms);
             at = Moment { date_ms, is_before_waves: next.is_dated(), lends_to_dated, ..next };
         }
+    }
+
+    pub fn is_formula_over_a_tariff(&self, price: SignalId, at: Moment) -> bool {
+        let mut parts = Vec::new();
+        let is_formula = self.is_formula(price, at, &mut parts);
+        let has = |kind| parts.iter().any(|part| self.definitions[part.index()].form.at(at).kind == kind);
+        is_formula && has("formula") && has("tariff")
     }
 
     /// `None` for an error.

@@ -1,5 +1,6 @@
 //! The kinds that are functions of their inputs' values.
 
+use super::formula::Formula;
 use crate::oracle::number::Number;
 use serde_json::Value as Json;
 
@@ -11,6 +12,7 @@ pub enum Stateless {
     SumKnown,
     CountKnown,
     Linear(Box<Line>),
+    Formula(Box<Formula>),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -31,6 +33,7 @@ impl Stateless {
             "max" => Self::Max,
             "sum_known" => Self::SumKnown,
             "count_known" => Self::CountKnown,
+            "formula" => Self::Formula(Box::new(Formula::new(params)?)),
             "linear" => Self::Linear(Box::new(Line {
                 weights: params["weights"].as_array()?.iter().map(number).collect::<Option<_>>()?,
                 offset: number(params.get("offset").unwrap_or(&0.into()))?,
@@ -52,6 +55,7 @@ impl Stateless {
                 let first = values.next()??;
                 values.try_fold(first, |a, b| Some(if b?.exceeds(a) == (*self == Self::Max) { b? } else { a }))
             }
+            Self::Formula(formula) => formula.of(&Vec::from_iter(values)),
             Self::Linear(line) => {
                 let terms = values.zip(&line.weights).map(|(value, &weight)| Some(value? * weight));
                 Some((line.offset + terms.sum::<Option<Number>>()?) / line.divisor)

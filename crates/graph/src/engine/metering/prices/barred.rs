@@ -107,7 +107,14 @@ impl Price<'_> {
     /// The error of a bill that is unknown for this time, and has this first amount without a price.
     #[cold]
     pub fn unknown(&self, at_ms: u64, first: Option<Piece>) -> Error {
-        let Some(bars) = barred().filter(|_| self.has_bars()) else { return Error::unknown(at_ms) };
+        let Some(bars) = barred().filter(|_| self.has_bars()) else {
+            return match self.schedule.at(at_ms, false, false).0.formula.as_ref().is_some_and(Formula::has_expression) {
+                true => {
+                    unknown_since(at_ms, "has a price whose formula fails, or is forgotten; mend that from then on, or")
+                }
+                false => Error::unknown(at_ms),
+            };
+        };
         if let Some(first) = first {
             let when = first.arrival.map_or(When::dated(first.from_ms), When::undated);
             if let Some(Value::Error(price)) = self.bar_from(when, Version::Present) {

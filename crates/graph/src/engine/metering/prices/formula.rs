@@ -1,6 +1,7 @@
 //! A price as a function of time and of sources, so that it can be worked out as of any time.
 
-use super::barred::{QUARANTINED, barred_value};
+use super::barred::{QUARANTINED, barred_value, is_barred};
+use super::keyed::is_unmapped;
 use super::source::SourceTerm;
 use super::{BarMark, BarredKeys, PriceBar, Stamp};
 use crate::model::author::reactor::Moment;
@@ -16,8 +17,11 @@ use std::sync::Arc;
 /// A user's kind could ask to run at every millisecond of a month.
 const STEP_MS_MIN: u64 = 1000;
 
-/// A signal and all upstream of it, each after its inputs.
-pub(super) struct Formula(Vec<(String, Operand)>, RuleSet);
+/// A signal and all upstream of it, each after its inputs. The last field has a bit for each that is a `formula`, or rests
+/// on one.
+pub(super) struct Formula(Vec<(String, Operand)>, RuleSet, u64);
+
+const _: () = assert!(crate::limits::FORMULA_SIGNALS_MAX <= u64::BITS as usize);
 
 pub(super) enum Operand {
     Source(SourceTerm),
@@ -112,7 +116,12 @@ impl Formula {
             operands.push((name, operand));
             spaces.push(space);
         }
-        Some(Self(operands, graph.rule_set()))
+        let fallible = operands.iter().enumerate().fold(0, |bits, (place, (_, operand))| {
+            let Operand::Reactor(setup, inputs, _) = operand else { return bits };
+            let may_fail = setup.kind.traits.is_formula || inputs.iter().any(|input| bits >> input & 1 == 1);
+            bits | u64::from(may_fail) << place
+        });
+        Some(Self(operands, graph.rule_set(), fallible))
     }
 
     pub fn rule_set(&self) -> RuleSet {
@@ -138,6 +147,20 @@ impl Formula {
 
     pub fn has_authors(&self) -> bool {
         self.0.iter().any(|(_, operand)| matches!(operand, Operand::Reactor(it, ..) if it.kind.codec.is_authors()))
+    }
+
+    /// Whether some operand is a `formula`, which may fail for any number.
+    pub fn has_expression(&self) -> bool {
+        self.2 != 0
+    }
+
+    /// Whether this value of it is an error for which no later price stands in. Amounts wait only for an error that lasts
+    /// until an update. Otherwise their price would depend on the hour at which that comes, and on updates that change
+    /// nothing.
+    pub fn is_final_error(&self, value: &Value, wake_ms: u64) -> bool {
+        let awaits_an_update =
+            || wake_ms == u64::MAX && self.sources().next().is_some() | self.lookups().next().is_some();
+        value.is_error() && !is_barred(value) && !is_unmapped(value) && self.has_expression() && !awaits_an_update()
     }
 
     pub fn is_barred(&self, key: Option<u64>) -> bool {
@@ -181,7 +204,12 @@ impl Formula {
             let may_pass_on = value.is_error() && !setup.kind.codec.is_authors();
             let cause = inputs.iter().find(|&&input| may_pass_on && board.signals[input as usize].value == value);
             let wake_of = |&input: &u32| wakes[input as usize];
-            wakes.push(cause.map_or_else(|| inputs.iter().map(wake_of).fold(own_ms, u64::min), wake_of));
+            // Unless another input may fail meanwhile, and its error take that one's place.
+            let may_fail = |input: &&u32| self.2 >> **input & 1 == 1;
+            wakes.push(match cause {
+                Some(cause) => inputs.iter().filter(may_fail).map(wake_of).fold(wake_of(cause), u64::min),
+                None => inputs.iter().map(wake_of).fold(own_ms, u64::min),
+            });
             board.signals.push(Live::new(value, Role::Values));
         }
         Ok((board.signals.pop().expect("a price is a signal").value, wakes[wakes.len() - 1]))

@@ -264,7 +264,10 @@ impl<'a> Price<'a> {
             quote.narrow(shown.since, shown.next);
         }
         match worked {
-            Ok((value, wake_ms)) => Quote { value: Some(value), wake_ms: wake_ms.min(quote.wake_ms), ..quote },
+            Ok((value, wake_ms)) => {
+                let wake_ms = wake_ms.min(quote.wake_ms);
+                Quote { value: Some(value).filter(|it| !formula.is_final_error(it, wake_ms)), wake_ms, ..quote }
+            }
             // Version 4 takes what it showed for its value, unless a reading may have come late.
             Err(Unworked::Barred) if has_dates => quote,
             Err(_) => {
