@@ -4,6 +4,7 @@ use crate::aside::{AsideFile, Entry};
 use crate::route::Route;
 use crate::template::Template;
 use anyhow::{Context, Result, bail, ensure};
+use hyper::Uri;
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -20,6 +21,7 @@ pub enum Protocol {
     Mqtt,
     Kafka,
     Postgres,
+    Webhook,
 }
 
 impl fmt::Display for Protocol {
@@ -34,8 +36,11 @@ pub struct Config {
     #[serde(skip)]
     pub(crate) protocol: Protocol,
     pub(crate) name: String,
-    /// `host:port`. Kafka takes several, with commas between them.
+    /// `host:port`. Kafka takes several, with commas between them. A webhook has that of its URL, whose path may be a secret.
+    #[serde(default)]
     pub(crate) server: String,
+    url: Option<String>,
+    bearer_file: Option<PathBuf>,
     pub(crate) database: Option<String>,
     pub(crate) username: Option<String>,
     password_file: Option<PathBuf>,
@@ -54,7 +59,7 @@ pub struct Config {
 }
 
 /// Files in PEM.
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tls {
     pub ca: Option<PathBuf>,
@@ -76,6 +81,10 @@ impl Config {
     pub fn load(protocol: Protocol, file: &Path) -> Result<Self> {
         let load = || {
             let mut config = Self { protocol, ..toml::from_str(&std::fs::read_to_string(file)?)? };
+            config.check_fields_belong()?;
+            if protocol == Protocol::Webhook {
+                config.follow_url()?;
+            }
             config.check()?;
             config.anchor_paths(&std::path::absolute(file)?);
             anyhow::Ok(config)
@@ -98,8 +107,31 @@ impl Config {
     }
 
     pub(crate) fn password(&self) -> Result<Option<String>> {
-        let read = |file: &PathBuf| std::fs::read_to_string(file).with_context(|| format!("cannot read {file:?}"));
-        Ok(self.password_file.as_ref().map(read).transpose()?.map(|text| text.trim_end_matches(['\r', '\n']).into()))
+        self.password_file.as_deref().map(read_secret).transpose()
+    }
+
+    pub(crate) fn bearer(&self) -> Result<Option<String>> {
+        self.bearer_file.as_deref().map(read_secret).transpose()
+    }
+
+    pub(crate) fn url(&self) -> Result<Uri> {
+        let url = self.url.as_ref().and_then(|url| url.parse::<Uri>().ok());
+        let url = url.filter(|url| matches!(url.scheme_str(), Some("http" | "https")) && url.host() != Some(""));
+        url.context("a webhook needs a `url`, such as \"https://oms.example/alarms\"")
+    }
+
+    /// Gives a webhook the `server` and the `[tls]` that its URL implies.
+    fn follow_url(&mut self) -> Result<()> {
+        let url = self.url()?;
+        let (authority, has_tls) = (url.authority().expect("it has a scheme"), url.scheme_str() == Some("https"));
+        ensure!(!authority.as_str().contains('@'), "the `url` takes no user or password: give a `bearer_file`");
+        ensure!(has_tls || self.tls.is_none(), "[tls] needs a `url` that begins with https://");
+        let has_port = authority.as_str() != authority.host();
+        ensure!(!has_port || authority.port_u16().is_some(), "the port in the `url` is no number up to 65535");
+        self.server =
+            format!("{}:{}", authority.host(), authority.port_u16().unwrap_or(if has_tls { 443 } else { 80 }));
+        self.tls = has_tls.then(|| self.tls.take().unwrap_or_default());
+        Ok(())
     }
 
     pub(crate) fn servers(&self) -> Result<Vec<(&str, u16)>> {
@@ -116,7 +148,7 @@ impl Config {
             self.set_aside_file = file.with_extension("set-aside.jsonl");
         }
         let tls = self.tls.iter_mut().flat_map(|tls| [&mut tls.ca, &mut tls.certificate, &mut tls.key]).flatten();
-        for path in tls.chain(&mut self.password_file).chain([&mut self.set_aside_file]) {
+        for path in tls.chain(&mut self.password_file).chain(&mut self.bearer_file).chain([&mut self.set_aside_file]) {
             *path = file.parent().unwrap_or(file).join(&path);
         }
     }
@@ -127,7 +159,12 @@ impl Config {
             (1..=NAME_BYTES_MAX).contains(&self.name.len()) && self.name.bytes().all(is_plain),
             "`name` has 1 to {NAME_BYTES_MAX} small letters, digits, _ and -"
         );
-        self.check_fields_belong()?;
+        let is_kafka = self.protocol == Protocol::Kafka;
+        ensure!(
+            self.servers()?.len() == 1 || is_kafka,
+            "the {} connector does not take more than one `server`",
+            self.protocol
+        );
         self.check_access()?;
         ensure!(!self.routes.is_empty() || self.out.is_some(), "there is nothing to do: add [[in]] or [out]");
         for route in &self.routes {
@@ -136,7 +173,7 @@ impl Config {
         let Some(out) = &self.out else { return Ok(()) };
         ensure!(!out.signals.is_empty(), "[out] needs `signals`, such as [\"*/alarm\"]");
         match (self.protocol, &out.topic) {
-            (Protocol::Postgres, _) => {}
+            (Protocol::Postgres | Protocol::Webhook, _) => {}
             (_, None) => bail!("[out] needs a `topic`"),
             (Protocol::Kafka, Some(topic)) => ensure!(topic.fields().count() == 0, "a Kafka topic has no {{fields}}"),
             (Protocol::Mqtt, Some(topic)) => ensure!(
@@ -148,7 +185,7 @@ impl Config {
     }
 
     fn check_fields_belong(&self) -> Result<()> {
-        use Protocol::{Kafka, Mqtt, Postgres};
+        use Protocol::{Kafka, Mqtt, Postgres, Webhook};
         let out = self.out.as_ref();
         let fields: [(_, _, &[_]); _] = [
             ("[[in]]", !self.routes.is_empty(), &[Mqtt, Kafka]),
@@ -158,7 +195,11 @@ impl Config {
             ("`history`", out.is_some_and(|out| out.history), &[Postgres]),
             ("`database`", self.database.is_some(), &[Postgres]),
             ("[librdkafka]", !self.librdkafka.is_empty(), &[Kafka]),
-            ("more than one `server`", self.servers()?.len() > 1, &[Kafka]),
+            ("`server`", !self.server.is_empty(), &[Mqtt, Kafka, Postgres]),
+            ("`username`", self.username.is_some(), &[Mqtt, Kafka, Postgres]),
+            ("`password_file`", self.password_file.is_some(), &[Mqtt, Kafka, Postgres]),
+            ("`url`", self.url.is_some(), &[Webhook]),
+            ("`bearer_file`", self.bearer_file.is_some(), &[Webhook]),
         ];
         match fields.iter().find(|(_, is_given, takers)| *is_given && !takers.contains(&self.protocol)) {
             Some((field, ..)) => bail!("the {} connector does not take {field}", self.protocol),
@@ -187,20 +228,28 @@ impl Config {
         let is_local = |host: &str| host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
         let has_password = self.password_file.is_some();
         let is_secret = |key: &String| key == "sasl.password" || key.starts_with("sasl.oauthbearer.");
-        let has_secret = has_password || self.librdkafka.keys().any(is_secret);
+        let has_secret = has_password || self.bearer_file.is_some() || self.librdkafka.keys().any(is_secret);
         if !self.has_tls()? && !self.trusted_network && has_secret {
-            let remedy = "add a [tls] table, or `trusted_network = true`";
+            let (secret, remedy) = match self.protocol {
+                Protocol::Webhook => ("token", "use https, or add `trusted_network = true`"),
+                _ => ("password", "add a [tls] table, or `trusted_network = true`"),
+            };
             ensure!(
                 self.protocol != Protocol::Kafka,
                 "the password would go unprotected to every broker that `server` names, wherever it is: {remedy}"
             );
-            ensure!(is_local(self.servers()?[0].0), "the password would cross the network unprotected: {remedy}");
+            ensure!(is_local(self.servers()?[0].0), "the {secret} would cross the network unprotected: {remedy}");
         }
         ensure!(self.username.is_some() || !has_password && self.protocol != Protocol::Postgres, "add a `username`");
         let is_paired = |tls: &Tls| tls.certificate.is_some() == tls.key.is_some();
         ensure!(self.tls.as_ref().is_none_or(is_paired), "[tls] takes both `certificate` and `key`, or neither");
         Ok(())
     }
+}
+
+fn read_secret(file: &Path) -> Result<String> {
+    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {file:?}"))?;
+    Ok(text.trim_end_matches(['\r', '\n']).into())
 }
 
 /// What the connector will do, a line for each thing.
@@ -211,7 +260,7 @@ impl fmt::Display for Config {
         self.routes.iter().try_for_each(|route| writeln!(text, "in: {route}"))?;
         let Some(out) = &self.out else { return Ok(()) };
         let tables = || format!("{}.latest{}", self.name, if out.history { " and its history" } else { "" });
-        let target = out.topic.as_ref().map_or_else(tables, Template::to_string);
+        let target = out.topic.as_ref().map(Template::to_string).or(self.url.clone()).unwrap_or_else(tables);
         writeln!(text, "out: {:?} to {target}", out.signals)
     }
 }
@@ -232,8 +281,21 @@ mod tests {
     fn a_mistake_is_refused_with_its_cause() {
         let route = |rest: &str| format!("{HEAD}[[in]]\nsource = 'a'\n{rest}");
         let out = |rest: &str| format!("{HEAD}[out]\nsignals = ['a']\n{rest}");
+        let hook = |fields: &str| format!("name = 'a'\n{fields}\n[out]\nsignals = ['a']");
         let cases = [
             (Mqtt, HEAD.into(), "nothing to do"),
+            (Mqtt, hook(""), "host and a port"),
+            (Mqtt, hook("url = 'http://b.invalid'"), "does not take `url`"),
+            (Mqtt, hook("server = 'b.invalid:1,c.invalid:1'"), "more than one `server`"),
+            (Webhook, out(""), "does not take `server`"),
+            (Webhook, hook(""), "needs a `url`"),
+            (Webhook, hook("url = 'b.invalid/alarms'"), "needs a `url`"),
+            (Webhook, hook("url = 'ftp://b.invalid'"), "needs a `url`"),
+            (Webhook, hook("url = 'http://b.invalid:70000'"), "no number up to 65535"),
+            (Webhook, hook("url = 'https://c:d@b.invalid'"), "no user or password"),
+            (Webhook, hook("url = 'http://b.invalid'\n[tls]"), "begins with https://"),
+            (Webhook, hook("url = 'http://b.invalid'\nbearer_file = 'd'"), "token would cross the network"),
+            (Webhook, hook("url = 'http://b.invalid'") + "\ntopic = 'a'", "does not take `topic`"),
             (Mqtt, route("topic = 'a'\ntiem = 't'"), "line 6"),
             (Mqtt, route("topic = 'a'"), "at_least_once"),
             (Mqtt, route("topic = 'a/b{c}'\ntime = 't'"), "whole level"),

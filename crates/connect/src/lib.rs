@@ -1,7 +1,7 @@
-//! Connects a cluster to MQTT, Kafka and PostgreSQL, as one of its clients. `docs/connectors.md` is the manual.
+//! Connects a cluster to MQTT, Kafka, PostgreSQL and webhooks, as one of its clients. `docs/connectors.md` is the manual.
 //!
 //! `ingest` saves messages and `feed` hands out waves, whatever the protocol. A protocol's module only moves them to and
-//! from its server, and is built only with the feature of its name.
+//! from its server, and all but `webhook` are built only with the feature of their name.
 
 #![cfg_attr(not(all(feature = "kafka", feature = "mqtt", feature = "postgres")), allow(unused))]
 
@@ -30,8 +30,8 @@ mod route;
 mod row;
 mod sole_writer;
 mod template;
-#[cfg(any(feature = "mqtt", feature = "postgres"))]
 mod tls;
+mod webhook;
 
 pub use aside::Entry;
 pub use config::{Config, Protocol};
@@ -60,6 +60,7 @@ impl Connector {
             Protocol::Mqtt => self.both_ways(mqtt::input, mqtt::output).await,
             #[cfg(feature = "postgres")]
             Protocol::Postgres => self.both_ways(async |_| Ok(()), postgres::output).await,
+            Protocol::Webhook => self.both_ways(async |_| Ok(()), webhook::output).await,
             #[allow(unreachable_patterns)]
             missing => bail!("this program was built without that connector: build it with `--features {missing}`"),
         }

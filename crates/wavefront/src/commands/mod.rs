@@ -65,7 +65,7 @@ enum Command {
     Gaps(gaps::Args),
     /// Import readings from a CSV, Parquet or NEM12 file; safe to interrupt and to run again
     Import(import::Args),
-    /// Carry messages and values between a cluster and MQTT, Kafka or PostgreSQL, until interrupted
+    /// Carry messages and values between a cluster and MQTT, Kafka, PostgreSQL or a webhook, until interrupted
     Connect(connect::Args),
     /// Show a plan, and change a running cluster's graph in one wave, keeping its state
     Apply(apply::Args),

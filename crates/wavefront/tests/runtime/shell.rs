@@ -119,7 +119,11 @@ fn the_manuals_example_raises_the_alarm_and_explains_it() {
     let cluster = Cluster::of(crate::common::WAVEFRONT.into(), 1, Some(&json!(graph)), &[]);
     let shell = Shell::of(&cluster);
     std::os::unix::fs::symlink(format!("{ROOT}/examples"), shell.0.join("examples")).unwrap();
-    let commands = ["import examples/readings.csv", "write tx/17 450 --key 2", "read *", "explain sub/1/alarm"];
-    let said = commands.map(|command| shell.ok(command)).concat();
+    let said = ["import examples/readings.csv", "write tx/17 450 --key 2", "read *"].map(|it| shell.ok(it)).concat();
+    assert!(
+        said.contains("\ttx/18\t8400\n") && said.contains("\tsub/1/alarm\tfalse\n"),
+        "old readings trip nothing: {said}"
+    );
+    let said = ["write tx/18 9212 --key 1", "read *", "explain sub/1/alarm"].map(|it| shell.ok(it)).concat();
     assert!(said.contains("\tgrid/load\t9662\n") && said.contains("(threshold): false → true"), "{said}");
 }
