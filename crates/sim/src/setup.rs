@@ -93,6 +93,9 @@ impl<'a> Setup<'a> {
                 if has_newest_version(scenario) {
                     formulas::add(&mut graph, scenario.graph.formulas, &mut stream(seed, "formulas", 1));
                 }
+                if scenario.graph.gas_days && has_newest_version(scenario) {
+                    billing::shift_days(&mut graph, &mut stream(seed, "gas days", 1));
+                }
                 (graph, Some([calm, storm, day]))
             }
         };

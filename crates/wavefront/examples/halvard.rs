@@ -90,7 +90,7 @@ fn grid(graph: &mut GraphBuilder) -> Result<()> {
         graph.reactor::<Tariff>("grid/price", (), TariffParams { zone: ZONE.parse()?, price: 10, rates: vec![night] });
     let feeders: Vec<_> = (0..SUBSTATIONS * FEEDERS).map(|number| feeder(graph, number, price)).collect();
     let all = |feeders: &[Feeder], part: fn(&Feeder) -> Signal<i64>| feeders.iter().map(part).collect::<Vec<_>>();
-    let daily = PeriodParams { zone: ZONE.parse()?, period: Period::Day };
+    let daily = PeriodParams { zone: ZONE.parse()?, period: Period::Day, day_from: None };
 
     let mut loads = Vec::new();
     for (number, own) in feeders.chunks(FEEDERS).enumerate() {

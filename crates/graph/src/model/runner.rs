@@ -31,6 +31,7 @@ pub(crate) trait Recipe: Send + Sync {
     fn check(&self, inputs: usize) -> Result<()>;
     fn cost_ns(&self, inputs: usize) -> u64;
     fn tracking(&self) -> Option<Tracking>;
+    fn since(&self) -> crate::RuleSet;
     fn input_of_dates(&self) -> Option<&str>;
     fn operators(&self, site: Site) -> Result<Operators>;
     /// False if the kind's `Default` saves no bytes.
@@ -157,6 +158,10 @@ impl<R: Reactor, C: Coding> Recipe for Tuned<R, C> {
 
     fn tracking(&self) -> Option<Tracking> {
         R::tracking(self.params.get())
+    }
+
+    fn since(&self) -> crate::RuleSet {
+        R::since(self.params.get())
     }
 
     fn input_of_dates(&self) -> Option<&str> {

@@ -22,7 +22,7 @@ mod total;
 mod window;
 
 use crate::model::kinds::StandardKinds;
-pub use crate::types::calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
+pub use crate::types::calendar::{Day, DayOfMonth, DayStart, Period, TimeOfDay, Zone};
 pub use crate::types::holidays::{Holiday, Times};
 pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
 pub use digest::{Digest, DigestParams};

@@ -7,11 +7,12 @@ use crate::engine::metering::periods::{Calendar, Periods, RecentPeriods, Stated,
 use crate::engine::plain::Facts;
 use crate::engine::rows::Asked;
 use crate::past::standard::periods::Opening;
-use crate::types::calendar::{Period, Zone};
+use crate::types::calendar::{DayStart, Period, Zone};
 use crate::types::piece::{Phase, Piece};
 use crate::types::traits::{Sort, Traits};
 use crate::{
-    Custom, Data, Dated, Error, ExactSum, Feeds, Input, Number, Reactor, Result, SeriesRow, SetAside, View, Wave,
+    Custom, Data, Dated, Error, ExactSum, Feeds, Input, Number, Reactor, Result, RuleSet, SeriesRow, SetAside, View,
+    Wave,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,13 +22,16 @@ use std::ops::Range;
 /// Longer periods are too few to make even a [long span](LongSpans) slow.
 const SHORT_PERIOD_MS_MAX: u64 = 3_600_000;
 
-const TRAITS: Traits = Traits { dated_params: &["zone", "period"], ..Traits::of(Sort::Following) };
+const TRAITS: Traits = Traits { dated_params: &["zone", "period", "day_from"], ..Traits::of(Sort::Following) };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PeriodParams {
     pub zone: Zone,
     pub period: Period,
+    /// Midnight, if left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub day_from: Option<DayStart>,
 }
 
 /// For a [`Close`] that waits for late readings.
@@ -36,6 +40,9 @@ pub struct PeriodParams {
 pub struct SettlingParams {
     pub zone: Zone,
     pub period: Period,
+    /// Midnight, if left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub day_from: Option<DayStart>,
     /// A period first closes this long after its end.
     pub settle_after_ms: u64,
 }
@@ -58,7 +65,7 @@ impl Settling for PeriodParams {
 
 impl Settling for SettlingParams {
     fn calendar(&self) -> PeriodParams {
-        PeriodParams { zone: self.zone.clone(), period: self.period }
+        PeriodParams { zone: self.zone.clone(), period: self.period, day_from: self.day_from }
     }
 
     fn settle_after_ms(&self) -> u64 {
@@ -217,6 +224,10 @@ impl<N: Number> Reactor for SoFar<N> {
         self.follower.amount_of(present, &amount?)
     }
 
+    fn since(params: &PeriodParams) -> RuleSet {
+        params.period.since(params.day_from)
+    }
+
     fn operators(_: &PeriodParams, _: Site) -> Result<Operators> {
         Ok(by_periods::<N, _>(KeyedSoFar))
     }
@@ -322,6 +333,10 @@ where
             SeriesRow { at_ms: start_ms, value, statement: Some((end_ms, revision)), details: None }
         };
         stated.map(row).collect()
+    }
+
+    fn since(params: &P) -> RuleSet {
+        SoFar::<N>::since(&params.calendar())
     }
 
     fn operators(params: &P, Site { graph, .. }: Site) -> Result<Operators> {

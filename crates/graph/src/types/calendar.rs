@@ -1,8 +1,8 @@
 //! Local time. A zone's rules are the graph's own, never the machine's, so that all copies of a reactor agree.
 
-use crate::{Error, Result};
+use crate::{Error, Result, RuleSet};
 use jiff::civil::{Date, DateTime};
-use jiff::tz::TimeZone;
+use jiff::tz::{AmbiguousOffset, TimeZone};
 use jiff::{Timestamp, ToSpan};
 use serde::{Deserialize, Serialize};
 use std::str::FromStr;
@@ -45,13 +45,18 @@ impl Zone {
     }
 
     pub(crate) fn around(&self, period: Period, time_ms: u64) -> Result<[u64; 2]> {
-        let (bounds, is_short) =
-            (self.uncut(period, time_ms)?, matches!(period, Period::QuarterHour | Period::HalfHour | Period::Hour));
+        self.around_from(period, None, time_ms)
+    }
+
+    /// The same, with days that begin at this time.
+    pub(crate) fn around_from(&self, period: Period, day_from: Option<DayStart>, time_ms: u64) -> Result<[u64; 2]> {
+        let bounds = self.uncut(period, day_from, time_ms)?;
+        let is_short = matches!(period, Period::QuarterHour | Period::HalfHour | Period::Hour);
         if is_short { self.cut(bounds, time_ms) } else { Ok(bounds) }
     }
 
-    pub(crate) fn uncut(&self, period: Period, time_ms: u64) -> Result<[u64; 2]> {
-        let [start_ms, end_ms] = self.bounds(period, time_ms)?;
+    pub(crate) fn uncut(&self, period: Period, day_from: Option<DayStart>, time_ms: u64) -> Result<[u64; 2]> {
+        let [start_ms, end_ms] = self.bounds(period, day_from, time_ms)?;
         Ok([start_ms.min(time_ms), end_ms.max(time_ms + 1)])
     }
 
@@ -67,14 +72,30 @@ impl Zone {
         })
     }
 
-    fn bounds(&self, period: Period, time_ms: u64) -> Result<[u64; 2]> {
+    /// The first instant at or after that local time.
+    fn start_of_day(&self, date: Date, day_from: Option<DayStart>) -> Result<u64> {
+        let TimeOfDay { hour, minute } = day_from.map_or_else(TimeOfDay::default, |it| it.0);
+        let local = self.0.to_ambiguous_timestamp(date.at(hour as i8, minute as i8, 0, 0));
+        let is_skipped = day_from.is_some() && matches!(local.offset(), AmbiguousOffset::Gap { .. });
+        let change = if is_skipped { self.0.following(local.earlier()?).next() } else { None };
+        Ok(change.map_or(local.compatible()?, |change| change.timestamp()).as_millisecond().max(0) as u64)
+    }
+
+    fn bounds(&self, period: Period, day_from: Option<DayStart>, time_ms: u64) -> Result<[u64; 2]> {
         let local = self.local_time(time_ms)?;
         // Short periods go by elapsed time, so that an hour which the clocks repeat is two periods.
         let of_minutes = |minutes: u64| {
             let into_ms = local.minute() as u64 % minutes * MINUTE_MS + time_ms % MINUTE_MS;
             Ok([time_ms.saturating_sub(into_ms), time_ms + minutes * MINUTE_MS - into_ms])
         };
-        let (today, monday) = (local.date(), local.date().checked_sub(local.weekday().to_monday_zero_offset().days())?);
+        let mut today = local.date();
+        if day_from.is_some() {
+            today = today.tomorrow()?;
+            while time_ms < self.start_of_day(today, day_from)? {
+                today = today.yesterday()?;
+            }
+        }
+        let monday = today.checked_sub(today.weekday().to_monday_zero_offset().days())?;
         let months_from = |day: u8| -> Result<_> {
             let in_month = |months: i8| -> Result<_> {
                 let first = today.first_of_month().checked_add(months.months())?;
@@ -91,11 +112,13 @@ impl Zone {
             Period::Week => [monday, monday.checked_add(7.days())?],
             Period::Month => months_from(1)?,
             Period::MonthFrom(day) => months_from(day.0)?,
+            Period::Quarter => {
+                let first = today.first_of_month().checked_sub(((today.month() - 1) % 3).months())?;
+                [first, first.checked_add(3.months())?]
+            }
             Period::Year => [today.first_of_year(), today.last_of_year().tomorrow()?],
         };
-        let midnight =
-            |date: Date| self.0.to_timestamp(date.at(0, 0, 0, 0)).map(|it| it.as_millisecond().max(0) as u64);
-        Ok([midnight(first)?, midnight(next)?])
+        Ok([self.start_of_day(first, day_from)?, self.start_of_day(next, day_from)?])
     }
 }
 
@@ -134,6 +157,35 @@ pub enum Period {
     Year,
     /// A month that begins on this day, or on the last if it has fewer.
     MonthFrom(DayOfMonth),
+    /// It begins in January, April, July or October.
+    Quarter,
+}
+
+impl Period {
+    /// The first rules that have such periods.
+    pub(crate) fn since(self, day_from: Option<DayStart>) -> RuleSet {
+        if self == Self::Quarter || day_from.is_some() { RuleSet::Six } else { RuleSet::Two }
+    }
+}
+
+/// The local time at which days and all longer periods begin, as `06:00` for a gas day. It is on a quarter hour.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "TimeOfDay", into = "TimeOfDay")]
+pub struct DayStart(TimeOfDay);
+
+impl TryFrom<TimeOfDay> for DayStart {
+    type Error = Error;
+
+    fn try_from(time: TimeOfDay) -> Result<Self> {
+        let start = (time.begins_a_quarter() && time < TimeOfDay::END).then_some(Self(time));
+        start.ok_or_else(|| Error::new("a day begins on a quarter hour, from 00:00 to 23:45"))
+    }
+}
+
+impl From<DayStart> for TimeOfDay {
+    fn from(start: DayStart) -> Self {
+        start.0
+    }
 }
 
 /// From 1 to 31.

@@ -1,6 +1,5 @@
 //! What a kind declares of itself. The graph and the engine go by this, and never by a kind's name.
 
-use crate::RuleSet;
 use serde::{Deserialize, Serialize};
 
 /// The properties of a standard kind. Those of a user's kind follow from its ports and its state.
@@ -37,8 +36,6 @@ pub struct Traits {
     pub takes_any_type: bool,
     /// Whether its params hold its logic. It may then fail, or be of any size, whatever its inputs are.
     pub is_formula: bool,
-    /// The first rules that have it.
-    pub since: RuleSet,
 }
 
 /// An input that a param names.
@@ -156,7 +153,6 @@ impl Traits {
             keying: Keying::EachKey,
             takes_any_type: false,
             is_formula: false,
-            since: RuleSet::Two,
         }
     }
 }

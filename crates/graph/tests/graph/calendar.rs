@@ -3,7 +3,7 @@
 use crate::rig::{Rig, graph, reactor, source};
 use serde_json::json;
 use wavefront_graph::standard::{Close, Period, PeriodParams, SoFar, Zone};
-use wavefront_graph::{Graph, Harness, Kinds};
+use wavefront_graph::{Graph, Harness, Kinds, RuleSet};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -12,7 +12,7 @@ fn utc(text: &str) -> u64 {
 }
 
 fn oslo(period: Period) -> PeriodParams {
-    PeriodParams { zone: "Europe/Oslo".parse().unwrap(), period }
+    PeriodParams { zone: "Europe/Oslo".parse().unwrap(), period, day_from: None }
 }
 
 #[test]
@@ -135,4 +135,57 @@ fn a_span_pays_each_minute_what_the_tariff_showed_in_it() {
         rig.reading("m", 0, minutes, Some(start_ms)).updates[0].until_ms = Some(start_ms + minutes * 60_000);
         assert_eq!(rig.wave(start_ms + minutes * 60_000).get("bill"), owed, "{zone}");
     }
+}
+
+#[test]
+fn quarters_and_gas_days_have_their_bounds() {
+    let cases = [
+        (json!("quarter"), json!(null), "2027-03-31T21:59", ["2026-12-31T23:00", "2027-03-31T22:00"]),
+        (json!("quarter"), json!("06:00"), "2027-01-01T04:59", ["2026-10-01T04:00", "2027-01-01T05:00"]),
+        (json!("day"), json!("06:00"), "2027-03-28T03:59", ["2027-03-27T05:00", "2027-03-28T04:00"]),
+        (json!("day"), json!("06:00"), "2027-03-28T04:00", ["2027-03-28T04:00", "2027-03-29T04:00"]),
+        (json!("week"), json!("06:00"), "2027-01-11T04:00", ["2027-01-04T05:00", "2027-01-11T05:00"]),
+        (json!({"month_from": 15}), json!("23:45"), "2027-01-15T12:00", ["2026-12-15T22:45", "2027-01-15T22:45"]),
+        (json!("hour"), json!("06:15"), "2027-01-15T12:10", ["2027-01-15T12:00", "2027-01-15T13:00"]),
+        // The clocks skip 02:30 in March, and show it twice in October.
+        (json!("day"), json!("02:30"), "2027-03-28T01:10", ["2027-03-28T01:00", "2027-03-29T00:30"]),
+        (json!("day"), json!("02:30"), "2027-10-31T01:10", ["2027-10-31T00:30", "2027-11-01T01:30"]),
+    ];
+    for (period, day_from, at, bounds) in cases {
+        let params = json!({"zone": "Europe/Oslo", "period": period, "day_from": day_from});
+        let mut rig = Rig::new(&[source("gas", "sum"), reactor("close", "close", &["gas"], params)]);
+        let [start_ms, end_ms] = bounds.map(utc);
+        rig.write("gas", 7).wave(utc(at)).wave(end_ms - 1);
+        let right = json!({"start_ms": start_ms, "end_ms": end_ms, "amount": 7, "revision": 0});
+        assert_eq!(rig.wave(end_ms).get("close"), right, "{period} from {day_from}");
+    }
+}
+
+#[test]
+fn quarters_and_gas_days_need_version_6_and_begin_on_a_quarter_hour() {
+    let old = graph(&Kinds::standard(), &[source("gas", "sum")]).unwrap();
+    let refusal = |old: &Graph, kind, mut params: serde_json::Value| {
+        params["zone"] = "UTC".into();
+        let edit = serde_json::from_value(json!({"reactors": [reactor("x", kind, &["gas"], params)]})).unwrap();
+        old.edited(&edit).err().map(|refusal| refusal.to_string())
+    };
+    for day_from in ["06:10", "24:00"] {
+        let refusal = refusal(&old, "close", json!({"period": "day", "day_from": day_from})).unwrap();
+        assert!(refusal.ends_with("day_from: a day begins on a quarter hour, from 00:00 to 23:45"), "{refusal}");
+    }
+    let (used, standing) =
+        (json!({"name": "a", "of": "gas", "price": 1}), json!({"name": "b", "each": "quarter", "price": 1}));
+    let new = [
+        ("so_far", json!({"period": "quarter"})),
+        ("close", json!({"period": "day", "day_from": "00:00"})),
+        ("close", json!({"period": "day", "day_from": "06:00", "settle_after_ms": 5})),
+        ("invoice", json!({"period": "day", "day_from": "06:00", "lines": [used]})),
+        ("invoice", json!({"period": "year", "meter": "gas", "lines": [used, standing]})),
+    ];
+    new.iter().for_each(|(kind, params)| assert_eq!(refusal(&old, kind, params.clone()), None));
+    let old = old.under(RuleSet::Five);
+    for (kind, params) in new {
+        assert!(refusal(&old, kind, params).unwrap().contains("needs version 6"));
+    }
+    assert_eq!(refusal(&old, "close", json!({"period": "day"})), None);
 }

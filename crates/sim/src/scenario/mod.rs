@@ -70,6 +70,8 @@ pub struct GraphPlan {
     pub latches: usize,
     /// Adds up to this many formulas and models to a generated graph, as prices and as levels.
     pub formulas: usize,
+    /// Some calendars of a generated graph get a `day_from`, and quarters.
+    pub gas_days: bool,
     /// The size at which tables cut their chunks, in place of the real one.
     pub chunk_bytes: Option<usize>,
     /// An operator applies these in turn, with leave to drop whatever state they drop.
@@ -297,6 +299,7 @@ impl Default for GraphPlan {
             invoices: 0,
             latches: 0,
             formulas: 0,
+            gas_days: false,
             chunk_bytes: None,
             changes: Vec::new(),
             refused_changes: false,

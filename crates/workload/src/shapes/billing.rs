@@ -95,3 +95,18 @@ pub fn allow_exchanges(spec: &mut GraphSpec) {
         reactor.params["no_meter"] = NO_METER.into();
     }
 }
+
+/// Half of its calendars get days that begin at another hour, and a few of those get quarters.
+pub fn shift_days(spec: &mut GraphSpec, random: &mut impl Rng) {
+    for params in spec.reactors.iter_mut().map(|it| &mut it.params).filter(|it| it.get("period").is_some()) {
+        let choices =
+            json!({"day_from": ["06:00", "02:30", "09:15", "14:00"], "period": ["day", "quarter", params["period"]]});
+        if random.random() {
+            params
+                .as_object_mut()
+                .into_iter()
+                .zip(fields(choices, random).as_object())
+                .for_each(|(own, new)| own.extend(new.clone()));
+        }
+    }
+}

@@ -1,4 +1,4 @@
-//! Seeds whose graphs have formulas as prices and as levels, and models.
+//! Seeds whose graphs have formulas as prices and as levels, models, and days that begin at other hours.
 
 use crate::{check, sweep};
 use rand::Rng;
@@ -10,6 +10,7 @@ const SEEDS: Range<u64> = 9_000_000_000..10_000_000_000;
 pub fn add_to(spec: &mut GraphSpec, seed: u64, random: &mut impl Rng) {
     if SEEDS.contains(&seed) {
         wavefront_workload::formulas::add(spec, random.random_range(1..8), random);
+        wavefront_workload::billing::shift_days(spec, random);
     }
 }
 

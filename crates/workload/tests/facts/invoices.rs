@@ -113,6 +113,10 @@ impl Drawer {
             "settle_after_ms": [null, 20_000_000], "holidays": [["easter-2", "easter+1"], ["03-27", "2027-03-25", "easter"]],
             "meter": meters, "plan": plans
         }));
+        if self.has("gas_days") {
+            params["day_from"] = self.pick(json!(["06:00", "02:30", "23:45", "00:00"]));
+            params["period"] = self.pick(json!([params["period"], params["period"], params["period"], "quarter"]));
+        }
         if params["meter"] == "interval" {
             params["no_meter"] = json!(-1);
         }
@@ -391,6 +395,11 @@ fn an_expired_point_hides_no_interval_before_it() {
 
 fn with_expiry(seed: u64) -> Drawer {
     Drawer::new(seed).with("keys").with("odd_meters").with("expiry").with("edits")
+}
+
+#[test]
+fn so_is_every_invoice_of_gas_days_and_quarters() {
+    check_all(100, |seed| Drawer::new(seed).with("gas_days"));
 }
 
 #[test]

@@ -68,6 +68,12 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
         false
     }
 
+    /// The first rules under which a standard kind takes these params.
+    #[doc(hidden)]
+    fn since(_params: &Self::Params) -> RuleSet {
+        RuleSet::Two
+    }
+
     /// The inputs that these params of a standard kind name.
     #[doc(hidden)]
     fn named_inputs(_: &crate::Graph, _params: &str) -> Vec<crate::types::traits::Named> {

@@ -55,13 +55,13 @@ impl Graph {
 
     /// Until an upgrade is finished, the release before must be able to run it.
     pub(super) fn check_kinds_are_in_force(&self) -> Result<(), GraphError> {
-        let is_early = |setup: &Setup| setup.kind.traits.since > self.rule_set();
+        let is_early = |setup: &Setup| setup.recipe.since() > self.rule_set();
         let mut reactors = self.ids().skip(self.source_count());
         let early = self.setups.iter().any(is_early).then(|| reactors.find(|&id| is_early(self.setup(id))));
         early.flatten().map_or(Ok(()), |id| {
-            let (kind, version) = (self.kind(id), self.setup(id).kind.traits.since.number());
+            let (kind, version) = (self.kind(id), self.setup(id).recipe.since().number());
             let problem =
-                format!("a {kind} needs version {version}: upgrade every node, and run `wavefront upgrade finish`");
+                format!("this {kind} needs version {version}: upgrade every node, and run `wavefront upgrade finish`");
             Err(GraphError::about("reactor", self.name(id), problem))
         })
     }

@@ -38,7 +38,7 @@ pub trait Yield: Data + Send + Sync {
     #[doc(hidden)]
     type Tree: Send + Sync;
     #[doc(hidden)]
-    const TRAITS: Traits = Traits { has_places: true, is_formula: true, since: RuleSet::Six, ..Traits::NONE };
+    const TRAITS: Traits = Traits { has_places: true, is_formula: true, ..Traits::NONE };
 
     #[doc(hidden)]
     fn tree(tree: Tree) -> Option<Self::Tree>;
@@ -113,6 +113,10 @@ impl<T: Yield> Reactor for Formula<T> {
 
     fn check(params: &Self::Params, inputs: usize) -> Result<()> {
         params.check(inputs)
+    }
+
+    fn since(_: &Self::Params) -> RuleSet {
+        RuleSet::Six
     }
 
     fn cost_ns(params: &Self::Params, _: usize) -> u64 {

@@ -2,7 +2,7 @@
 
 use super::params::SLOTS_MAX;
 use super::{ModelParams, Yield};
-use crate::{Error, Levels, Reactor, Result, Traits, View, Wave};
+use crate::{Error, Levels, Reactor, Result, RuleSet, Traits, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -99,6 +99,10 @@ impl<T: Yield> Reactor for Model<T> {
 
     fn check(params: &Self::Params, inputs: usize) -> Result<()> {
         params.formula.check(inputs)
+    }
+
+    fn since(_: &Self::Params) -> RuleSet {
+        RuleSet::Six
     }
 
     fn cost_ns(params: &Self::Params, _: usize) -> u64 {

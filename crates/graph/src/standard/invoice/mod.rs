@@ -123,7 +123,7 @@ where
     type Output = Invoice<N>;
     type Params = InvoiceParams<N>;
     const TRAITS: Traits = Traits {
-        dated_params: &["zone", "period", "holidays", "meter", "plan", "lines"],
+        dated_params: &["zone", "period", "day_from", "holidays", "meter", "plan", "lines"],
         has_statements: true,
         names_inputs: true,
         ..Traits::of(Sort::Following)
@@ -166,6 +166,11 @@ where
 
     fn check(params: &Self::Params, _: usize) -> Result<()> {
         params.check()
+    }
+
+    fn since(params: &Self::Params) -> RuleSet {
+        let periods = params.lines.iter().filter_map(|line| line.each);
+        periods.fold(params.period.since(params.day_from), |since, each| since.max(each.since(None)))
     }
 
     fn is_outdated(&self, rule_set: RuleSet) -> bool {

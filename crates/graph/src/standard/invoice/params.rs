@@ -1,6 +1,6 @@
 //! What an `invoice` charges for.
 
-use crate::standard::{Holiday, Period, Times, Zone};
+use crate::standard::{DayStart, Holiday, Period, Times, Zone};
 use crate::types::error::excerpt;
 use crate::types::traits::{Named, Purpose};
 use crate::{Error, ExactSum, Number, Result, RuleSet};
@@ -15,6 +15,9 @@ const NAME_BYTES_MAX: usize = 100;
 pub struct InvoiceParams<N = i64> {
     pub zone: Zone,
     pub period: Period,
+    /// Midnight, if left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub day_from: Option<DayStart>,
     #[serde(default)]
     pub settle_after_ms: u64,
     #[serde(default)]

@@ -158,7 +158,7 @@ fn neither_kind_is_taken_before_the_upgrade_is_finished() {
         let adding = edit(json!({"reactors": [reactor]}));
         let remedy = "upgrade every node, and run `wavefront upgrade finish`";
         let refusal = old.edited(&adding).err().unwrap().to_string();
-        assert_eq!(refusal, format!("reactor \"f\": a {kind} needs version 6: {remedy}"));
+        assert_eq!(refusal, format!("reactor \"f\": this {kind} needs version 6: {remedy}"));
         adding
     });
     let raised = old.under(RuleSet::Six);

@@ -20,10 +20,11 @@ pub(super) fn with_latches(draw: &mut Draw, scenario: &mut Scenario) {
     }
 }
 
-/// The oracle of Halvard's graph is quick only without floats.
+/// And gas days, which version 6 has brought too. The oracle of Halvard's graph is quick only without floats.
 pub(super) fn with_formulas(draw: &mut Draw, scenario: &mut Scenario) {
     if scenario.graph.shape != Shape::Halvard {
         scenario.graph.formulas = draw.pick(&[2, 4, 8]);
+        scenario.graph.gas_days = draw.percent(50);
     }
 }
 

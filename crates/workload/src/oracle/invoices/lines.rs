@@ -136,8 +136,10 @@ impl<'a> Account<'a> {
         let gets_first_plan = |ms: u64| first_plan_ms.is_some_and(|first| (ms + 1..ms + QUARTER_MS).contains(&first));
 
         let item = |line: &'a Json| {
-            let calendar =
-                |period: &Json| Calendar::new(&json!({"zone": params["zone"], "period": period})).expect("it is known");
+            let calendar = |period: &Json| {
+                Calendar::new(&json!({"zone": params["zone"], "period": period, "day_from": params["day_from"]}))
+                    .expect("it is known")
+            };
             let rates = line["when"].as_array().cloned().unwrap_or(vec![json!({})]).into_iter().map(|mut times| {
                 times["price"] = 1.into();
                 times

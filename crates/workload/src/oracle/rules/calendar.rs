@@ -1,7 +1,7 @@
 //! The periods of `so_far` and `close`, and the rates of a `tariff`.
 
 use crate::oracle::number::Number;
-use jiff::civil::{Date, DateTime};
+use jiff::civil::{Date, DateTime, Time};
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
 use serde_json::Value as Json;
@@ -22,16 +22,20 @@ fn local(zone: &TimeZone, ms: u64) -> DateTime {
 pub struct Calendar {
     zone: TimeZone,
     period: Json,
+    /// The local time at which days begin.
+    day_from: Time,
 }
 
 impl Calendar {
     pub fn new(params: &Json) -> Option<Self> {
-        Some(Self { zone: zone(params)?, period: params["period"].clone() })
+        let day_from = params["day_from"].as_str().unwrap_or("00:00").parse().ok()?;
+        Some(Self { zone: zone(params)?, period: params["period"].clone(), day_from })
     }
 
     /// The start and the end of the period that has this time.
     pub fn around(&self, ms: u64) -> (u64, u64) {
         let date = local(&self.zone, ms).date();
+        let date = if self.day_from > Time::MIN && ms < self.start_of(date) { date - 1.day() } else { date };
         let (first, next) = match self.period.as_str() {
             Some("quarter_hour") => return self.minutes_around(15, ms),
             Some("half_hour") => return self.minutes_around(30, ms),
@@ -42,6 +46,10 @@ impl Calendar {
                 (monday, monday + 1.week())
             }
             Some("month") => (date.first_of_month(), date.first_of_month() + 1.month()),
+            Some("quarter") => {
+                let first = date.first_of_year() + ((date.month() - 1) / 3 * 3).months();
+                (first, first + 3.months())
+            }
             Some(_) => (date.first_of_year(), date.first_of_year() + 1.year()),
             None => {
                 let bound = |months: i32| {
@@ -51,8 +59,17 @@ impl Calendar {
                 if date < bound(0) { (bound(-1), bound(0)) } else { (bound(0), bound(1)) }
             }
         };
-        let start_of = |date: Date| self.zone.to_timestamp(date.into()).map_or(0, |it| it.as_millisecond().max(0));
-        (start_of(first) as u64, start_of(next) as u64)
+        (self.start_of(first), self.start_of(next))
+    }
+
+    /// If the clocks skip its time, it begins as they do so.
+    fn start_of(&self, date: Date) -> u64 {
+        let start = date.to_datetime(self.day_from);
+        let mut ms = self.zone.to_timestamp(start).map_or(0, |it| it.as_millisecond().max(0)) as u64;
+        while ms >= QUARTER_MS && local(&self.zone, ms - QUARTER_MS) >= start {
+            ms -= QUARTER_MS;
+        }
+        ms
     }
 
     /// A change of the clocks by half an hour ends an hour early, or begins one late.

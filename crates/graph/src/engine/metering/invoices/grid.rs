@@ -33,13 +33,16 @@ impl Ruling {
 }
 
 impl Grid {
-    pub fn new<N>(InvoiceParams { zone, holidays, lines, .. }: &InvoiceParams<N>, period: &Range<u64>) -> Result<Self> {
+    pub fn new<N>(
+        InvoiceParams { zone, day_from, holidays, lines, .. }: &InvoiceParams<N>,
+        period: &Range<u64>,
+    ) -> Result<Self> {
         let quarters = period.start / QUARTER_HOUR_MS..period.end.div_ceil(QUARTER_HOUR_MS);
         let starts = |of: Option<Period>| {
             let (mut places, mut from_ms) = (Vec::new(), period.start);
             while let Some(of) = of.filter(|_| from_ms < period.end) {
                 crate::types::work::step();
-                let [start_ms, end_ms] = zone.around(of, from_ms)?;
+                let [start_ms, end_ms] = zone.around_from(of, *day_from, from_ms)?;
                 places.extend((start_ms >= period.start).then(|| (start_ms / QUARTER_HOUR_MS - quarters.start) as u32));
                 from_ms = end_ms;
             }

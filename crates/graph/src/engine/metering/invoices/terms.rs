@@ -124,7 +124,7 @@ impl<N: Number> Terms<N> {
             editions.push((from_ms, Edition { params, inputs, meter, plan, first_plans }));
         }
         let periods = editions.iter().map(|(from_ms, Edition { params, .. })| {
-            (*from_ms, PeriodParams { zone: params.zone.clone(), period: params.period })
+            (*from_ms, PeriodParams { zone: params.zone.clone(), period: params.period, day_from: params.day_from })
         });
         let calendar = Calendar::new(periods, dated.first_ms(id))?;
         let edited_ms = match first_difference(&before.params(id), &dated.params(id)) {

@@ -1,8 +1,8 @@
-//! The bounds of a reactor's periods, over all changes of its `zone` and `period`.
+//! The bounds of a reactor's periods, over all changes of its `zone`, `period` and `day_from`.
 
 use super::Booked;
 use crate::engine::metering::{first_difference, step_at};
-use crate::standard::{Period, PeriodParams, Zone};
+use crate::standard::{DayStart, Period, PeriodParams, Zone};
 use crate::{Dated, ExactSum, Graph, Number, Result, SignalId};
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -42,14 +42,15 @@ impl Calendar {
         Self::of(dated, id, |json| Self::among(graph, json))
     }
 
-    /// Reads its own two among any params.
+    /// Reads its own among any params.
     pub fn among(graph: &Graph, json: &str) -> Result<PeriodParams> {
         #[derive(serde::Deserialize)]
         struct Among {
             zone: Zone,
             period: Period,
+            day_from: Option<DayStart>,
         }
-        graph.read_params(json).map(|Among { zone, period }| PeriodParams { zone, period })
+        graph.read_params(json).map(|Among { zone, period, day_from }| PeriodParams { zone, period, day_from })
     }
 
     #[inline]
@@ -61,14 +62,15 @@ impl Calendar {
     }
 
     fn find(&self, time_ms: u64) -> Result<Range<u64>> {
-        let (PeriodParams { zone, period }, times) = step_at(&self.stretches, time_ms);
-        let [start_ms, end_ms] = zone.around(*period, time_ms)?;
+        let (PeriodParams { zone, period, day_from }, times) = step_at(&self.stretches, time_ms);
+        let [start_ms, end_ms] = zone.around_from(*period, *day_from, time_ms)?;
         Ok(start_ms.max(times.start).max(if self.first_ms < end_ms { self.first_ms } else { 0 })..end_ms)
     }
 
     /// From which bound of both on its periods are others.
     pub fn differs_from(&self, other: &Self) -> Option<u64> {
-        let named = |(from_ms, it): &(u64, PeriodParams)| (*from_ms, (String::from(it.zone.clone()), it.period));
+        let named =
+            |(from_ms, it): &(u64, PeriodParams)| (*from_ms, (String::from(it.zone.clone()), it.period, it.day_from));
         let [own, others] = [self, other].map(|calendar| Vec::from_iter(calendar.stretches.iter().map(named)));
         first_difference(&own, &others)
     }

@@ -32,7 +32,7 @@ impl<'a> Calendar<'a> {
 
     fn around(&self, time_ms: u64) -> Result<[u64; 2]> {
         if self.rule_set == RuleSet::Two {
-            self.zone.uncut(self.period, time_ms)
+            self.zone.uncut(self.period, None, time_ms)
         } else {
             self.zone.around(self.period, time_ms)
         }
