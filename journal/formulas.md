@@ -24,7 +24,17 @@ We built the first. winnow only cuts the tokens. The grammar is one short method
 - **A model keeps the inputs of a failed step.** "Retry when an input changes" cannot mean "whenever it runs", since a source's update with the same value runs its readers too.
 - **No keyed operator of its own.** Both kinds run by key as any user's kind does, so the keyed engine needed no change.
 
-BENCH
+## Speed
+
+`--bench formula` changes one rating that 2,000 reactors read. Each figure is the median of 21 turns in ns for one run, engine included, with the two kinds in turn. The three runs were on a machine with more busy threads than cores.
+
+| | The same reactor in Rust | `formula` |
+|---|---|---|
+| plain | 119, 152, 106 | 115, 136, 109 |
+| by key | 1,537, 1,465, 1,540 | 1,388, 1,345, 1,425 |
+
+The goal was at most twice the time, and the two are level, since the engine's part outweighs the tree's. So no bytecode was tried.
+By key, nearly all of the time is the generic path, which restores and saves a reactor for each key. A keyed operator for `formula` is the next gain.
 
 ## Prices that fail at some hours
 
@@ -43,6 +53,9 @@ Such an amount then borrows from an update past hours in which the price was goo
 
 The wrong guess was that only the reach was at fault. The rule itself was not a function of the facts.
 One more thing had to be honest for the last option. A reactor that passes on an input's error claimed to do so for as long as that lasts. That is false if a formula among its other inputs may fail meanwhile.
+
+With that, all 1,500 seeds pass. One flaw is left: the mark is sticky if amounts had waited, or if an update left their price failing, since a forgotten price may have changed unseen. The mended bill then needs a `fallback_price` to clear it.
+A cost of its own for "failed" would end that.
 
 The oracle allows this error only in a bill of which an amount has really met a failing formula over a tariff.
 

@@ -47,8 +47,8 @@ const FAULTS_MIN: usize = 3;
 
 /// Each of these seeds gets the pattern of that name, so that a sweep can keep to it.
 const SURE_SEEDS: [(&str, std::ops::Range<u64>); 5] = [
-    (LOANS, 600_000_000..700_000_000),
     (FORMULAS, 500_000_000..600_000_000),
+    (LOANS, 600_000_000..700_000_000),
     (SLEWS, 700_000_000..800_000_000),
     (STRIPES, 800_000_000..900_000_000),
     (KEYS, 900_000_000..1_000_000_000),

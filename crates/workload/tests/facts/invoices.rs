@@ -399,7 +399,7 @@ fn with_expiry(seed: u64) -> Drawer {
 
 #[test]
 fn so_is_every_invoice_of_gas_days_and_quarters() {
-    check_all(100, |seed| Drawer::new(seed).with("gas_days"));
+    check_all(0..100, |seed| Drawer::new(seed).with("gas_days"));
 }
 
 #[test]

@@ -173,7 +173,7 @@ impl<'a> Account<'a> {
                         Some(count) => {
                             let interval = line.get("interval").cloned().unwrap_or("quarter_hour".into());
                             let apart = if line["one_a_day"] == true { "day".into() } else { interval.clone() };
-                            mean_of_highest(growth, count, [&interval, &apart].map(calendar))
+                            mean_of_highest(growth, count, start_ms, [&interval, &apart].map(calendar))
                         }
                         None => growth.map(|(_, growth)| growth).sum(),
                     }
@@ -194,14 +194,15 @@ impl<'a> Account<'a> {
     }
 }
 
-/// Of the intervals in one period of `apart`, only the highest counts.
+/// Of the intervals that begin in one period of `apart`, only the highest counts. None begins before `start_ms`.
 fn mean_of_highest(
     growth: impl Iterator<Item = (u64, Number)>,
     count: u64,
+    start_ms: u64,
     [interval, apart]: [Calendar; 2],
 ) -> Number {
     let (mut intervals, mut highest) = (BTreeMap::<_, Number>::new(), BTreeMap::<_, Number>::new());
-    growth.for_each(|(ms, growth)| *intervals.entry(interval.around(ms).0).or_default() += growth);
+    growth.for_each(|(ms, growth)| *intervals.entry(interval.around(ms).0.max(start_ms)).or_default() += growth);
     for (ms, growth) in intervals {
         let best = highest.entry(apart.around(ms).0).or_default();
         *best = larger(*best, growth);
