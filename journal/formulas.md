@@ -59,6 +59,13 @@ A cost of its own for "failed" would end that.
 
 The oracle allows this error only in a bill of which an amount has really met a failing formula over a tariff.
 
+### In the simulator
+
+Of 200 seeds with failing prices, 11 ran for over 45 s, and three of those for over nine minutes. In the one that was traced, the oracle was looking for the next good price of each amount through all later updates.
+One seed showed a bug that is open. A bill of intervals was unknown in one engine that had the whole graph, and had a number in the cluster. Amounts without a price are kept in a pile, where a span cancels only its exact opposite.
+So we guess that the two cut a span differently. The pile was built for prices that stay forgotten, and a cost of its own for "failed", with amounts that are read again from their series, should end this too.
+Until then the simulator draws only prices that do not fail, and `graph.failing_prices` brings the others back. The tests of facts draw them all.
+
 ## Before the upgrade is finished
 
 The first version marked kinds with the rules that brought them. Quarters and `day_from` are new params of old kinds, so a kind now answers that for its params, and one check serves both.

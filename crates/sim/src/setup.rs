@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_graph::{Graph, GraphSpec, Kinds, Quality, ReactorSpec, SignalId, Update, Value};
+use wavefront_workload::formulas::Prices;
 use wavefront_workload::{
     Accounts, Dater, Draw, KeyedAccounts, KeyedTraffic, Schedule, Size, Traffic, Workload, billing, formulas,
 };
@@ -91,7 +92,13 @@ impl<'a> Setup<'a> {
                 let Workload { mut graph, calm, storm, day } = generate(&scenario.graph, seed, scenario.seconds);
                 add_billing(scenario, seed, &mut graph);
                 if has_newest_version(scenario) {
-                    formulas::add(&mut graph, scenario.graph.formulas, &mut stream(seed, "formulas", 1));
+                    let prices = match scenario.graph.failing_prices {
+                        true => Prices::Any,
+                        // An extreme value makes any formula fail.
+                        false if scenario.traffic.odd > 0.0 => Prices::None,
+                        false => Prices::Steady,
+                    };
+                    formulas::add(&mut graph, scenario.graph.formulas, prices, &mut stream(seed, "formulas", 1));
                 }
                 if scenario.graph.gas_days && has_newest_version(scenario) {
                     billing::shift_days(&mut graph, &mut stream(seed, "gas days", 1));

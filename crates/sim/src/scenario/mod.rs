@@ -70,6 +70,9 @@ pub struct GraphPlan {
     pub latches: usize,
     /// Adds up to this many formulas and models to a generated graph, as prices and as levels.
     pub formulas: usize,
+    /// Those prices may fail, which tests amounts that wait. No seed draws it, since the oracle then can take many minutes,
+    /// and an open bug shows. Turn it on after a change of how prices are worked out: journal/formulas.md.
+    pub failing_prices: bool,
     /// Some calendars of a generated graph get a `day_from`, and quarters.
     pub gas_days: bool,
     /// The size at which tables cut their chunks, in place of the real one.
@@ -299,6 +302,7 @@ impl Default for GraphPlan {
             invoices: 0,
             latches: 0,
             formulas: 0,
+            failing_prices: false,
             gas_days: false,
             chunk_bytes: None,
             changes: Vec::new(),

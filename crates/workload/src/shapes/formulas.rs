@@ -8,6 +8,19 @@ use wavefront_graph::{Graph, GraphSpec, Kinds, ReactorSpec, SignalId};
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
 const LEVELS: &str = "r/out/formula";
+/// Ends the name of a price that may fail.
+const FAILING: &str = "/failing";
+/// So many of [`PRICES`] have a value for all ordinary inputs.
+const STEADY_PRICES: usize = 5;
+
+/// Which formulas become prices.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Prices {
+    None,
+    Steady,
+    /// Also those that fail for some inputs, and formulas of formulas.
+    Any,
+}
 
 /// The oracle rounds the floats within a price in its own way, so these jump only at numbers that no input comes near.
 const PRICES: [&str; 8] = [
@@ -76,7 +89,8 @@ pub fn params(reactor: &ReactorSpec, random: &mut impl Rng) -> Json {
     let value = match value_type {
         "bool" => condition(&names, 2, random),
         _ if is_level => number(&names, 3, random),
-        _ => pick(&PRICES, random).into(),
+        _ if reactor.name.ends_with(FAILING) => pick(&PRICES, random).into(),
+        _ => pick(&PRICES[..STEADY_PRICES], random).into(),
     };
     let is_rounded = value_type == "int" && (!is_level || random.random_ratio(4, 5));
     params["value"] = if is_rounded { format!("round({value} + 0.0137)") } else { value }.into();
@@ -100,7 +114,13 @@ fn level(graph: &Graph, number: usize, random: &mut impl Rng) -> Option<ReactorS
 }
 
 /// Puts it between a price and one of its readers. It also reads another plain price.
-fn price(graph: &Graph, spec: &mut GraphSpec, number: usize, random: &mut impl Rng) -> Option<ReactorSpec> {
+fn price(
+    graph: &Graph,
+    spec: &mut GraphSpec,
+    number: usize,
+    prices: Prices,
+    random: &mut impl Rng,
+) -> Option<ReactorSpec> {
     let priced = spec.reactors.iter().enumerate().flat_map(|(nth, reader)| {
         let places = match reader.kind.as_str() {
             "bill" => 0..1,
@@ -109,6 +129,7 @@ fn price(graph: &Graph, spec: &mut GraphSpec, number: usize, random: &mut impl R
         };
         places.filter_map(move |place| Some((nth, place, graph.find(&reader.inputs[place])?)))
     });
+    let priced = priced.filter(|&(.., id)| prices == Prices::Any || graph.kind(id) != "formula");
     let priced = Vec::from_iter(priced.filter(|&(.., id)| graph.per(id).is_none_or(|per| per == "meter")));
     let &(reader, place, id) = priced.choose(random)?;
     let is_formula = |id: SignalId| graph.is_source(id) || graph.is_stateless(id);
@@ -116,18 +137,21 @@ fn price(graph: &Graph, spec: &mut GraphSpec, number: usize, random: &mut impl R
     let inputs = [id, plain.choose(random).unwrap_or(id)].map(|id| graph.name(id).into()).into();
     // The names say what each signal is good for.
     let role = if graph.has_keys() && graph.per(id).is_none() { "plan" } else { "price" };
-    let (name, per) = (format!("r/{role}/formula{number}"), graph.per(id).map(String::from));
+    let ending = if prices == Prices::Any { FAILING } else { "" };
+    let (name, per) = (format!("r/{role}/formula{number}{ending}"), graph.per(id).map(String::from));
     spec.reactors[reader].inputs[place].clone_from(&name);
     let params = json!({"type": if graph.value_type(id).name() == "float" { "float" } else { "int" }});
     Some(ReactorSpec { name, kind: "formula".into(), per, inputs, params })
 }
 
 /// Adds up to so many, since some are refused. The graph must have only standard kinds.
-pub fn add(spec: &mut GraphSpec, count: usize, random: &mut impl Rng) {
+pub fn add(spec: &mut GraphSpec, count: usize, prices: Prices, random: &mut impl Rng) {
     for number in 0..count {
         let Ok(graph) = Graph::new(spec, &Kinds::standard()) else { return };
         let mut new = spec.clone();
-        let as_price = (number % 2 == 0).then(|| price(&graph, &mut new, number, random)).flatten();
+        let as_price = (number % 2 == 0 && prices != Prices::None)
+            .then(|| price(&graph, &mut new, number, prices, random))
+            .flatten();
         let reactor = as_price.or_else(|| level(&graph, number, random));
         new.reactors.extend(reactor.map(|it| ReactorSpec { params: params(&it, random), ..it }));
         if Graph::new(&new, graph.kinds()).is_ok() {

@@ -4,12 +4,13 @@ use crate::{check, sweep};
 use rand::Rng;
 use std::ops::Range;
 use wavefront_graph::GraphSpec;
+use wavefront_workload::formulas::{self, Prices};
 
 const SEEDS: Range<u64> = 9_000_000_000..10_000_000_000;
 
 pub fn add_to(spec: &mut GraphSpec, seed: u64, random: &mut impl Rng) {
     if SEEDS.contains(&seed) {
-        wavefront_workload::formulas::add(spec, random.random_range(1..8), random);
+        formulas::add(spec, random.random_range(1..8), Prices::Any, random);
         wavefront_workload::billing::shift_days(spec, random);
     }
 }
