@@ -32,7 +32,7 @@ The rows with "but" also had larger fragments for the backlog, which lost (below
 ## What it costs
 
 A leader that stands still for about 0.2 s is now deposed, where 0.37 s were needed. In one run of the national load on 150 small machines, the nodes together logged about 100 turns of over 200 ms in ten minutes.
-If the leader stalls as often as any other node, that is a needless election every 15 minutes. Each costs the alarms about as much as a hand-over. A leader that has lately been late gets twice that lateness on top.
+If the leader stalls as often as any other node, that is a needless election every 15 minutes. Each costs the alarms about as much as a hand-over. In a later run, in which the leader had no cells, the keepers missed it only once. A leader that has lately been late gets twice that lateness on top.
 
 ## Options that lost
 

@@ -11,8 +11,20 @@ The arithmetic agrees. A node has one blob of 1 MB under way, which takes about 
 **Whoever waits gets all at once.** An edit, an export or a change of the members ends the turns, also those of a checkpoint that is under way. In the simulator, a checkpoint of 17 states took 0.15 s in place of 1.3.
 
 Without turns, the fullest node sets the time. The first runner to speak used to write, so a node with two runners often wrote both states, one after the other. The leader now deals the heavy states out so that each node writes one.
+That is done only from 64 nodes up. On 40 nodes it chose runners in far sites over their near twins, and an edit's hold took 291 ms in place of 120.
 
-**Routine checkpoints still take turns,** unless `nodes_per_checkpoint_turn` is 1.
+**Routine checkpoints still take turns,** unless `nodes_per_checkpoint_turn` is 1. Both ways were simulated, on one seed: 150 small machines with [live nodes](live-nodes.md), the storm,
+600,000 readings a second, and 16 s around one checkpoint of 348 MB in blobs of 256 kB.
+
+| | The checkpoint | Alarms' p99 | their longest wait | Readings a second | their p99 |
+|---|---|---|---|---|---|
+| turns | 10.4 s | 158 ms | 270 ms | 353,000 | 8.1 s |
+| all at once | 7.0 s | 332 ms | 392 ms | 602,000 | 3.5 s |
+
+So turns still protect alarms, and stay the default. They therefore still age the checkpoint that a restart of all nodes replays from.
+
+The comparison should be made again. It used a prototype of the express lane, in which late keyed cells lengthened every wave, to 108 ms with all at once. The real lane no longer lets them.
+In both runs most writers were called slow, and the cell that gathers all keys fell over a second behind, and frames were missed. That was not traced.
 
 ## Why the nodes wrote eight times what they kept
 

@@ -54,3 +54,5 @@ Which nodes are live is not stored either. Those that run only live cells stay s
 
 - Moves are paid from the budget of 2 MB a second. An upgraded cluster with a long history takes hours to clear its live nodes of keyed cells, and shares them meanwhile.
 - A keyed alarm is bulk.
+- A live node may still be its group's relay. On 150 small machines under bulk, the two busiest machines were live nodes that passed on 10 MB a second of keyed frames.
+  The prototype kept relays off them, in `ClusterState::groups`. That is the next thing to do.

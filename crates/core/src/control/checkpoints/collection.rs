@@ -87,7 +87,8 @@ impl Collection {
         for ((&cell, missing), state) in self.missing.iter_mut().zip(latest.states()) {
             if state.bytes > cx.settings.blob_bytes.saturating_mul(HEAVY_BLOBS) {
                 missing.turn = Turn::Awaited;
-                self.unplanned.push(cell);
+                // In a smaller cluster each cell has a near runner, which speaks first and holds an edit's waves least.
+                self.unplanned.extend(cx.spares_live_path().then_some(cell));
             }
         }
     }
