@@ -9,6 +9,7 @@
 use super::datum::{Datum, Place};
 use super::neighbours::Neighbours;
 use super::packed::DAY_MS;
+use super::page::Layout;
 use super::run::{self, Extent, MergedRuns, SortedRun};
 use super::stretch::{self, Stretch, batch_len_max};
 use crate::Prospect;
@@ -43,9 +44,6 @@ pub(super) struct Buckets<const DAYS: u64> {
     taken: u64,
 }
 
-/// Gives the first of a bucket's runs that are merged when the writing moves on to a new bucket.
-type Leaving = fn(&Bucket) -> Option<usize>;
-
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Bucket {
     runs: Vec<SortedRun>,
@@ -75,8 +73,12 @@ fn save_sealing<S: Serializer>(buckets: &[Bucket], serializer: S) -> Result<S::O
     buckets.serialize(serializer)
 }
 
-/// Gives the time before which a key's data have expired.
-pub(super) type Horizons<'a> = &'a dyn Fn(u64) -> u64;
+#[derive(Clone, Copy)]
+pub(super) struct Sealing<'a> {
+    /// Gives the time before which a key's data have expired.
+    pub first_ms: &'a dyn Fn(u64) -> u64,
+    pub layout: Layout,
+}
 
 impl<const DAYS: u64> Buckets<DAYS> {
     fn day(time_ms: u64) -> u64 {
@@ -111,37 +113,36 @@ impl<const DAYS: u64> Buckets<DAYS> {
         runs.for_each(|run| run.offer_to(found));
     }
 
-    /// Takes rising data, which hide those of the same places. Where days come whole, a few late data merge none.
-    pub fn add(&mut self, data: Vec<Stretch>, are_days_whole: bool, horizons: Horizons) {
-        let leaving: Leaving = if are_days_whole { Bucket::pile } else { |left| (left.runs.len() > 1).then_some(0) };
+    /// Takes rising data, which hide those of the same places.
+    pub fn add(&mut self, data: Vec<Stretch>, sealing: Sealing) {
         let (mut data, day) = (stretch::by_day(data, DAYS * DAY_MS), |it: &Stretch| Self::day(it.first.time_ms));
         data.sort_by_key(day);
         // Merging must keep up with the writing, however much comes at once.
         let steps = 1 + FAN_IN as usize * stretch::len_of(&data) / step_len();
         let mut rest = &mut data[..];
         while let Some(first) = rest.first() {
-            let (index, last_day) = self.bucket_for(day(first), leaving, horizons);
+            let (index, last_day) = self.bucket_for(day(first), sealing);
             let (mine, later) = rest.split_at_mut(rest.partition_point(|it| day(it) <= last_day));
             mine.sort_by_key(|it| it.first.key);
             self.taken += stretch::len_of(mine) as u64;
             self.buckets[index].taken = self.taken;
-            self.change(index, horizons, |bucket| {
-                bucket.runs.push(SortedRun::new(mine));
+            self.change(index, sealing, |bucket| {
+                bucket.runs.push(SortedRun::new(mine, sealing.layout));
                 bucket.outgrown()
             });
             rest = later;
         }
         for _ in 0..steps {
             let Some(index) = self.buckets.iter().position(|bucket| bucket.merge.is_some()) else { break };
-            self.change(index, horizons, |bucket| {
-                bucket.step(horizons);
+            self.change(index, sealing, |bucket| {
+                bucket.step(sealing);
                 bucket.outgrown()
             });
         }
         if self.buckets.iter().all(|bucket| bucket.merge.is_none())
             && let Some((index, first)) = (0..self.buckets.len()).find_map(|index| Some((index, self.untidy(index)?)))
         {
-            self.change(index, horizons, |_| Some(first));
+            self.change(index, sealing, |_| Some(first));
         }
     }
 
@@ -159,7 +160,7 @@ impl<const DAYS: u64> Buckets<DAYS> {
     }
 
     /// Finds or makes it, and gives the last day that it may take with this one.
-    fn bucket_for(&mut self, day: u64, leaving: Leaving, horizons: Horizons) -> (usize, u64) {
+    fn bucket_for(&mut self, day: u64, sealing: Sealing) -> (usize, u64) {
         let first_from = |buckets: &[Bucket]| buckets.partition_point(|it| Self::day(it.last_ms()) < day);
         let after = first_from(&self.buckets);
         let has_room = |index: usize| self.buckets.get(index).is_some_and(|it| it.len() < self.full_len());
@@ -171,7 +172,11 @@ impl<const DAYS: u64> Buckets<DAYS> {
             return (after, Self::day(self.buckets[after].last_ms()));
         }
         if !self.buckets.is_empty() {
-            self.change(after.saturating_sub(1), horizons, |left| leaving(left));
+            self.change(after.saturating_sub(1), sealing, |left| match sealing.layout {
+                Layout::Plain => (left.runs.len() > 1).then_some(0),
+                // A few late data are no reason to write a day again.
+                Layout::ByDays => left.pile(),
+            });
         }
         let index = first_from(&self.buckets);
         self.buckets.reserve_exact(1);
@@ -180,18 +185,18 @@ impl<const DAYS: u64> Buckets<DAYS> {
     }
 
     /// Changes a bucket, and then merges its runs from the one that `change` names, if it can.
-    fn change(&mut self, index: usize, horizons: Horizons, change: impl FnOnce(&mut Bucket) -> Option<usize>) {
+    fn change(&mut self, index: usize, sealing: Sealing, change: impl FnOnce(&mut Bucket) -> Option<usize>) {
         let full_len = self.full_len();
         let bucket = &mut self.buckets[index];
         self.len -= bucket.len();
         let mut parts = Vec::new();
         if let Some(first) = change(bucket).filter(|&first| first >= bucket.first_free()) {
             if len_of(&bucket.runs[first..]) <= step_len() as u64 {
-                let data = unexpired(run::read(&bucket.runs[first..], &Extent::from(Place::MIN)), horizons);
+                let data = unexpired(run::read(&bucket.runs[first..], &Extent::from(Place::MIN)), sealing);
                 bucket.runs.truncate(first);
                 match first {
-                    0 => parts = Self::split(data, full_len),
-                    _ => bucket.runs.extend((!data.is_empty()).then(|| SortedRun::new(&data))),
+                    0 => parts = Self::split(data, full_len, sealing.layout),
+                    _ => bucket.runs.extend((!data.is_empty()).then(|| SortedRun::new(&data, sealing.layout))),
                 }
             } else if bucket.merge.is_none() {
                 let (runs, done) = (first..bucket.runs.len(), SortedRun::default());
@@ -206,7 +211,7 @@ impl<const DAYS: u64> Buckets<DAYS> {
     }
 
     /// Into buckets, such that a day which would fill one has its own.
-    fn split(mut data: Vec<Stretch>, full_len: u64) -> Vec<Bucket> {
+    fn split(mut data: Vec<Stretch>, full_len: u64, layout: Layout) -> Vec<Bucket> {
         let (full_len, day) = (full_len as usize, |it: &Stretch| Self::day(it.first.time_ms));
         // Each bucket's count of stretches, and of data.
         let mut sizes = Vec::new();
@@ -226,7 +231,7 @@ impl<const DAYS: u64> Buckets<DAYS> {
         let bucket = |(count, _)| {
             let data = rest.split_off_mut(..count).expect("the counts add up");
             data.sort_by_key(|it| it.first.key);
-            Bucket { runs: vec![SortedRun::new(data)], ..Bucket::default() }
+            Bucket { runs: vec![SortedRun::new(data, layout)], ..Bucket::default() }
         };
         sizes.into_iter().map(bucket).collect()
     }
@@ -238,11 +243,11 @@ impl<const DAYS: u64> Buckets<DAYS> {
     }
 
     /// A silent key, or a day with more than is kept, holds on to a bucket. This rewrites one if most data are dead.
-    pub fn sweep(&mut self, live_len: u64, horizons: Horizons) {
+    pub fn sweep(&mut self, live_len: u64, sealing: Sealing) {
         if self.len > 2 * live_len && self.buckets.iter().all(|bucket| bucket.merge.is_none()) {
             let index = self.sweep % self.buckets.len();
             self.sweep = index + 1;
-            self.change(index, horizons, |_| Some(0));
+            self.change(index, sealing, |_| Some(0));
         }
     }
 
@@ -291,12 +296,14 @@ impl Bucket {
         }
     }
 
-    fn step(&mut self, horizons: Horizons) {
+    fn step(&mut self, sealing: Sealing) {
         let Some(mut merge) = self.merge.take() else { return };
         let runs = &self.runs[merge.runs.clone()];
         let end = runs.iter().map(|run| run.starts_after(merge.next)).kmerge().nth(STEP_PAGES);
         let last = end.map_or(Place::MAX, Place::last_before);
-        merge.done.extend(&unexpired(run::read(runs, &Extent { last, ..Extent::from(merge.next) }), horizons));
+        merge
+            .done
+            .extend(&unexpired(run::read(runs, &Extent { last, ..Extent::from(merge.next) }), sealing), sealing.layout);
         match end {
             Some(end) => self.merge.insert(merge).next = end,
             None => _ = self.runs.splice(merge.runs, Some(merge.done).filter(|run| run.len > 0)),
@@ -309,11 +316,11 @@ fn len_of(runs: &[SortedRun]) -> u64 {
 }
 
 /// Of data in order of key.
-pub(super) fn unexpired(mut data: Vec<Stretch>, horizons: Horizons) -> Vec<Stretch> {
+pub(super) fn unexpired(mut data: Vec<Stretch>, sealing: Sealing) -> Vec<Stretch> {
     let mut last = None;
     data.retain_mut(|stretch| {
         last.take_if(|(key, _)| *key != stretch.first.key);
-        let (_, first_ms) = *last.get_or_insert_with(|| (stretch.first.key, horizons(stretch.first.key)));
+        let (_, first_ms) = *last.get_or_insert_with(|| (stretch.first.key, (sealing.first_ms)(stretch.first.key)));
         let expired = stretch.count_before_ms(first_ms);
         expired == 0 || stretch.part(expired..stretch.len()).map(|kept| *stretch = kept).is_some()
     });

@@ -1,7 +1,7 @@
 //! What the fuzzers need of pages and rows.
 
 use super::days::OpenDays;
-use super::page::{PageReader, SealedPage};
+use super::page::{Layout, PageReader, SealedPage};
 use super::row::Row;
 use super::{Datum, Extent, Place};
 use crate::{Chunk, Value};
@@ -20,9 +20,12 @@ pub fn fuzz_page(bytes: &[u8]) -> Option<()> {
 pub fn sample_page() -> Bytes {
     let values = [Some(Value::Int(-7)), Some(Value::Float(0.5)), Some(Value::Json("[1]".into())), None];
     let datum = |(row, value)| Datum { key: row / 5, time_ms: row * row, count: 1, value, ..Datum::default() };
-    SealedPage::new(&Vec::from_iter((0..12_u64).zip(values.into_iter().cycle()).map(datum).map(Into::into)))
-        .chunk()
-        .bytes()
+    SealedPage::new(
+        &Vec::from_iter((0..12_u64).zip(values.into_iter().cycle()).map(datum).map(Into::into)),
+        Layout::ByDays,
+    )
+    .chunk()
+    .bytes()
 }
 
 /// Reads and cuts any bytes as a key's open days. `None` if they are refused.

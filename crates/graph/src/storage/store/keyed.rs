@@ -1,10 +1,11 @@
 //! Data by key and time, of which each key keeps its newest.
 
-use super::buckets::{Buckets, unexpired};
+use super::buckets::{Buckets, Sealing, unexpired};
 use super::datum::{Datum, Direction, Place};
 use super::days::OpenDays;
 use super::neighbours::Neighbours;
 use super::open::{Heads, OpenLog, Origin};
+use super::page::Layout;
 use super::row::Row;
 use super::run::Extent;
 use super::stretch::{self, Stretch, batch_len_max};
@@ -436,11 +437,13 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         let is_swept = self.expired.as_ref().is_some_and(|it| it.unswept >= self.key_count() as u64);
         let mut sealed = std::mem::take(&mut self.sealed);
         let first_ms = |key| if self.expired.is_some() { self.head(key).first_ms } else { 0 };
-        sealed.add(unexpired(data, &first_ms), self.days.is_some(), &first_ms);
+        let sealing =
+            Sealing { first_ms: &first_ms, layout: if self.days.is_some() { Layout::ByDays } else { Layout::Plain } };
+        sealed.add(unexpired(data, sealing), sealing);
         if is_swept {
             let oldest_ms = self.heads().filter_map(|(_, head)| (head.len > 0).then_some(head.oldest_ms)).min();
             sealed.drop_before(oldest_ms.unwrap_or(u64::MAX));
-            sealed.sweep(self.len, &first_ms);
+            sealed.sweep(self.len, sealing);
             self.expired.iter_mut().for_each(|expired| expired.unswept = 0);
         }
         self.sealed = sealed;

@@ -26,6 +26,7 @@ mod straddlers;
 mod stretch;
 #[cfg(test)]
 mod tests;
+mod thousandths;
 
 pub(crate) use datum::{Datum, Direction, KnownBy, Place};
 pub use fuzz::{fuzz_page, fuzz_row, sample_page, sample_row};

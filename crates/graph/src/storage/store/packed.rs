@@ -3,6 +3,7 @@
 use super::datum::{Datum, KnownBy};
 use super::rises;
 use super::stretch::Stretch;
+use super::thousandths;
 use crate::Value;
 use crate::types::append::put_bytes;
 use serde::de::Error as _;
@@ -42,7 +43,6 @@ pub(super) struct Like {
 enum Form {
     Ints,
     FloatBits,
-    /// Floats with up to three decimals, as most meters give.
     Thousandths,
 }
 
@@ -52,19 +52,15 @@ impl Like {
     pub fn of(datum: &Datum) -> Option<(Self, i64)> {
         let (form, int) = match *datum.value.as_ref().filter(|_| datum.count == 1 && datum.known_by == KnownBy::Span)? {
             Value::Int(int) => (Form::Ints, int),
-            Value::Float(float) => match (float * 1000.0).round() as i64 {
-                int if bits_of_thousandths(int) == float.to_bits() as i64 => (Form::Thousandths, int),
-                _ => (Form::FloatBits, float.to_bits() as i64),
-            },
+            Value::Float(float) => {
+                let bits = float.to_bits() as i64;
+                thousandths::of_bits(bits).map_or((Form::FloatBits, bits), |int| (Form::Thousandths, int))
+            }
             _ => return None,
         };
         let (span_ms, number) = (datum.span_ms.try_into().ok()?, datum.number.try_into().ok()?);
         Some((Self { tag: datum.tag, span_ms, number, form }, int))
     }
-}
-
-fn bits_of_thousandths(int: i64) -> i64 {
-    (int as f64 / 1000.0).to_bits() as i64
 }
 
 /// Regular data that are yet to be packed.
@@ -137,7 +133,7 @@ impl Packed {
         }
         self.step_ms = step_ms as u32;
         if is_rounder {
-            self.push(&[bits_of_thousandths(next.ints[0])])
+            self.push(&[thousandths::to_bits(next.ints[0])])
         } else {
             self.push(next.ints)
         }
@@ -177,7 +173,7 @@ impl Packed {
         let value = Some(if form == Form::Ints { Value::Int(0) } else { Value::Float(0.0) });
         let (time_ms, span_ms, number) = (self.start_ms, span_ms.into(), number.into());
         let like = Datum { key, time_ms, span_ms, tag, count: 1, number, known_by: KnownBy::Span, value };
-        let bits = |int| if form == Form::Thousandths { bits_of_thousandths(int) } else { int };
+        let bits = |int| if form == Form::Thousandths { thousandths::to_bits(int) } else { int };
         if self.len == 1 {
             return like.with_bits(time_ms, bits(self.first)).into();
         }

@@ -8,6 +8,7 @@ use super::bits::{BitWriter, bits_at, unpack, width_of};
 use super::datum::{Datum, KnownBy, Place};
 use super::open_pages::OpenPage;
 use super::stretch::{self, Stretch};
+use super::thousandths;
 use crate::storage::table::gcd;
 use crate::types::append::append;
 use crate::{Chunk, PagePart, Value};
@@ -25,6 +26,9 @@ const LEAD_BYTES_MAX: usize = 5 * 5 + 20 * COLUMNS + 11 * FIELDS;
 const COLUMNS: usize = 7;
 const TIME: usize = 0;
 const BITS: usize = 1;
+const SORT: usize = 2;
+/// The sort of floats that are held as [ints](thousandths).
+const THOUSANDTHS: u64 = 6;
 
 /// The directory's columns. Each of the data's then has three: its base, its slope and its width.
 const KEY: usize = 0;
@@ -54,11 +58,24 @@ struct Preamble {
     distance_bytes: u32,
 }
 
+/// How new pages are laid out and merged.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Layout {
+    /// That of version 5, and of stores without open days.
+    Plain,
+    /// Days come whole, and floats may be held as ints.
+    ByDays,
+}
+
 impl SealedPage {
     /// About the bytes that each of its data takes, and that it takes besides after this one.
-    pub fn weights(stretch: &Stretch, before: Option<&Stretch>) -> (usize, usize) {
+    pub fn weights(stretch: &Stretch, before: Option<&Stretch>, layout: Layout) -> (usize, usize) {
         let each = match &stretch.first.value {
-            Some(Value::Float(_)) => 8,
+            Some(Value::Float(float))
+                if layout == Layout::Plain || thousandths::of_bits(float.to_bits() as i64).is_none() =>
+            {
+                8
+            }
             Some(Value::Json(text) | Value::Error(text)) => 3 + text.len(),
             _ => 3,
         };
@@ -66,9 +83,9 @@ impl SealedPage {
     }
 
     /// The data rise, and there is at least one.
-    pub fn new(data: &[Stretch]) -> Self {
+    pub fn new(data: &[Stretch], layout: Layout) -> Self {
         let (mut texts, mut scales, mut used) = (Vec::new(), Vec::with_capacity(64), 0);
-        let rows: Vec<_> = data.iter().map(|it| Rows { first: to_columns(&it.first, &mut texts), of: it }).collect();
+        let rows: Vec<_> = data.iter().map(|it| Rows::new(it, layout, &mut texts)).collect();
         let mut varying = Vec::with_capacity(COLUMNS);
         for column in 0..COLUMNS {
             let (least, stride) = scale(&rows, column);
@@ -179,6 +196,7 @@ fn from_columns(key: u64, columns: [u64; COLUMNS], texts: &[u8]) -> Datum {
         2 => Some(Value::Bool(bits != 0)),
         3 => text().map(Value::Json),
         4 => text().map(Value::Error),
+        THOUSANDTHS => Some(Value::Float(f64::from_bits(thousandths::to_bits(bits as i64) as u64))),
         _ => None,
     };
     let known_by = match sort & 3 {
@@ -193,12 +211,26 @@ fn from_columns(key: u64, columns: [u64; COLUMNS], texts: &[u8]) -> Datum {
 struct Rows<'a> {
     first: [u64; COLUMNS],
     of: &'a Stretch,
+    /// In place of its bits.
+    thousandths: Option<Box<[i64]>>,
 }
 
-impl Rows<'_> {
+impl<'a> Rows<'a> {
+    fn new(of: &'a Stretch, layout: Layout, texts: &mut Vec<u8>) -> Self {
+        let mut rows = Self { first: to_columns(&of.first, texts), of, thousandths: None };
+        if layout == Layout::ByDays && matches!(of.first.value, Some(Value::Float(_))) {
+            let first = [rows.first[BITS] as i64];
+            rows.thousandths = of.bits().unwrap_or(&first).iter().map(|&bits| thousandths::of_bits(bits)).collect();
+        }
+        if let Some(ints) = &rows.thousandths {
+            (rows.first[BITS], rows.first[SORT]) = (ints[0] as u64, THOUSANDTHS << 2 | rows.first[SORT] & 3);
+        }
+        rows
+    }
+
     /// Those of a column that is not a line.
     fn ints(&self, column: usize) -> Option<&[i64]> {
-        self.of.bits().filter(|_| column == BITS)
+        self.thousandths.as_deref().or(self.of.bits()).filter(|_| column == BITS)
     }
 
     fn step(&self, column: usize) -> u64 {
@@ -468,7 +500,11 @@ impl PageReader {
                 end = (row + 1..end).find(|&next| self.column(column, next) != self.column(column, row)).unwrap_or(end);
             }
             if is_regular && end > row && first.bits().is_some() {
-                out.push(Stretch::new(first, step_ms, self.ints(row..end)));
+                let mut bits = self.ints(row..end);
+                if self.column(SORT, row) >> 2 == THOUSANDTHS {
+                    bits.iter_mut().for_each(|int| *int = thousandths::to_bits(*int));
+                }
+                out.push(Stretch::new(first, step_ms, bits));
                 rows.start = end;
             } else {
                 stretch::push(out, first.into());

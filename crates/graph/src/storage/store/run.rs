@@ -3,7 +3,7 @@
 use super::datum::{Datum, Direction, Place};
 use super::neighbours::Neighbours;
 use super::open_pages::OpenPage;
-use super::page::SealedPage;
+use super::page::{Layout, SealedPage};
 use super::page_list::PageList;
 use super::stretch::{self, Stretch};
 use crate::Prospect;
@@ -22,23 +22,23 @@ pub(super) struct SortedRun {
 }
 
 impl SortedRun {
-    pub fn new(data: &[Stretch]) -> Self {
+    pub fn new(data: &[Stretch], layout: Layout) -> Self {
         let mut run = Self::default();
-        run.extend(data);
+        run.extend(data, layout);
         run
     }
 
     /// The data rise, and lie after those that it has.
-    pub fn extend(&mut self, data: &[Stretch]) {
+    pub fn extend(&mut self, data: &[Stretch], layout: Layout) {
         let (mut start, mut weight, weight_max) = (0, 0, chunk_bytes());
         for (index, stretch) in data.iter().enumerate() {
             let first_ms = stretch.first.time_ms;
             self.first_ms = if self.len == 0 { first_ms } else { self.first_ms.min(first_ms) };
             (self.last_ms, self.len) = (self.last_ms.max(stretch.last_ms()), self.len + stretch.len() as u64);
-            let (each, besides) = SealedPage::weights(stretch, data[..index].last());
+            let (each, besides) = SealedPage::weights(stretch, data[..index].last(), layout);
             weight += each * stretch.len() + besides;
             if weight >= weight_max || index + 1 == data.len() {
-                self.pages.push(SealedPage::new(&data[start..=index]));
+                self.pages.push(SealedPage::new(&data[start..=index], layout));
                 (start, weight) = (index + 1, 0);
             }
         }

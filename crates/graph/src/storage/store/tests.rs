@@ -1,5 +1,5 @@
 use super::open::{Heads, OpenLog, Origin};
-use super::page::SealedPage;
+use super::page::{Layout, SealedPage};
 use super::*;
 use crate::storage::chunk::{scoped, set_chunk_bytes};
 use crate::storage::table::tests::{restore, save};
@@ -219,6 +219,30 @@ fn open_days_are_written_once_also_with_silent_keys_and_corrections() {
 }
 
 #[test]
+fn floats_come_back_bit_for_bit_and_take_two_bytes_if_they_have_three_decimals() {
+    let random = &mut Random::seed_from_u64(1);
+    let odd = [-0.0, 0.1 + 0.2, 1e300, -1e-300, 9.3e15, f64::NAN, f64::INFINITY, 0.0005];
+    for odd_share in [0.0, 0.01, 0.5] {
+        let (mut store, mut written) = (<KeyedStore>::default(), Vec::new());
+        store.keep_days_open();
+        for (quarter, key) in (0..4 * 96 + 8).cartesian_product(0..60) {
+            let dial =
+                ((key as i64 - 9) * 9_999_991 + quarter as i64 * 400 + random.random_range(0..400)) as f64 / 1000.0;
+            let float = if random.random_bool(odd_share) { *odd.choose(random).unwrap() } else { dial };
+            store
+                .insert(Datum { value: Some(Value::Float(float)), ..reading(key, START_MS + quarter * QUARTER_MS, 0) });
+            written.push((key, quarter, float.to_bits() as i64));
+        }
+        let written = written.into_iter().sorted().map(|(.., bits)| Some(bits));
+        let stretches = Vec::from_iter(store.heads().flat_map(|head| store.stretches(head, 0..=u64::MAX)));
+        assert!(stretches.iter().flat_map(Stretch::data).map(|it| it.bits()).eq(written.clone()));
+        let all = store.heads().flat_map(|head| store.range(head, 0..=u64::MAX, Direction::Rising));
+        assert!(all.map(|it| it.bits()).eq(written));
+        assert!(odd_share > 0.0 || save(&store).bytes() < 2 * store.len(None) as usize);
+    }
+}
+
+#[test]
 fn a_damaged_row_is_refused_or_read_without_a_panic() {
     let (random, sample) = (&mut Random::seed_from_u64(1), fuzz::sample_row());
     assert!(fuzz::fuzz_row(&sample).is_some());
@@ -246,7 +270,10 @@ fn a_damaged_page_is_read_without_a_panic() {
         let datum =
             |step| any_datum(random, step / (1 + round), START_MS + step * QUARTER_MS, 0.01 * (round % 30) as f64);
         let data: Vec<_> = (0..200).map(datum).collect();
-        let page = SealedPage::new(&stretch::merge(data.iter().cloned().map(Into::into).collect()));
+        let page = SealedPage::new(
+            &stretch::merge(data.iter().cloned().map(Into::into).collect()),
+            [Layout::Plain, Layout::ByDays][round as usize % 2],
+        );
         assert!((0..200).map(|row| page.open().get(row)).eq(data));
         for _ in 0..60 {
             let mut bytes = page.chunk().bytes().to_vec();
@@ -318,7 +345,7 @@ fn a_page_gives_the_same_by_parts_and_one_reading_takes_a_small_one() {
         let datum = |step| any_datum(random, step * keys / 20_000, START_MS + step * QUARTER_MS, odd);
         let data = Vec::from_iter((0..20_000).map(datum));
         let stretches = stretch::merge(data.iter().cloned().map(Into::into).collect());
-        let (page, new) = with_pages(|| SealedPage::new(&stretches)).unwrap();
+        let (page, new) = with_pages(|| SealedPage::new(&stretches, Layout::ByDays)).unwrap();
         let shelf = shelve(&new);
         assert_eq!(page.open().get(12_345), data[12_345]);
         assert!(keys > 200 || odd > 0.0 || shelf.1.load(Relaxed) < page.chunk().len() / 6);
