@@ -10,7 +10,7 @@
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
-use wavefront_graph::{Chunk, Engine, Graph, GraphSpec, Kinds, Run, Shape, SignalId, SignalState, Value};
+use wavefront_graph::{Chunk, Engine, Graph, GraphSpec, Kinds, Run, SeriesQuery, Shape, SignalId, SignalState, Value};
 use wavefront_workload::national::{Field, Load, National, QUARTER_MS, Step, Write};
 
 #[global_allocator]
@@ -109,6 +109,24 @@ impl Site {
     }
 }
 
+/// One bill's series of up to 30 days: what a wave waits for, and the rest.
+fn time_series(engine: &Engine, national: National) {
+    const COUNT: u64 = 200;
+    std::fs::write("/proc/thread-self/comm", "series").unwrap();
+    let (graph, day_ms, mut spent_ns) = (engine.graph(), 96 * QUARTER_MS, [0; 2]);
+    let (bill, times) = (graph.find("bill").unwrap(), END_MS - 30 * day_ms..END_MS);
+    for key in (0..COUNT).map(|meter| national.key(meter % national.meters)) {
+        let start_ns = processor_ns();
+        let mut extract =
+            engine.extract(&SeriesQuery::new(graph, bill, Some(key), times.clone(), Some(day_ms)).unwrap());
+        let between_ns = processor_ns();
+        extract.page(Default::default()).unwrap();
+        spent_ns = [spent_ns[0] + between_ns - start_ns, spent_ns[1] + processor_ns() - between_ns];
+    }
+    let [aside, rows] = spent_ns.map(|ns| ns / COUNT / 1000);
+    println!("a bill's series takes {aside} µs between two waves, and {rows} µs for its rows");
+}
+
 fn main() {
     let numbers = Vec::from_iter(std::env::args().filter_map(|arg| arg.parse::<u64>().ok()));
     let (meters, days) = (*numbers.first().unwrap_or(&200_000), *numbers.get(1).unwrap_or(&2));
@@ -150,6 +168,7 @@ fn main() {
             break;
         }
     }
+    time_series(&site.engine, national);
     site.saves.list(site.engine.graph(), meters);
     println!("{:016x}", site.hash);
 }

@@ -6,6 +6,7 @@ use crate::storage::row_map::RowMap;
 use serde::de::{DeserializeOwned, Error as _};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::cell::Cell;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// A hash map, which clones share until one is written to. A checkpoint encodes only the rows that were opened for a
@@ -25,9 +26,44 @@ impl<T> Rows<T> {
     }
 }
 
+thread_local! {
+    static ONLY_KEY: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// The saves that this work makes of any map, and the copies that it changes, have no other key. So a question about one
+/// key does not cost its whole part.
+pub(crate) fn with_only_key<T>(key: u64, work: impl FnOnce() -> T) -> T {
+    struct Leave;
+    impl Drop for Leave {
+        fn drop(&mut self) {
+            ONLY_KEY.set(None);
+        }
+    }
+    let _leave = Leave;
+    ONLY_KEY.set(Some(key));
+    work()
+}
+
+/// Tells which keys a save on this thread has.
+pub(crate) fn saved_keys() -> impl Fn(u64) -> bool {
+    let only = ONLY_KEY.get();
+    move |key| only.is_none_or(|only| key == only)
+}
+
+impl<T> Rows<T> {
+    fn only<'a, R>(&'a self, key: u64, row: impl Fn(&'a T) -> R) -> RowMap<R> {
+        let mut one = RowMap::default();
+        self.all.get(key).into_iter().for_each(|own| _ = one.insert(key, row(own)));
+        one
+    }
+}
+
 impl<T: Clone> Clone for Rows<T> {
     fn clone(&self) -> Self {
-        Self { all: self.all.clone(), saved: self.saved().clone().into() }
+        match ONLY_KEY.get() {
+            Some(key) => Self { all: self.only(key, T::clone), saved: Mutex::default() },
+            None => Self { all: self.all.clone(), saved: self.saved().clone().into() },
+        }
     }
 }
 
@@ -157,7 +193,11 @@ impl<T: Clone> KeyMap<T> {
 
 impl<T: Serialize> Serialize for KeyMap<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let layers = self.0.as_ref().map(|rows| rows.saved().save(&rows.all)).transpose();
+        let save = |rows: &Rows<T>| match ONLY_KEY.get() {
+            Some(key) => Layers::default().save(&rows.only(key, |row| row)),
+            None => rows.saved().save(&rows.all),
+        };
+        let layers = self.0.as_deref().map(save).transpose();
         layers.map_err(S::Error::custom)?.unwrap_or_default().serialize(serializer)
     }
 }

@@ -7,6 +7,7 @@ use crate::engine::keyed::KeyMap;
 use crate::engine::keyed::circuit::KeyedSignal;
 use crate::engine::keyed::operator::AnyState;
 use crate::engine::keyed::part::{Body, HeldPart};
+use crate::storage::key_map::saved_keys;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
@@ -17,7 +18,8 @@ impl OwnWords<'_> {
     /// Visits the columns that have this mark, and takes it away if they are now `written_back`.
     pub(super) fn each_new(self, new: i64, written_back: bool, mut each: impl FnMut(u64, &[Cell<i64>])) {
         let Self { table, column: Some(column), changed } = self else { return };
-        for (nth, &slot) in changed.iter().enumerate() {
+        let is_saved = saved_keys();
+        for (nth, &slot) in changed.iter().enumerate().filter(|&(_, &slot)| is_saved(table.key(slot))) {
             changed.get(nth + SLOTS_AHEAD).into_iter().for_each(|&ahead| table.prefetch_row(ahead));
             let cells = table.words(slot, column);
             if cells[MARK].get() & new != 0 {
