@@ -31,3 +31,19 @@ The first prototype kept the neighbours in a thread's own map, and had a special
 ## Slices of pages
 A node keeps eight checksums for each page on its disk, in the index that it has anyway. A reader asks for the directory, and then for one key's bytes. After two such parts it takes the whole page, so a repricing still reads each page once.
 The files have not changed, so 0.5.0 can still read them. After a restart, the first read of a page is whole and is checked by its hash.
+
+## Floats as ints
+A page of a store with open days holds a stretch of floats as thousandths, if each of them gives the very same bits back. Any other stretch keeps its bits, so `-0.0` and `0.1 + 0.2` are safe.
+
+## One key's series
+A query saved the parts that it needs between two waves, and restored them on another thread. Both encoded every key of those parts. Now a `KeyMap` that is saved for one key has only that key's row, and so does the copy that the table of slots is written into.
+A signal that is looked up, and a space of one part, are still saved whole. Tables and pages are shared as before.
+
+## Not built: one store for a cell's plain sources
+The dated storm is as slow as it was. Its profile in one engine is flat: no function but `memmove` has 4%, and most of the time goes to following six or seven pointers for each update. What stands in the way of one store:
+
+- A source's state is saved, moved between cells and converted by itself, so a shared store must be split by source at each save.
+- The storm's price is dated too, so bills read their sources' series within a wave. A log that is applied only at saves would have to be applied there as well.
+- `remember` is exact, so each update of a busy key expires one reading, which opens a page.
+
+The likeliest way is rows for plain sources, with a third form of stretch for irregular times, and a decoded queue of each busy key's oldest readings. Keyed meters with irregular times would gain from that form too: a row now holds them in pairs.
