@@ -39,6 +39,10 @@ A page of a store with open days holds a stretch of floats as thousandths, if ea
 A query saved the parts that it needs between two waves, and restored them on another thread. Both encoded every key of those parts. Now a `KeyMap` that is saved for one key has only that key's row, and so does the copy that the table of slots is written into.
 A signal that is looked up, and a space of one part, are still saved whole. Tables and pages are shared as before.
 
+## What it costs
+Open days take more memory than the log did. With 400,000 meters on five nodes, all nodes had 5.9 GB after the history against 4.8, of which the table of slots explains about 0.2.
+By count, a key has 220 bytes of row, 200 for each open day, 150 to 300 for the list once it has two, and the same data again in the map's saved layers. A smaller row, and saving an open day without a second copy, are the next things to try.
+
 ## Not built: one store for a cell's plain sources
 The dated storm is as slow as it was. Its profile in one engine is flat: no function but `memmove` has 4%, and most of the time goes to following six or seven pointers for each update. What stands in the way of one store:
 
