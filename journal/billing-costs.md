@@ -34,7 +34,7 @@ a dial that restarts has such a rise, and a doubt before it. The source now says
 The first pair has 10,000 meters for 8 days, and the second for 2. Both were built before the store had open days. Tips alone took the first from 587 to 335 ns in series of 24,
 and from 12,300 to 4,660 for a single reading. The rest came with the slots, those of `register` and `bill` included.
 
-**A correction is 10 to 30% dearer than on 0.5.0.** It still opens the book, and now also takes back the tip and makes a new one. It no longer scans for gaps, nor reads the meter's first reading.
+**Without the store's cheaper corrections, one is 10 to 30% dearer than on 0.5.0.** It still opens the book, and now also takes back the tip and makes a new one. It no longer scans for gaps, nor reads the meter's first reading.
 A key's very first series is still scanned reading by reading, which is why two days of series of 96 gain nothing.
 
 ## Prices
@@ -80,6 +80,20 @@ Keys from 1 on, and one meter in a thousand that reports every five seconds, cos
 
 **Floats are the widest gap: twenty times the cost of ints in a series.** A source with only a `register` takes nine tenths of what it takes with a `bill` too. Each float is a fact, a change and an entry of its own,
 and is read back from the store for its dial. The next step is to let a run carry the bits of floats through the source and its tracks.
+
+## All together
+This is with the slots and the store's open days too, at the sizes above. The groups had 20,000 meters for 2 days.
+
+| median (worst), 0.5.0 → now | series of 96 | series of 24 | single | correction | repriced |
+|---|---|---|---|---|---|
+| an invoice of one line | 169 (292) → 107 (127) | 603 (783) → 116 (147) | 11,700 (13,100) → 1,230 (1,410) | 22,700 (27,800) → 20,200 (25,900) | 28 (34) → 27 (27) |
+| of six lines | 272 (436) → 216 (421) | 705 (1,250) → 256 (541) | 16,900 (23,000) → 4,020 (5,610) | 29,600 (67,000) → 33,200 (59,600) | |
+| groups | 225 (321) → 229 (255) | 305 (595) → 349 (428) | 7,100 (9,290) → 5,360 (6,010) | 20,200 (25,500) → 17,100 (21,900) | |
+| floats | 4,100 (5,250) → 2,780 (4,820) | 5,110 (5,860) → 2,430 (3,940) | 23,200 (29,600) → 15,100 (26,300) | 36,600 (43,200) → 27,100 (35,900) | 4,420 (4,640) → 1,300 (1,650) |
+| irregular times | 3,000 (3,520) → 2,680 (3,470) | 2,780 (4,110) → 1,460 (2,340) | 11,800 (13,000) → 2,410 (5,430) | 26,500 (28,200) → 22,200 (35,600) | 7,000 (7,240) → 1,720 (2,430) |
+| `national`, 32 days | | | | | 27 (30) → 34 (37) |
+
+The groups' gain in series did not show in these runs, so only that for single readings is established. Repricing the national load may have become dearer.
 
 ## Interfaces
 The bench `gateway` times a batch of 1,000 series, as the least of 30 tries. The generated decoder branches on each byte, and a rise has one byte or two at random. A loop without that branch now reads the series' column.
