@@ -70,3 +70,47 @@ TLS and tokens were checked only by the case `short`.
 - The model first gave a keyed kind's updates the key 0. They have their own key.
 - Mending old invoices seemed to miss the `bill`. The manual says that it keeps its value.
 - Outages of 47 and 80 s were the checker's own time to damage and delete folders on a busy disk.
+
+## Again for lent writers, open days and formulas
+
+The keyed check was adapted to the plain program, so without users' kinds, and that copy is not kept. It had 60 meters and 20 days, of which the last 11 came at the meters' tips during the faults.
+It gained a `formula` as a price, a keyed `model`, a `digest`, two gRPC writers with 64 batches in flight, and two that send a batch three times at once and reuse and skip `seq`.
+With `spare_shards=2 lane_bytes_per_s=3000 fixed_loan_ms=300`, five nodes lend and recall several writers a second. The loans were counted in the nodes' logs. All ran on four shared cores.
+
+| Code | Run | Loans | Compared | Verdict |
+|---|---|---|---|---|
+| 1743a7b4 | 15 faults: kills, pauses, cuts, old and empty disks, a drain, restarts of all | 1,576 | 67,586 batches, 220,000 values, 50,000 statements | right, and in time |
+| 1743a7b4 | loans by traffic, until 100 more names had all writers hashed; 7 faults | 24 | 24,407 batches; 13 of 13 forgeries were found | right, and in time |
+| 0.5.0 to 1743a7b4 | 5 nodes with `ingest_shards=2`, a step back, and faults before and after the finish | | 41,787 batches, 35,000 statements | right. One sink was 5.7 s late, as it allowed a paused node 10 s |
+| 0.5.0 to 1743a7b4 | 16 nodes, whose hashed shards stand by after the finish; then 6 faults | 382 | 18,707 batches, 32,000 statements | right, and in time |
+| 42c924ff | 12 faults, as in the first | 885 | 33,184 batches, 124,000 values, 35,000 statements | right, and in time |
+| 0.5.0 to 42c924ff | 16 nodes, with a step back, and 4 faults after the finish | 355 | 29,088 batches, 35,000 statements | right, and in time |
+| both | the contract's conformance checker with all faults, and its metering check with faults | some in each | 360,000 and 415,000 values; 2,000 and 1,000 meters | passed. While history loaded on 1743a7b4, bills took up to 5.4 s and alarms 2.9 s |
+| 42c924ff | floats, intervals, events, odd times, gaps and withdrawals, sent to 0.5.0 too; 7 kills of all nodes | | 52,000 readings, against 0.5.0 and a dictionary | equal |
+| 1743a7b4 | 400 drawn formulas, a price with late inputs and back-dated edits, and the manual's model through errors and a kill of all | | 72,000 results, against Python and pandas | equal |
+
+| Promise | Verdict |
+|---|---|
+| A batch counts once, whole and in order, whoever owns its writer, and a repeat gets the first receipt | held |
+| A reused or skipped `seq` is refused during a hand-over | held |
+| Frames are of one wave and rise with none left out, reads are fresh, and bills, groups and invoices follow the facts | held |
+| An upgrade keeps values, past waves and receipts, and can go back until its finish | held |
+| A formula prices each amount for its time, and a model steps by wave time, once, through failovers | held |
+| A bad expression or param is refused with its cause | held, in 57 tries of odd input on a build shortly before |
+
+Not checked: `connect webhook`, invoices by slots and all else after 42c924ff, the live path and the warm heir (they need 64 nodes), users' kinds, named sinks, the Rust client, TLS, and expiry.
+No counter tells whether a run went by slots, so only the shape of the load suggests that.
+
+- **The checker waited for a repair that is no longer made.** On 16 nodes, a restarted node's `missing_history` stays while the others cover it. Above nine nodes the checker now waits for all replicas and a whole `can_lose`, so there it no longer sees a repair that stalls.
+- **A keyed price over a source with an `initial` has no value for a key that was never written.** `linear` does the same, and the bill shows an error. The manual of formulas now says so.
+- A wrong guess: a restored model seemed wrong, but it had gone on stepping.
+
+### The changed checks, read by a second reader
+| Change | As strict? |
+|---|---|
+| de59b277: rots are counted for each block, and slow nodes by name | yes, and stricter |
+| de59b277: one scenario of a slow link became three | no. The former one is an open scenario, and none that must pass wipes a node beside a large state |
+| 8dbc739a, 748d3134, 5f2497c8 | yes, but the oracle takes from the witness which of a dial's readings have expired |
+| 09a9a83a and ad83a9ae dropped a sweep and seed 156 | no. e6bfe4cd has put them back, without seed 20, and allows null counts for longer |
+| 338a3c70 excused an interval that overlaps any old one, even one that never counted. It also allows more refusals under set-back clocks | no |
+| cfdf6368 let the simulator give up a change on the words of its refusal | no |

@@ -13,6 +13,8 @@ from .record import Json
 from .session import Session
 
 READY_WITHIN_S = 60
+EAGER_NODES_MAX = 9
+"""A larger cluster leaves a node's gap in the history open while the others cover it."""
 GROUPS = range(40_000, 40_100)
 """Where links can be cut, each node runs in a group of its own, by which its connections are known."""
 
@@ -110,9 +112,10 @@ class Cluster:
     def _unready(self, node: Node) -> str | None:
         status = self._status(node)
         voters = sum(member["up"] and member["replica"] for member in status.get("nodes", []))
-        if voters == len(self.nodes) and status["ready"]:
+        can_lose = status.get("can_lose")
+        if voters == len(self.nodes) and status["ready"] and can_lose == (voters - 1) // 2:
             return None
-        return f"{node.name} sees {voters} replicas, and waits for {status.get('waiting_for')}"
+        return f"{node.name} sees {voters} replicas, can lose {can_lose}, and waits for {status.get('waiting_for')}"
 
     def wait_for_replicas(self) -> None:
         deadline = time.monotonic() + READY_WITHIN_S
@@ -124,6 +127,8 @@ class Cluster:
     def wait_until_whole(self) -> None:
         """No time is promised for the repair of history, so it only has to keep moving."""
         self.wait_for_replicas()
+        if len(self.nodes) > EAGER_NODES_MAX:
+            return
         first_seen: dict[str, float] = {}
         while any(gaps := [self._status(node).get("missing_history", "no answer") for node in self.nodes]):
             if time.monotonic() - first_seen.setdefault(str(gaps), time.monotonic()) > READY_WITHIN_S:
