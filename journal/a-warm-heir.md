@@ -29,6 +29,9 @@ The rows with "but" also had larger fragments for the backlog, which lost (below
 - **Fewer views** did not shorten the wait. They spare each node eight of them.
 - **The heir is the nearest keeper.** Keepers used to keep their order, so each election moved the lead one site further from the writers and from the live nodes.
 
+With the express lane and [bulk's own slow start](bulk-on-slow-links.md), which holds the padding back, the figures are worse. The fault then came at second 3, in three seeds.
+A destroyed leader cost 575 to 591 ms, and a hand-over 238 to 280. Which of those three differences is the cause was not measured. Sending the padding in the class of live waves is the first thing to try.
+
 ## What it costs
 
 A leader that stands still for about 0.2 s is now deposed, where 0.37 s were needed. In one run of the national load on 150 small machines, the nodes together logged about 100 turns of over 200 ms in ten minutes.
