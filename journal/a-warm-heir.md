@@ -35,7 +35,10 @@ A destroyed leader cost 575 to 591 ms, and a hand-over 238 to 280. Which of thos
 ## What it costs
 
 A leader that stands still for about 0.2 s is now deposed, where 0.37 s were needed. In one run of the national load on 150 small machines, the nodes together logged about 100 turns of over 200 ms in ten minutes.
-If the leader stalls as often as any other node, that is a needless election every 15 minutes. Each costs the alarms about as much as a hand-over. In a later run, in which the leader had no cells, the keepers missed it only once. A leader that has lately been late gets twice that lateness on top.
+If the leader stalls as often as any other node, that is a needless election every 15 minutes. In a later run, in which the leader had no cells, the keepers missed it only once. A leader that has lately been late gets twice that lateness on top.
+
+The first run with it on 150 small machines had one needless election, 4 s into the load's setup. The leader had been silent for 222 ms, and the alarms waited 0.9 s, so my guess that it would cost no more than a hand-over was wrong.
+A destroyed leader cost 1.2 s in that run, beside bulk. So on those hosts the shorter patience may cost more than it gains. `CONFIRMED` at 320 ms gives the old behaviour, and the two should be compared there.
 
 ## Options that lost
 
