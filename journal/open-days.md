@@ -39,8 +39,32 @@ A page of a store with open days holds a stretch of floats as thousandths, if ea
 A query saved the parts that it needs between two waves, and restored them on another thread. Both encoded every key of those parts. Now a `KeyMap` that is saved for one key has only that key's row, and so does the copy that the table of slots is written into.
 A signal that is looked up, and a space of one part, are still saved whole. Tables and pages are shared as before.
 
+## What it gains
+The two builds differ only in the changes above, and both have slots. They ran in turn, three times each, on 32 quiet cores. Each cell has the median and the range. The engine's hashes were equal, and the cluster's keys were all right.
+
+| ns for a reading | Before | After |
+|---|---|---|
+| one engine, 200,000 meters: series of 96 | 135 (128–147) | 127 (122–129) |
+| series of 24 | 158 (138–159) | 144 (135–147) |
+| single | 2,050 (1,840–2,100) | 1,330 (1,320–1,330) |
+| correction | 20,900 (20,000–21,000) | 13,000 (12,800–14,000) |
+| one engine, bills of 20,000 meters: floats in series of 24 | 2,340 (2,220–2,390) | 1,860 (1,650–1,910) |
+| jittered times in series of 24 | 1,300 (1,250–1,390) | 1,200 (1,160–1,270) |
+| jittered times, priced anew | 1,480 (1,450–1,600) | 1,620 (1,550–1,620) |
+| five nodes, 200,000 meters: series of 24 | 821 (814–834) | 735 (711–766) |
+| single | 7,210 (6,850–7,320) | 6,900 (5,990–7,470) |
+| correction | 66,100 (65,200–68,500) | 51,900 (51,800–55,300) |
+| priced anew | 178 (162–183) | 188 (169–189) |
+
+One bill's series of three days holds up the waves for 0.23 ms, against 0.69. Its rows take 1.5 ms, against 1.8. The cluster's p99 for it was 8.3 ms (7.3–10.1), against 10.0 (9.5–11.5).
+
+The changes were not timed apart. Slices do not act in one engine, and the steps before the corrections have none of those, so their gains are the open days'.
+With 30,000 meters for 10 days on three nodes and three crowded cores, a correction gained nothing: 70 to 89 µs against 69 to 86.
+
+**A correction is still four times its target.** The cluster takes four times what one engine does, where two copies would explain two, and that has not been profiled. In one engine, most of the time is cache misses in the pages, the dial's marks and the operators.
+
 ## What it costs
-Open days take more memory than the log did. With 400,000 meters on five nodes, all nodes had 5.9 GB after the history against 4.8, of which the table of slots explains about 0.2.
+Open days take more memory than the log did. With 400,000 meters on five nodes, all nodes had 5.9 GB after the history against 4.8, of which the table of slots explains about 0.2. In the runs above it was 3.35 GB against 3.15, and 5.2 against 5.0 after the corrections.
 By count, a key has 220 bytes of row, 200 for each open day, 150 to 300 for the list once it has two, and the same data again in the map's saved layers. A smaller row, and saving an open day without a second copy, are the next things to try.
 
 ## Not built: one store for a cell's plain sources
