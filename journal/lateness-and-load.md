@@ -98,6 +98,6 @@ The target of p99 500 ms is missed by far. What stands in the way:
 - **Searches for detours rebuild the mesh.** The second run took 145,000 detours, and each search dials members at random. A sick machine still got 18,000 small packets a second from 190 peers for each node, long after the storm. A detour cannot help where the peer itself is slow.
   Next, ask only peers that have a session, and seek no way to a node that the view calls down.
 - **Sick nodes come back too easily.** 99 of the 149 answered again and could get cells. While both sick machines fell silent, no output came for 5 s.
-- **Even sound machines spend as much time in the kernel as in the nodes,** and each node syncs about 35 times a second for 32 shards.
+- **Even sound machines spend as much time in the kernel as in the nodes,** and each node syncs about 30 times a second for 32 shards.
 
 These runs have no express lane yet.
