@@ -13,7 +13,7 @@
 The first four need the 150 machines, and one or two for the clients. The last needs about 300 cores for a few minutes.
 
 ## What ran
-[Scale](../docs/scale.md#4-million-meters) has the last run's figures. Each row is one run with 4 million meters and the storm. The first two were on another set of machines.
+`docs/scale.md` at `c703c80d` has the last run's figures. Each row is one run with 4 million meters and the storm. The first two were on another set of machines.
 
 | run | history | alarms | outcome |
 |---|---|---|---|

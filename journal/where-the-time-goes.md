@@ -58,3 +58,40 @@ The time of an idle processor has no label, so what it waits for comes from the 
 
 ## After the express lane, slots and the live nodes
 **The questions:** what do those gain on real machines, and what is the limit then? Do alarms need nodes of their own?
+
+One run of `42c924ff`, on other machines, with 4 days of history. Every key and every frame was right. One machine was replaced at a new address in `history`, and then the leader's was destroyed and came back empty.
+The storm's writers went to the leader, as they do by default. So this table and the first differ in more than the program. 0.5.0 did not run on these machines, nor did alarms on shared nodes.
+
+| Phase | Took, s | Limit, s | Half, 90%, all finished | Computing | Messages | Disk | The host | Idle | Alarms' p50, p99, longest, ms | The idle ones wait for | The last are last by |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| only the storm | | | | 0% | 24% | 2% | 5% | 69% | 68, 114, 138; the limit is 63 | one save | |
+| `setup` | 16 | 0.3 | 15, 16, 16 | 7% | 30% | 2% | 6% | 54% | 99, 699, 878 | refused batches, and a needless election | no tail |
+| `history`, 1.5 billion readings | 275 | 4.5, or 29 through the one client | 252, 266, 275 | 4% | 36% | 3% | 8% | 50% | 107, 544, 1,505 | frames that are pulled again | a fault: the machine that came back empty |
+| `day` | 90 | 1.2, or 7 | 86, 87, 90 | 4% | 32% | 3% | 7% | 55% | 100, 273, 428 | the same | more work |
+| `singles` | 48 | 0.4, or 2 | 43, 45, 48 | 3% | 30% | 2% | 8% | 56% | 104, 311, 493 | the same | more work |
+| `month_close` | 41 | 5 | 40, 41, 41 | 3% | 31% | 3% | 8% | 55% | 115, 1,665, 2,148 | checkpoints, and a needless election | no tail |
+| `corrections` | 36 | 0.9 | 32, 33, 35 | 13% | 30% | 2% | 9% | 46% | 296, 1,424, 1,561 | the leader, which was 93 to 99% busy | more work |
+| `spot_reissue`, 1 billion priced anew | 2.3 | 0.1 | 2, 2, 2 | 6% | 19% | 1% | 5% | 69% | 140, 487, 513 | one machine, which computed for 1.2 s | more work |
+| `supplier_move` | 6.9 | 0.2 | 5, 7, 7 | 11% | 24% | 1% | 5% | 59% | 104, 347, 415 | a few machines | more work |
+
+| One request at a time, in ms | p50 | p99 | Limit |
+|---|---|---|---|
+| a correction of any age, from the write to the sink | 206 | 439 | 63 |
+| a meter's last 30 days | 292 | 437 | 31 |
+
+- **Alarms wait a sixth as long at the median.** Their p99 meets its target only without bulk. Syncs fell from 113 to 46 a second on each node.
+- **Bulk got slower: 5.6 million readings a second, against 7.7.** No machine's computing limits it now: the busiest computed for 14% of the time.
+- **What stands in the way is the fan-in from 105 meters' cells to 18 feeders' cells.** The nodes logged `frames_missed` 3,200 times a second and `feed_probed` 2,500 times, against 115 and 140 before. They sent 960 MB a second, against 550, and gateways still refused four batches in five.
+  Those frames go through relays, and the two busiest machines of a run without faults were relays that also ran alarms. Why the frames have gaps is not known.
+  One guess was that a backlog goes straight as bulk, and overtakes the frames at a relay. A build that sends no relayed backlog as bulk still missed 6,500 frames a second, and loaded no faster.
+- **Two elections had no fault behind them,** after silences of 222 and 311 ms of a leader that is 70 to 80% busy. They cost 0.9 and 2.1 s.
+- **There were 6 verdicts on live nodes in 13 minutes.** None of them had sent the leader a packet for over 550 ms.
+- **Do not spread live writers over far sites.** On `1743a7b4`, 20 s of the storm alone had p50 65 and p99 108 ms through the leader, and 129 and 274 with `--spread`. Those two runs were not verified.
+
+| Fault, during `history` | The alarms' longest wait | |
+|---|---|---|
+| a machine is replaced at a new address | 0.4 s, and 1.5 s once in the minute after | The dead member left after 105 s |
+| the leader's machine is destroyed | 1.2 s | The first outputs came after 1,027 ms, and the backlog's after 2,357 |
+| it is back, empty | 0.8 s | `can_lose` was whole 111 s later |
+
+`can_lose` was 0 or 1 four times, for about a second each, three of them at an election. It was 20 to 31 for 17 s after the leader was lost.
