@@ -79,11 +79,11 @@ The storm's writers went to the leader, as they do by default. So this table and
 | a correction of any age, from the write to the sink | 206 | 439 | 63 |
 | a meter's last 30 days | 292 | 437 | 31 |
 
-- **Alarms wait a sixth as long at the median.** Their p99 meets its target only without bulk. Syncs fell from 113 to 46 a second on each node.
+- **Alarms wait a sixth as long at the median.** Their p99 met its target only in the 2 s before the load, and was 248 to 293 ms in the quiet phases after it. Syncs fell from 113 to 46 a second on each node.
 - **Bulk got slower: 5.6 million readings a second, against 7.7.** No machine's computing limits it now: the busiest computed for 14% of the time.
 - **What stands in the way is the fan-in from 105 meters' cells to 18 feeders' cells.** The nodes logged `frames_missed` 3,200 times a second and `feed_probed` 2,500 times, against 115 and 140 before. They sent 960 MB a second, against 550, and gateways still refused four batches in five.
-  Those frames go through relays, and the two busiest machines of a run without faults were relays that also ran alarms. Why the frames have gaps is not known.
-  One guess was that a backlog goes straight as bulk, and overtakes the frames at a relay. A build that sends no relayed backlog as bulk still missed 6,500 frames a second, and loaded no faster.
+  Those frames go through relays, and the two busiest machines of a run on `1743a7b4` ran alarms and passed on 10 MB a second. That run loaded 5.8 million a second, and was stopped before its check. Why the frames have gaps is not known.
+  One guess was that a backlog goes straight as bulk, and overtakes the frames at a relay. A build that sends no relayed backlog as bulk still missed 6,500 frames a second, and loaded one day at 4.6 million a second. That run had no fault and every key right, and its alarms' p99 was 167 ms before the load and 196 in it.
 - **Two elections had no fault behind them,** after silences of 222 and 311 ms of a leader that is 70 to 80% busy. They cost 0.9 and 2.1 s.
 - **There were 6 verdicts on live nodes in 13 minutes.** None of them had sent the leader a packet for over 550 ms.
 - **Do not spread live writers over far sites.** On `1743a7b4`, 20 s of the storm alone had p50 65 and p99 108 ms through the leader, and 129 and 274 with `--spread`. Those two runs were not verified.
