@@ -21,6 +21,9 @@ The packets of seed 3 were summed by sender and kind, for each half second.
 ## The cost
 A process's first large transfer takes some more round trips. That was not timed.
 
+The end of a backlog is bulk only where no relay is on the way, since bulk goes straight and would overtake what a relay holds. That was also the first guess for the frames that
+[150 machines missed](where-the-time-goes.md), and it was wrong: with this rule they still missed 6,500 a second.
+
 ## What is left
 A node that comes back empty votes only once a checkpoint rests on nothing from before its return. So all state is written again, and to every node. With 6 MB, that is 48 s of the writer's link,
 behind the checkpoint that is under way, and the simulator allows 60 s. Seeds 3, 18 and 19 miss that (`scenarios/open/large-state-on-a-slow-link.toml`).

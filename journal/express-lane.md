@@ -93,7 +93,6 @@ Two planted bugs are found within a hundred seeds that lend writers: a batch tha
 
 - A cluster with very many writers has no express lane. Shards could lend their live writers to the leader, by the same three steps.
 - A raise judges by the shards' saved bytes whether the writers are too many, and takes 16 bytes for a writer. So from about 1,600 writers with 64 receipts each, it leaves them hashed.
-- Seed 973 draws loans on disks of 134 kB, and a sink waits over 2 s once the only quorum needs disks that are full. In 84 seeds of its scenario, 3 ran into full disks and a missed time limit with loans, 1 missed a limit without shards, and none with hashed writers.
-  Whether loans fill such disks sooner is not known. While shards are awake, the leader and the shards each get half of the disks' credit, which is not exact.
+- While shards are awake, the leader and the shards each get half of the disks' credit, which is not exact. Seed 973's full disks had [another cause](bugs/room-of-disks-that-do-not-count.md).
 - Shards that carry little are not merged. They fall asleep only when their writers fit in the leader's lane.
 - A writer that sends both bulk and alarms is lent with both.

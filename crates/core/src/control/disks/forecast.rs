@@ -10,6 +10,7 @@ use crate::types::roster::{Member, Role, Roster, Standing, minority};
 use crate::types::rules::{holders_needed, stripe_k};
 use crate::types::timeout::{BEHIND, PROMISE, RETRY};
 use crate::types::{NodeId, Refusal, Wave};
+use std::collections::BTreeMap;
 
 /// The log calls for a whole checkpoint only once that would free this part of the state's size.
 const FREED_PART: usize = 64;
@@ -88,11 +89,14 @@ impl Leader {
         let (state, top) = (latest.blob_bytes().max(renewer.least_whole), latest.log_bytes() as u64);
         let growth = (latest.blob_bytes() + self.credit.growth()).saturating_sub(state);
         let (is_put_off, minority) = (renewer.is_put_off && state > 0, minority(roster.members.len()));
-        // Writes need a majority of the disks, so those that they can do without decide nothing.
+        // Writes need a majority of the disks that count, on each side. Those that they can do without decide nothing.
         let spare = self.sink_behind_floor().and_then(|_| {
-            let mut spares: Vec<_> = self.disks().map(|disk| disk.spare()).collect();
-            spares.sort_unstable();
-            spares.get(spares.len().saturating_sub(roster.holders_needed(1))).copied()
+            let counting = self.members_with_disks().filter(|(member, _)| member.standing != Standing::Returning);
+            let spares = BTreeMap::from_iter(counting.map(|(member, disk)| (member.id, disk.spare())));
+            let mut levels = Vec::from_iter(spares.values().copied());
+            levels.sort_unstable();
+            let saves = |least| roster.saves(1, |_, member| spares.get(&member.id).is_some_and(|&it| it >= least));
+            levels.get(levels.partition_point(|&least| saves(least)).saturating_sub(1)).copied()
         });
         let of_disk = |k: usize, &(free, usable, _): &(u64, u64, bool)| {
             let of_state = |bytes: u64| usize::try_from(bytes).unwrap_or(usize::MAX).saturating_mul(k);
