@@ -73,6 +73,5 @@ The first version marked kinds with the rules that brought them. Quarters and `d
 ## Unfinished
 
 - The simulator's pattern `formulas` is at 0%, so only seeds from 500,000,000 draw it. With steady prices, 33 of the first 35 pass, and 500000017 and 500000023 did not end within 90 s in a debug build on busy cores. Trace those, sweep some hundreds, and set it to 25%.
-- [`failing-formula-test.patch`](unfinished/failing-formula-test.patch) is the test of a bill whose formula fails at one rate. It passes.
 - [`stricter-oracle-checks.patch`](unfinished/stricter-oracle-checks.patch) lets only an interval that still counts excuse setting aside a young one, and has the oracle confirm the refusal for which the simulator's operator gives up a change.
   The invoices' seeds with expiry and 33 seeds with keys pass with it, and 900000004 did not end in time. No seed is known to reach the second check.

@@ -64,3 +64,8 @@ Then every member that lacked *any* such wave stopped being a replica, and over 
 
 A member that may have *lost* a wave is always taken off, as before, or its loss would leave the minority while an innocent one stood in for it. So a stock now tells from which wave its disk is sound.
 In a unit test, 150 members miss eight waves in turn, each two short. That left no replica before, and leaves at least 144 now.
+
+## Open: `can_lose` just after a join
+`scenarios/open/can-lose-just-after-a-join.toml` fails the audit in 19 of 120 seeds, and did so before the express lane too. A blob is saved while the newcomers are learners, and a later block names it, so they have the block without the blob.
+They notice that. But until their role is full, `may_lack` takes it for a wave that they merely missed. In the instant that the change ends, the leader still has their earlier stocks, and excuses them.
+That is from the code and one log. How long it lasts was not measured, since a run ends at its first violation. The leader should judge `may_lack` by its own roster, and believe no stock from before the change.

@@ -134,6 +134,25 @@ fn failing_for_an_hour(value: &str, first_spot: Option<i64>) -> Rig {
 }
 
 #[test]
+fn a_price_that_fails_at_one_rate_makes_the_bill_unknown_until_that_is_mended() {
+    for first_spot in [Some(8), None] {
+        let mut rig = failing_for_an_hour("spot / rate", first_spot);
+        rig.reading("spot", 0, 8, Some(START)).wave(START + 4 * HOUR);
+        rig.reading("spot", 0, 6, Some(START + 2 * HOUR)).wave(START + 5 * HOUR);
+        let cause = "bill: unknown, since something dated 2027-01-15T09:00:00Z has a price whose formula fails";
+        assert!(rig.error("bill").starts_with(cause), "{}", rig.get("bill"));
+        let mended = edit(json!({"retune": [{"name": "price", "params": {"value": "spot / max(rate, 1)"}}]}));
+        rig.try_edit(&mended, Some(START), START + 6 * HOUR).unwrap().wave(START + 6 * HOUR);
+        // A bill keeps only the span of the dates that have waited, so it cannot tell that it has found them all.
+        if first_spot.is_none() {
+            let unused = edit(json!({"retune": [{"name": "bill", "params": {"fallback_price": 1_000_000}}]}));
+            rig.try_edit(&unused, None, START + 7 * HOUR).unwrap().wave(START + 7 * HOUR);
+        }
+        assert_eq!(rig.get("bill"), 804);
+    }
+}
+
+#[test]
 fn amounts_wait_for_the_first_reading_of_a_formulas_input() {
     let mut rig = failing_for_an_hour("spot + rate", None);
     assert_eq!(rig.reading("spot", 0, 8, Some(START + 2 * HOUR)).wave(START + 4 * HOUR).get("bill"), 1010);
