@@ -1,5 +1,6 @@
 //! What an `invoice` charges for.
 
+use super::Item;
 use crate::standard::{DayStart, Holiday, Period, Times, Zone};
 use crate::types::error::excerpt;
 use crate::types::traits::{Named, Purpose};
@@ -57,13 +58,6 @@ pub struct Line<N = i64> {
     pub flat: bool,
     pub price: N,
     pub divisor: Option<N>,
-}
-
-/// What one line comes to.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Item<N = i64> {
-    pub quantity: N,
-    pub amount: N,
 }
 
 impl<N: Number> Line<N> {

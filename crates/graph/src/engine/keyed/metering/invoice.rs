@@ -10,12 +10,13 @@ use super::periods::expired_ms;
 use super::pull::{ALWAYS, join};
 use super::{Intake, Sought, value_of};
 use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Site, SlotPlan, Slotted};
-use crate::engine::metering::invoices::{self, Book, Changed, Input, Past, Readings, Source, SpellList, Terms, Tip};
+use crate::engine::metering::invoices::{
+    self, Book, Changed, Input, Invoice, Past, Readings, Source, SpellList, Terms, Tip,
+};
 use crate::engine::metering::periods::PackedStatements;
 use crate::engine::metering::pile::quarter_hour_of;
 use crate::engine::plain::widen;
 use crate::engine::rows::Asked;
-use crate::standard::Invoice;
 use crate::storage::store::Lost;
 use crate::{Custom, Data, Error, Graph, Number, Result, RuleSet, SeriesRow, SignalId, Value};
 use heard::{Heard, KeyHeard};

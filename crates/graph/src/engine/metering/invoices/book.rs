@@ -4,6 +4,7 @@ mod tip;
 
 pub(crate) use tip::{Reach, Tip, TipWords};
 
+use super::Invoice;
 use super::coverage::{News, Shortfall};
 use super::gaps::Gaps;
 use super::page::{Issued, OpenPage};
@@ -16,7 +17,7 @@ use crate::engine::metering::periods::{Stated, StatedPeriods};
 use crate::engine::plain::{Facts, widen};
 use crate::engine::rows::Asked;
 use crate::limits::DUE_LEAD_MS;
-use crate::standard::{Invoice, Line};
+use crate::standard::Line;
 use crate::types::amounts::Amounts;
 use crate::{Error, Number, Result, RuleSet, SeriesRow, SignalId};
 use itertools::Itertools;

@@ -11,6 +11,7 @@ mod page;
 mod readings;
 mod sources;
 mod spells;
+mod statement;
 mod terms;
 
 pub(crate) use book::{Book, Reach, Tip, TipWords};
@@ -20,6 +21,7 @@ pub(crate) use page::Page;
 pub(crate) use readings::Readings;
 pub(crate) use sources::Source;
 pub(crate) use spells::{SpellList, SpellTable};
+pub use statement::{Invoice, Item};
 pub(crate) use terms::{Input, Terms};
 
 use crate::SignalId;

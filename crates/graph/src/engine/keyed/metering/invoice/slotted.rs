@@ -2,8 +2,7 @@
 
 use super::{Books, KeyedInvoices};
 use crate::engine::keyed::{Offer, SlotPlan, Slotted};
-use crate::engine::metering::invoices::{Tip, TipWords};
-use crate::standard::Invoice;
+use crate::engine::metering::invoices::{Invoice, Tip, TipWords};
 use crate::{Custom, Number, RuleSet};
 
 impl<N: Number> KeyedInvoices<N>
