@@ -11,6 +11,8 @@ use wavefront_core::{NodeStatus, Status};
 use wavefront_node::NodeReport;
 
 const ASKING_THREADS: usize = 32;
+/// Each answer lists all nodes, so 1,000 nodes would send the sink's machine some 200 MB a second.
+const ASKED_PER_S_MAX: f64 = 100.0;
 
 pub fn any_ready(nodes: &[Remote]) -> Result<(Remote, Status)> {
     let (node, report) = operator::find(nodes)?;
@@ -62,10 +64,11 @@ pub struct Holdings {
     pub bench_memory_mb: u64,
 }
 
-/// The holdings at the end of each period.
+/// The holdings at the end of each period, unless the asking would disturb the run.
 pub fn watch(entry: &Remote, nodes: &[NodeStatus], start: Instant, period: Duration, ending: &Ending) -> Vec<Holdings> {
     let mut all = Vec::new();
-    while ending.sleep_until(start + period * (all.len() as u32 + 1)) {
+    let is_light = nodes.len() as f64 <= ASKED_PER_S_MAX * period.as_secs_f64();
+    while is_light && ending.sleep_until(start + period * (all.len() as u32 + 1)) {
         all.push(Usage::measure(entry, nodes, None).holdings());
         if period > Duration::from_secs(1) {
             eprintln!("minute {}: {}", all.len() - 1, all[all.len() - 1]);
