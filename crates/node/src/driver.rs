@@ -227,6 +227,7 @@ impl Driver {
             match output {
                 Output::Send { to, address, class, parts } => self.peers.queue(to, address, class, parts),
                 Output::Redial(peer) => self.peers.redial(peer, now),
+                Output::FeelPulse(peer) => self.done.extend(self.peers.feel_pulse(peer)),
                 Output::Disk(operation) => self.disk.submit(operation)?,
                 Output::Work(job) if job.is_urgent() => self.urgent_workers.submit((job, self.pages.clone()), now)?,
                 Output::Work(job) if job.brief_us().is_some_and(|own_us| brief_us + own_us <= BRIEF_US_MAX) => {

@@ -6,7 +6,7 @@ use crate::program::Program;
 use crate::protocol::feeds::{FromHub, ToHub};
 use crate::protocol::stripe_fragment::FileName;
 use crate::protocol::{Reply, Request, RequestId};
-use crate::types::{Class, NodeId, Wave};
+use crate::types::{Class, Micros, NodeId, Wave};
 use bytes::Bytes;
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,6 +22,11 @@ pub enum Input {
     PeerLost(NodeId),
     /// A new connection with this peer has replaced the last, which may have lost packets. Only a hint too.
     Reconnected(NodeId),
+    /// Answers [`Output::FeelPulse`]: the peer's machine last acknowledged something so long ago. Only a hint too.
+    Pulse {
+        from: NodeId,
+        age_us: Micros,
+    },
     /// The process is to end once this node does not lead. A leader hands over first, or soon gives up on that.
     Stop,
     /// This node answered a dial, and is of another cluster.
@@ -88,6 +93,8 @@ pub enum Output {
     },
     /// The connection with this peer seems stuck. If TCP is backing off on it, a new one should take its place.
     Redial(NodeId),
+    /// Asks what TCP knows of this peer's machine. There is no answer without a connection.
+    FeelPulse(NodeId),
     Disk(DiskOp),
     /// To be run off the node's thread. Jobs are independent of each other.
     Work(Job),

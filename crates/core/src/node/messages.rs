@@ -313,7 +313,8 @@ impl Node {
         self.follower.follow(cx, from, term);
         match message {
             LeaderMessage::Heartbeat(heartbeat) => {
-                self.election.on_heartbeat(cx, from, term, heartbeat);
+                self.vote(|election, voter| election.on_heartbeat(voter, from, term, heartbeat));
+                let cx = &mut self.cx;
                 self.follower.on_heartbeat(cx, term, heartbeat);
                 self.primaries.on_heartbeat(cx, heartbeat);
                 self.store.advance_checkpoint(heartbeat.marks.checkpoint);

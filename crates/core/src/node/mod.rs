@@ -142,6 +142,7 @@ impl Node {
             Input::PeerLost(node) => self.on_peer_lost(node),
             Input::Stop => self.leader.iter_mut().for_each(|leader| leader.on_stop(&mut self.cx)),
             Input::Reconnected(node) => self.cx.bus.net.on_reconnected(node),
+            Input::Pulse { from, age_us } => self.election.on_pulse(&self.cx, from, age_us),
             Input::OtherCluster(node) => {
                 self.on_other_cluster(node, identity::other_cluster("a node that this one was told to join"))
             }

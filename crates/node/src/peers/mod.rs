@@ -298,6 +298,13 @@ impl Peers {
         }
     }
 
+    /// Tells the node when the peer's machine last acknowledged anything.
+    pub fn feel_pulse(&self, from: NodeId) -> Option<Input> {
+        let connections = self.peers.get(&from)?.connections.iter().filter_map(|token| self.connections.get(token));
+        let age_us = connections.filter(|it| it.is_open).filter_map(|it| tcp_info::last_ack_us(&it.stream)).min()?;
+        Some(Input::Pulse { from, age_us })
+    }
+
     fn resolve(&mut self, id: NodeId, now: Micros) {
         let peer = self.peers.entry(id).or_default();
         let Some(address) = peer.address.clone() else { return };

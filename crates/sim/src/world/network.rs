@@ -144,7 +144,7 @@ impl Network {
     }
 
     /// The pair's own fixed one-way delay.
-    fn delay(&self, a: usize, b: usize) -> Micros {
+    pub fn delay(&self, a: usize, b: usize) -> Micros {
         let (near, far) = (self.zones[a].min(self.zones[b]), self.zones[a].max(self.zones[b]));
         let round_trip_ms = || self.zone_round_trips_ms.get(near)?.get(far.checked_sub(near + 1)?);
         let [least, most] = self.delay;

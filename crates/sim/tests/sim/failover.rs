@@ -91,6 +91,16 @@ fn hosts_that_stall_for_60_ms_depose_nobody_and_nor_does_a_pause_of_twice_that()
 }
 
 #[test]
+fn a_busy_leader_stays_while_its_machine_answers_but_a_stuck_one_does_not() {
+    let run = |seconds| {
+        let pause = format!("{{ at = 3, do = 'pause', nodes = 'leader', for = {seconds} }}");
+        let report = run_large(6, &pause, ", stall_every_s = 1, stall_ms = [60, 60]", None);
+        ["leader_silent", "elected"].map(|name| report.counters.get(name).min(1))
+    };
+    assert_eq!([0.3, 0.6, 1.2].map(run), [[0, 0], [0, 0], [1, 1]]);
+}
+
+#[test]
 fn an_heir_warms_its_links_before_it_takes_over() {
     let report = run_large(5, "{ at = 4, do = 'stop', nodes = 'leader' }", "", None);
     assert_eq!(["links_warmed", "campaign", "elected"].map(|name| report.counters.get(name)), [1; 3]);

@@ -38,8 +38,8 @@ impl Election {
         if store.is_stuck(cx) {
             return;
         }
-        let was_leader_late = self.has_leader() && self.leader_timeout.was_leader_late;
-        let is_trusted = |node| node != from && !was_leader_late && !cx.bus.net.is_stalled(node);
+        let is_leader_late = (self.has_leader() && self.leader_timeout.was_leader_late) || self.is_in_doubt(cx);
+        let is_trusted = |node| node != from && !is_leader_late && !cx.bus.net.is_stalled(node);
         if !is_invited && self.state.stands_by(cx.me).is_some_and(is_trusted) {
             self.deferred.insert(from, Deferred { came_us: cx.mono_us(), probe: (token, rank, roster) });
             return;

@@ -13,6 +13,7 @@
 mod answers;
 pub mod campaign;
 pub mod leader_timeout;
+mod pulse;
 pub mod survey;
 mod turns;
 mod vacancy;
@@ -33,6 +34,7 @@ use crate::types::{Invariant, Micros, NodeId, Stall, Term, holds};
 use answers::{Deferred, Owed};
 use campaign::{Absence, Campaign, may_lead};
 use leader_timeout::{LeaderTimeout, PATIENCE};
+use pulse::Pulse;
 use std::collections::BTreeMap;
 use survey::Survey;
 use turns::{Rounds, YIELD_US_MAX};
@@ -56,7 +58,7 @@ fn listen_us(voter: &Voter) -> Micros {
 }
 
 enum State {
-    /// It trusts a leader, which may be itself.
+    /// It trusts a leader, which may be itself. For the sake of its [`Pulse`] it may follow for longer, but lets others bid.
     Following { leader: NodeId, until_us: Micros },
     /// It stands by a candidate, and keeps other probes waiting.
     Promised { candidate: NodeId, until_us: Micros },
@@ -89,6 +91,7 @@ pub struct Election {
     rounds: Rounds,
     leader_timeout: LeaderTimeout,
     vacancy: Vacancy,
+    pulse: Pulse,
     /// Its cause is the first since that heartbeat.
     absence: Option<Absence>,
     /// The longest in the cluster, by the last leader.
@@ -114,6 +117,7 @@ impl Election {
             rounds: Rounds::default(),
             leader_timeout: LeaderTimeout::new(voter.cx),
             vacancy: Vacancy::default(),
+            pulse: Pulse::default(),
             absence: None,
             round_trip_us: 0,
             led_us: None,
@@ -134,12 +138,28 @@ impl Election {
     }
 
     pub fn deadline_us(&self) -> Micros {
-        self.step_us().min(self.vacancy.late_us.unwrap_or(Micros::MAX))
+        let knock_us = self.pulse.knock_us().filter(|_| self.has_leader());
+        let answer_us = self.trusted_until_us().filter(|_| !self.deferred.is_empty());
+        [self.vacancy.late_us, knock_us, answer_us].into_iter().flatten().fold(self.step_us(), Micros::min)
+    }
+
+    fn trusted_until_us(&self) -> Option<Micros> {
+        if let State::Following { until_us, .. } = self.state { Some(until_us) } else { None }
+    }
+
+    /// Whether it still follows a leader that it no longer trusts.
+    fn is_in_doubt(&self, cx: &Context) -> bool {
+        self.trusted_until_us().is_some_and(|until_us| until_us <= cx.mono_us())
+    }
+
+    pub fn on_pulse(&mut self, cx: &Context, from: NodeId, age_us: Micros) {
+        self.pulse.on_felt(cx, from, age_us);
     }
 
     fn step_us(&self) -> Micros {
         match &self.state {
-            State::Following { until_us, .. } | State::Promised { until_us, .. } => *until_us,
+            State::Following { until_us, .. } => self.pulse.patient_until_us().max(*until_us),
+            State::Promised { until_us, .. } => *until_us,
             State::Waiting { bid_us } => *bid_us,
             State::Bidding(campaign) => {
                 let step_us = self.prepare_us(campaign).or(campaign.fence_us());
@@ -166,7 +186,8 @@ impl Election {
         self.state = State::Waiting { bid_us: voter.cx.mono_us() + wait_us + self.turn_us(voter) };
     }
 
-    pub fn on_heartbeat(&mut self, cx: &mut Context, leader: NodeId, term: Term, heartbeat: Heartbeat) {
+    pub fn on_heartbeat(&mut self, voter: &mut Voter, leader: NodeId, term: Term, heartbeat: Heartbeat) {
+        let (is_keeper, cx) = (voter.keepers().contains(&voter.cx.me), &mut *voter.cx);
         self.absence.iter_mut().for_each(|absence| absence.heard_us = cx.mono_us());
         if self.resigned == Some(term) || self.state.campaign().is_some_and(|it| it.succeeds == Some(term)) {
             return;
@@ -176,6 +197,7 @@ impl Election {
             (self.rounds, self.owed, self.obstacle, self.survey) = Default::default();
             self.absence = Some(Absence { heard_us: cx.mono_us(), cause: "" });
             self.vacancy.on_heartbeat(cx, term, self.leader_timeout.heartbeat_due_us);
+            self.pulse.on_heartbeat(cx, leader, self.leader_timeout.heartbeat_due_us, is_keeper);
         }
     }
 
@@ -387,6 +409,7 @@ impl Election {
 
     pub fn tick(&mut self, voter: &mut Voter) {
         self.leader_timeout.tick();
+        self.pulse.tick();
         if self.has_leader() {
             voter.keep_in_touch();
         }
@@ -400,6 +423,12 @@ impl Election {
     pub fn flush(&mut self, voter: &mut Voter) {
         self.leader_timeout.note_running(voter.cx);
         self.report_late_leader(voter);
+        if self.has_leader() {
+            self.pulse.knock(voter.cx);
+        }
+        if self.is_in_doubt(voter.cx) && voter.cx.mono_us() < self.step_us() {
+            self.answer_deferred(voter);
+        }
         let now_us = voter.cx.mono_us();
         if now_us < self.step_us() {
             return;

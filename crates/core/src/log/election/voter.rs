@@ -64,7 +64,7 @@ impl Voter<'_> {
     }
 
     /// By the last view, with its leader first.
-    fn keepers(&self) -> &[NodeId] {
+    pub(super) fn keepers(&self) -> &[NodeId] {
         self.follower.cluster_state.as_ref().map_or(&[], |cluster_state| &cluster_state.view.keepers)
     }
 

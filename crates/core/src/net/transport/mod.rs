@@ -171,6 +171,11 @@ impl Transport {
         self.signal(peer, &self.via(peer), Kind::Ping(now_us));
     }
 
+    /// Sends the peer's machine something to acknowledge, which its node does not answer.
+    pub fn knock(&mut self, peer: NodeId) {
+        self.signal(peer, &vec![], Kind::Session { run: self.run, ack: None, segment: None });
+    }
+
     /// Gives up on what is queued for a peer that the leader has declared down.
     pub fn on_down(&mut self, peer: NodeId) {
         self.sessions.get_mut(&peer).filter(|session| session.path.is_stalled()).into_iter().for_each(Session::reset);
