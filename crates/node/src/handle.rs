@@ -2,6 +2,7 @@
 
 use crate::access::Caller;
 use crate::access::censor::Censor;
+use crate::key_names::Names;
 use crate::mailbox::{Mailbox, Message};
 use crate::readers::Readers;
 use crate::selecting::Selector;
@@ -27,6 +28,7 @@ pub struct Handle {
     mailbox: Arc<Mailbox>,
     pub(crate) readers: Arc<Readers>,
     pub(crate) selector: Arc<Selector>,
+    pub(crate) names: Arc<Names>,
     program: watch::Sender<Option<Arc<Program>>>,
     /// 0 until the node knows it.
     cluster: Arc<AtomicU64>,
@@ -50,6 +52,7 @@ impl Handle {
             mailbox,
             readers,
             selector: Arc::default(),
+            names: Arc::default(),
             program: watch::Sender::default(),
             cluster: Arc::default(),
             has_leader: Arc::default(),

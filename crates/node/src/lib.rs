@@ -18,6 +18,7 @@ mod handle;
 #[cfg(feature = "mimalloc")]
 mod hoard;
 mod http;
+mod key_names;
 mod mailbox;
 mod memory;
 mod metrics;

@@ -23,6 +23,8 @@ pub fn pack<'a>(
     };
     let (graph, mut keyless) = (program.graph(), keyless.take_while(|_| program.graph().has_keys()));
     let mut batch = || {
+        let mut sources = named.iter().take_while(|_| graph.has_names()).filter_map(|(name, _)| graph.find(name));
+        sources.try_for_each(|source| graph.check_writable(source)).map_err(|error| error.to_string())?;
         let has_keys = keyless.try_for_each(|name| graph.check_keyless(graph.source(name)?));
         has_keys.and_then(|()| program.batch_by_name(writer, seq, named)).map_err(|error| error.to_string())
     };

@@ -47,6 +47,9 @@ pub struct SourceSpec {
     /// The key space, if it is one source for each key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub per: Option<String>,
+    /// The key space whose keys its values are, if it is a mapping.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub maps_to: Option<String>,
     /// `int` unless given.
     #[serde(rename = "type", default = "int")]
     pub value_type: String,
@@ -79,7 +82,8 @@ impl SourceSpec {
     /// With the default options.
     pub fn new(name: impl Into<String>, value_type: &str, merge: Merge, initial: serde_json::Value) -> Self {
         let (name, value_type) = (name.into(), value_type.to_owned());
-        Self { name, per: None, value_type, merge, initial, remember: None, ahead_ms: 0, starts_empty: false }
+        let (per, maps_to) = (None, None);
+        Self { name, per, maps_to, value_type, merge, initial, remember: None, ahead_ms: 0, starts_empty: false }
     }
 
     pub fn options(&self) -> SourceOptions {

@@ -11,6 +11,10 @@ pub const RETAIN_DAYS_MAX: u32 = 36_500;
 pub const NAME_BYTES_MAX: usize = 1024;
 /// Of all names together.
 pub const NAMES_BYTES_MAX: usize = 2 << 30;
+/// Of a key's name.
+pub const KEY_NAME_BYTES_MAX: usize = 128;
+/// Of the names or keys in one request to save or read names.
+pub const NAMES_PER_REQUEST_MAX: usize = 1000;
 /// Of one value of a [`Custom`](crate::Custom) type that a client writes, as JSON.
 pub const VALUE_BYTES_MAX: usize = 64 << 10;
 /// In a wave of format 1, a reading dated further than this after the wave's time counts as undated.

@@ -15,6 +15,7 @@ pub(crate) mod holidays;
 pub(crate) mod key_delta;
 pub mod limits;
 pub(crate) mod local_time;
+pub(crate) mod names;
 pub(crate) mod piece;
 pub(crate) mod quality;
 pub(crate) mod rule_set;

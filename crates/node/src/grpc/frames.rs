@@ -33,7 +33,7 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
     let Selection { program, signals, .. } = selection.clone();
     aside_if(signals.len() > FEW_SIGNALS_MAX, move || {
         let graph = program.graph();
-        let signals = signals.iter().map(|&id| proto::Signal {
+        let signals = signals.iter().map(|&id| (id, graph.naming(id))).map(|(id, naming)| proto::Signal {
             number: id.0,
             name: graph.name(id).into(),
             r#type: graph.value_type(id).name().into(),
@@ -42,6 +42,8 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
             is_mapping: (graph.is_source(id) && graph.per(id).is_some()).then(|| graph.is_mapping(id)),
             born_in: graph.born_in(id),
             takes_estimates: graph.takes_estimates(id),
+            named_keys: naming.keys.unwrap_or_default(),
+            named_values: naming.values.unwrap_or_default(),
             merge: if graph.is_source(id) { proto::Merge::from(graph.merge(id)).into() } else { 0 },
         });
         proto::Signals { graph: program.graph_id(), signals: signals.collect(), survey: None }

@@ -12,6 +12,7 @@ mod write;
 use crate::Handle;
 use crate::access::{Caller, Denial, Role};
 use crate::http::{Routes, pacing};
+use crate::key_names::{self, NameError};
 use crate::selecting::Patterns;
 use crate::series::{Asked, Sort};
 use crate::serving::{abridged, aside_if, in_time};
@@ -46,6 +47,8 @@ const METHODS: &[(&str, Role)] = &[
     ("ListNodes", Role::AnyToken),
     ("GetGraph", Role::ReadAll),
     ("ListSetAside", Role::AnyToken),
+    ("SaveNames", Role::WriteSome),
+    ("ReadNames", Role::ReadSome),
 ];
 
 pub fn add_routes(routes: Routes, handle: Handle) -> Routes {
@@ -179,6 +182,19 @@ impl Wavefront for Service {
         });
         Ok(Response::new(proto::SetAsideReport { wave: report.wave, signals: signals.collect() }))
     }
+
+    async fn save_names(&self, request: Request<proto::SaveNamesRequest>) -> Reply<proto::Keys> {
+        let (caller, proto::SaveNamesRequest { space, names }) = open(request);
+        let keys = key_names::save(&self.handle.on_behalf_of(&caller), &caller, &space, &names).await?;
+        Ok(Response::new(proto::Keys { keys }))
+    }
+
+    async fn read_names(&self, request: Request<proto::ReadNamesRequest>) -> Reply<proto::Names> {
+        let (caller, proto::ReadNamesRequest { space, keys }) = open(request);
+        let names = key_names::read(&self.handle.on_behalf_of(&caller), &caller, &space, &keys).await?;
+        let names = names.into_iter().map(|name| name.map(|it| it.to_string()).unwrap_or_default());
+        Ok(Response::new(proto::Names { names: names.collect() }))
+    }
 }
 
 impl Service {
@@ -200,6 +216,21 @@ impl From<Denial> for Status {
         match denial {
             Denial::Unauthenticated(cause) => Self::unauthenticated(cause),
             Denial::Forbidden(cause) => Self::permission_denied(abridged(cause)),
+        }
+    }
+}
+
+impl From<NameError> for Status {
+    fn from(error: NameError) -> Self {
+        match error {
+            NameError::Refused(refusal) => status(refusal),
+            NameError::Denied(denial) => denial.into(),
+            NameError::Taken { key, cause } => {
+                let (mut status, code) = (Self::already_exists(cause), RefusalCode::NameTaken.as_str_name());
+                status.metadata_mut().insert(proto::ERROR_KEY, MetadataValue::from_static(code));
+                status.metadata_mut().insert(proto::TAKEN_KEY, key.into());
+                status
+            }
         }
     }
 }

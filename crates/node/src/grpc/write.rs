@@ -218,7 +218,10 @@ impl WriteStream {
             self.updates.extend(packed.unpack_ints().map_err(Refusal::Invalid)?);
         } else {
             packed.unpack().map_err(Refusal::Invalid)?.for_each(|update| graph.push_update(&mut self.updates, update));
-            graph.admit_all(&mut self.updates).map_err(|error| Refusal::Invalid(error.to_string()))?;
+            let writable = packed.sources.iter().try_for_each(|&source| graph.check_writable(SignalId(source)));
+            writable
+                .and_then(|()| graph.admit_all(&mut self.updates))
+                .map_err(|it| Refusal::Invalid(it.to_string()))?;
         }
         Ok(Packed { batch: marked(program.batch(writer, seq, &self.updates), packed), misfit: None })
     }

@@ -2,6 +2,7 @@
 
 use super::{json_response, to_json};
 use crate::access::Denial;
+use crate::key_names::NameError;
 use crate::serving::abridged;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::header::WWW_AUTHENTICATE;
@@ -58,6 +59,16 @@ impl From<Denial> for ApiError {
         match denial {
             Denial::Unauthenticated(cause) => Self::new(StatusCode::UNAUTHORIZED, "unauthenticated", cause),
             Denial::Forbidden(cause) => Self::new(StatusCode::FORBIDDEN, "forbidden", cause),
+        }
+    }
+}
+
+impl From<NameError> for ApiError {
+    fn from(error: NameError) -> Self {
+        match error {
+            NameError::Refused(refusal) => refusal.into(),
+            NameError::Denied(denial) => denial.into(),
+            NameError::Taken { cause, .. } => Self::new(StatusCode::CONFLICT, "name_taken", cause),
         }
     }
 }

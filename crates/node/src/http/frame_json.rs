@@ -1,14 +1,15 @@
 //! Frames as JSON: whole, as parts that each stand alone, or as one text that is written piece by piece.
 
 use super::to_json;
+use crate::Handle;
+use crate::key_names::{self, Freshness};
 use crate::parts::{Part, Parts};
-use crate::serving::aside_if;
 use futures_util::{Stream, TryStreamExt, stream};
 use wavefront_core::{Frame, Refusal};
-use wavefront_graph::{SignalId, Value};
+use wavefront_graph::{Labels, SignalId, Value};
 
 /// A frame's text so far.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Writer {
     has_begun: bool,
     has_values: bool,
@@ -22,7 +23,7 @@ fn put(json: &mut Vec<u8>, text: &str, value: &impl serde::Serialize) {
 }
 
 impl Writer {
-    fn add(&mut self, frame: &Frame, json: &mut Vec<u8>) {
+    fn add(&mut self, frame: &Frame, labels: &mut Labels, json: &mut Vec<u8>) {
         if !std::mem::replace(&mut self.has_begun, true) {
             put(json, "{\"wave\":", &frame.wave);
             put(json, ",\"time_ms\":", &frame.time_ms);
@@ -35,8 +36,10 @@ impl Writer {
                 let comma = if std::mem::replace(&mut self.has_values, true) { "," } else { "" };
                 put(json, comma, &frame.program.graph().name(*signal));
             }
+            let naming = frame.program.graph().naming(*signal);
             let Value::Keys(keys) = value else {
-                put(json, ":", &value.as_json());
+                let labelled = (!naming.is_empty()).then(|| labels.value(&naming, value));
+                put(json, ":", &labelled.as_ref().unwrap_or(value).as_json());
                 continue;
             };
             let (_, has_keys) = self.open.get_or_insert_with(|| {
@@ -44,7 +47,10 @@ impl Writer {
                 json.extend_from_slice(b":{");
                 (*signal, false)
             });
-            keys.put_members(json, has_keys);
+            match naming.is_empty() {
+                true => keys.put_members(json, has_keys),
+                false => labels.put_members(&naming, keys.iter(), json, has_keys),
+            }
         }
     }
 
@@ -62,38 +68,34 @@ impl Writer {
     }
 }
 
-fn alone(frame: &Frame, has_more: bool) -> Vec<u8> {
+pub fn alone(frame: &Frame, has_more: bool, labels: &mut Labels) -> Vec<u8> {
     let (mut writer, mut json) = (Writer::default(), Vec::with_capacity(128));
-    writer.add(frame, &mut json);
+    writer.add(frame, labels, &mut json);
     writer.end(frame, has_more, &mut json);
     json
 }
 
-pub fn whole(frame: &Frame) -> Vec<u8> {
-    alone(frame, false)
-}
-
-pub fn part(part: &Part) -> Vec<u8> {
-    alone(&part.frame, part.has_more)
-}
-
 /// The text of the whole frame, between two others.
-pub fn joined(parts: Parts, before: &str, after: &'static str) -> impl Stream<Item = Result<Vec<u8>, Refusal>> + use<> {
-    let pieces = stream::try_unfold(
-        (parts, Writer::default(), Vec::from(before)),
-        move |(mut parts, mut writer, mut json)| async move {
-            let Some(Part { frame, has_more }) = parts.try_next().await? else { return Ok(None) };
-            let write = move || {
-                writer.add(&frame, &mut json);
-                if !has_more {
-                    writer.end(&frame, false, &mut json);
-                    json.extend_from_slice(after.as_bytes());
-                }
-                (json, writer)
-            };
-            let (json, writer) = aside_if(true, write).await;
-            Ok(Some((json, (parts, writer, vec![]))))
-        },
-    );
+pub fn joined(
+    handle: Handle,
+    freshness: Freshness,
+    parts: Parts,
+    (before, after): (&str, &'static str),
+) -> impl Stream<Item = Result<Vec<u8>, Refusal>> + use<> {
+    let start = (handle, parts, Writer::default(), Vec::from(before));
+    let pieces = stream::try_unfold(start, move |(handle, mut parts, writer, before)| async move {
+        let Some(Part { frame, has_more }) = parts.try_next().await? else { return Ok(None) };
+        let write = move |labels: &mut Labels| {
+            let (mut json, mut writer) = (before.clone(), writer.clone());
+            writer.add(&frame, labels, &mut json);
+            if !has_more {
+                writer.end(&frame, false, &mut json);
+                json.extend_from_slice(after.as_bytes());
+            }
+            (json, writer)
+        };
+        let (json, writer) = key_names::print(&handle, freshness, true, write).await?;
+        Ok(Some((json, (handle, parts, writer, vec![]))))
+    });
     pieces.try_filter(|json| std::future::ready(!json.is_empty()))
 }

@@ -1,9 +1,10 @@
 //! `GET /v1/explain`, `/v1/set-aside`, `/v1/export` and `/v1/backup`, which also takes a `POST`.
 
 use super::body::read_admins_body;
-use super::{ApiResult, json_response, to_json};
+use super::{ApiResult, names, to_json};
 use crate::Handle;
 use crate::access::Caller;
+use crate::key_names::labelled;
 use crate::past::{self, Time, WaveOrTime};
 use crate::selecting::Patterns;
 use crate::serving::{aside_if, in_time};
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use wavefront_core::history::{Cursor, Finding, Inquiry, Page};
 use wavefront_core::{Refusal, Wave};
+use wavefront_graph::Labels;
 
 /// The hashes of some 500 GB of chunks.
 const KNOWN_BYTES_MAX: usize = 256 << 20;
@@ -28,7 +30,7 @@ const PAGE_AGAIN: Duration = Duration::from_millis(200);
 #[serde(deny_unknown_fields)]
 pub struct ExplainQuery {
     signal: String,
-    key: Option<u64>,
+    key: Option<String>,
     wave: Option<Wave>,
     through: Option<Wave>,
     at: Option<Time>,
@@ -49,6 +51,7 @@ pub async fn explain(
 ) -> ApiResult {
     let Query(ExplainQuery { signal, key, wave, through, at }) = query?;
     let (program, handle) = (handle.program()?, handle.on_behalf_of(&caller));
+    let key = names::key(&handle, [signal.as_str()], key.as_deref()).await?;
     let inquiry = match (wave, WaveOrTime::either(through, at)?) {
         (Some(_), Some(_)) => return Err(Refusal::Invalid("give only one of wave, through and at".into()).into()),
         (Some(wave), None) => Inquiry::Explain { signal, key, wave },
@@ -65,7 +68,11 @@ pub async fn explain(
         alarm.present_params =
             serde_json::from_str(program.graph().params(signal)).ok().filter(|it| *it != alarm.params);
     }
-    Ok(json_response(aside_if(true, move || to_json(&explanation)).await))
+    let print = move |labels: &mut Labels| match program.graph().has_names() {
+        true => to_json(&labelled::explanation(program.graph(), &explanation, labels)),
+        false => to_json(&explanation),
+    };
+    names::answer(&handle, true, print).await
 }
 
 #[derive(Deserialize)]
@@ -82,7 +89,12 @@ pub async fn set_aside(
     let patterns = Patterns::split(query?.signals.as_deref().unwrap_or("*"))?;
     let mut report = crate::aside::list(&handle, &caller, patterns).await?;
     report.signals.iter_mut().flat_map(|signal| &mut signal.readings).for_each(|it| it.cause = it.cause.split().0);
-    Ok(json_response(aside_if(true, move || to_json(&report)).await))
+    let program = handle.program()?;
+    let print = move |labels: &mut Labels| match program.graph().has_names() {
+        true => to_json(&labelled::set_aside(program.graph(), &report, labels)),
+        false => to_json(&report),
+    };
+    names::answer(&handle.on_behalf_of(&caller), true, print).await
 }
 
 pub async fn export(State(handle): State<Handle>, query: Result<Query<ExportQuery>, QueryRejection>) -> ApiResult {

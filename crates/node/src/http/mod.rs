@@ -14,6 +14,7 @@ mod history;
 mod holds;
 mod lanes;
 mod monitor;
+mod names;
 pub mod pacing;
 mod pinning;
 mod resuming;
@@ -21,6 +22,7 @@ mod routes;
 mod series;
 mod server;
 mod write;
+mod write_names;
 
 pub use admin::NodeReport;
 pub use error::{ErrorBody, status_and_code};
@@ -56,6 +58,8 @@ fn router(handle: Handle) -> Router {
         )
         .route_with_query("/v1/gaps", Role::ReadSome, get(series::gaps).route_layer(from_fn(pacing::pace)))
         .route_with_query("/v1/series", Role::ReadSome, get(series::series).route_layer(from_fn(pacing::pace)))
+        .route("/v1/names", Role::WriteSome, post(names::save))
+        .route_with_query("/v1/names", Role::ReadSome, get(names::read))
         .route("/v1/status", Role::AnyToken, get(admin::status))
         .route_with_query("/v1/sinks/{name}", Role::ReadSome, delete(admin::drop_sink))
         .route_with_query("/v1/sinks/{name}/commit", Role::ReadSome, post(admin::commit_sink))

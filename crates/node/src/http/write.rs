@@ -1,9 +1,11 @@
 //! `POST /v1/write`.
 
 use super::holds::Holds;
+use super::write_names::{Given, KeyJson};
 use super::{ApiError, ApiResult, parse_body, read_body};
 use crate::Handle;
 use crate::access::{Caller, Grant};
+use crate::key_names::Claims;
 use crate::metrics::METERS;
 use crate::naming::{self, Packed};
 use crate::serving::{aside_if, in_time};
@@ -40,7 +42,8 @@ struct WriteJson<'a> {
 struct UpdateJson<'a> {
     #[serde(borrow)]
     source: Cow<'a, str>,
-    key: Option<u64>,
+    #[serde(borrow)]
+    key: Option<KeyJson<'a>>,
     #[serde(borrow, default, deserialize_with = "is_there")]
     value: Option<&'a RawValue>,
     #[serde(borrow)]
@@ -69,51 +72,65 @@ pub async fn write(
     body: Body,
 ) -> ApiResult {
     let body = read_body(body).await?;
-    let program = handle.program()?;
-    let Packed { batch, misfit } =
-        aside_if(body.len() > SHORT_BODY_BYTES_MAX, move || encode(&program, &caller, &body)).await?;
+    let (program, handle) = (handle.program()?, handle.on_behalf_of(&caller));
+    let (encoded, program, handle) = aside_if(body.len() > SHORT_BODY_BYTES_MAX, move || {
+        (encode(&handle, &program, &caller, &body), program, handle)
+    })
+    .await;
+    let (Packed { batch, misfit }, claims) = encoded?;
     let holds = Holds::if_asked_for(&handle, &headers);
-    holds.answer(async move { Ok(naming::explain(in_time(handle.write(batch)).await, misfit)?) }).await
+    let write = async move {
+        handle.save_names(&program, claims).await?;
+        Ok(naming::explain(in_time(handle.write(batch)).await, misfit)?)
+    };
+    holds.answer(write).await
 }
 
-fn encode(program: &Program, caller: &Grant, body: &[u8]) -> Result<Packed, ApiError> {
+/// Also gives the names to save first, which are none if the batch cannot be saved.
+fn encode(handle: &Handle, program: &Program, caller: &Grant, body: &[u8]) -> Result<(Packed, Claims), ApiError> {
     let WriteJson { writer, seq, updates: named } = parse_body(body)?;
     let writer = caller.writer_name(writer.into());
     Handle::check_batch(&writer, seq, named.len())?;
     let (mut updates, mut readings) = (Vec::with_capacity(named.len()), 0);
+    let mut given = Given::new(program.graph());
     for json in &named {
         caller.check_write(&json.source)?;
         let each = |update: Update| {
             readings += update.count();
             updates.extend((readings <= BATCH_READINGS_MAX).then_some((&*json.source, update)));
         };
-        parse(json, each).map_err(Refusal::Invalid)?;
+        parse(json, &mut given, each).map_err(Refusal::Invalid)?;
     }
     Handle::check_readings(readings)?;
     let keyless = named.iter().filter(|update| update.key.is_none()).map(|update| &*update.source);
-    let packed = match named.iter().find_map(|json| Some((&json.source, check_revision(json.revision).err()?))) {
-        None => naming::pack(program, &writer, seq, &updates, keyless),
-        Some((name, cause)) => {
-            naming::misfit(program, &writer, seq, &updates, format!("the reading for {name:?}: {cause}"))
-        }
+    let too_high = named.iter().find_map(|json| Some((&json.source, check_revision(json.revision).err()?)));
+    let too_high = too_high.map(|(name, cause)| format!("the reading for {name:?}: {cause}"));
+    let (packed, names) = match too_high.map_or_else(|| given.by_name_source(), Err) {
+        Ok(names) => (naming::pack(program, &writer, seq, &updates, keyless), names),
+        Err(cause) => (naming::misfit(program, &writer, seq, &updates, cause), Default::default()),
     };
+    let names = names.iter().filter(|_| packed.misfit.is_none()).map(|(&source, names)| (source, names));
+    let claims = handle.claim(program, names)?;
     METERS.updates.inc_by(if packed.misfit.is_none() { readings as u64 } else { 0 });
-    Ok(packed)
+    Ok((packed, claims))
 }
 
-fn parse(json: &UpdateJson, mut each: impl FnMut(Update)) -> Result<(), String> {
-    let UpdateJson { ref source, key, until_ms, revision, quality, intervals, .. } = *json;
+fn parse<'a>(json: &'a UpdateJson, given: &mut Given<'a>, mut each: impl FnMut(Update)) -> Result<(), String> {
+    let UpdateJson { ref source, ref key, until_ms, revision, quality, intervals, .. } = *json;
     let at_ms = json.at_ms.as_ref().map(parse_at_ms).transpose();
     let at_ms = at_ms.map_err(|cause| format!("the reading for {source:?}: {cause}"))?;
-    let like = Update { at_ms, until_ms, revision, ..Update::new(SignalId(0), key.unwrap_or(0), None) };
+    let key = key.as_ref().map_or(Ok(0), |key| given.key(source, key))?;
+    let like = Update { at_ms, until_ms, revision, ..Update::new(SignalId(0), key, None) };
+    let mut parse_value = |value| given.mapped(source, value).unwrap_or_else(|| parse_value(source, value));
     // A revision that is too high stays as it is, since an earlier release may have saved the batch.
     let like = if quality.is_actual() { like } else { like.with_quality(quality) };
     match (json.value, json.values, json.step_ms) {
         // Without a time `null` is a value, which a custom type may take.
         (Some(value), None, None) if !intervals && value.get() == "null" && at_ms.is_some() => each(like),
-        (Some(value), None, None) if !intervals => each(Update { value: Some(parse_value(source, value)?), ..like }),
+        (Some(value), None, None) if !intervals => each(Update { value: Some(parse_value(value)?), ..like }),
         (None, Some(values), Some(step_ms @ 1..)) if at_ms.is_some() && until_ms.is_none() => {
-            parse_series(source, &Update { until_ms: at_ms.filter(|_| intervals), ..like }, step_ms, values, each)?;
+            let like = Update { until_ms: at_ms.filter(|_| intervals), ..like };
+            parse_series(source, &like, step_ms, values, parse_value, each)?;
         }
         (None, None, _) => return Err(format!("the update for {source:?} has neither `value` nor `values`")),
         _ => {
@@ -126,11 +143,12 @@ fn parse(json: &UpdateJson, mut each: impl FnMut(Update)) -> Result<(), String> 
     Ok(())
 }
 
-fn parse_series(
+fn parse_series<'a>(
     source: &str,
     like: &Update,
     step_ms: u64,
-    values: &RawValue,
+    values: &'a RawValue,
+    mut parse_value: impl FnMut(&'a RawValue) -> Result<Value, String>,
     each: impl FnMut(Update),
 ) -> Result<(), String> {
     let no_list = |error| format!("the `values` for {source:?} must be a list: {error}");
@@ -146,7 +164,7 @@ fn parse_series(
         return Ok(());
     }
     let values = serde_json::from_str::<Vec<Option<&RawValue>>>(values.get()).map_err(no_list)?;
-    let values = values.into_iter().map(|value| value.map(|value| parse_value(source, value)).transpose());
+    let values = values.into_iter().map(|value| value.map(&mut parse_value).transpose());
     like.with_values(step_ms, values.collect::<Result<Vec<_>, _>>()?, each);
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! What tells a resent batch from a reused `seq`. Digests are saved, so that of a given batch must never change.
 
-use wavefront_graph::{Graph, IntReadings, Steps, Update, Value};
+use wavefront_graph::{AnyKey, Graph, IntReadings, Steps, Update, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Of updates that their sources have admitted, each with the hash of its source's name.
@@ -39,7 +39,15 @@ pub fn of_misfit(graph: &Graph, updates: &[(&str, Update)]) -> (u64, Vec<u64>) {
     };
     // Ints and bools stay as they are sent.
     let changing = graph.kinds().type_names().filter(|name| !matches!(*name, "int" | "bool"));
-    let forms: Vec<_> = changing.map(of_type).collect();
+    let mut forms: Vec<_> = changing.map(of_type).collect();
+    // A source that had `maps_to` has saved the keys of names.
+    let mapped = |(_, update): &(&str, Update)| match &update.value {
+        Some(Value::Json(json)) => Some(AnyKey::mapped(&serde_json::from_str::<String>(json).ok()?).ok()?.0 as u64),
+        _ => None,
+    };
+    if updates.iter().any(|update| mapped(update).is_some()) {
+        forms.push(updates.iter().zip(&fitting).map(|(update, fitting)| fitting.or_else(|| mapped(update))).collect());
+    }
     // JSON cannot have been saved as it was sent, so one that the type in question does not take had another.
     let of_any_type = |at: usize| {
         forms.iter().filter(|_| matches!(updates[at].1.value, Some(Value::Json(_)))).find_map(|form| form[at])

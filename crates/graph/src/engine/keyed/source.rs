@@ -39,6 +39,8 @@ pub(super) struct SourceRules {
     pub meters: Vec<SignalId>,
     /// Each value of a mapping holds until the next, so none waits for its end.
     drops_ends: bool,
+    /// A key's first name stands for good.
+    keeps_first: bool,
     rule_set: RuleSet,
     /// The times of the latest.
     edit: Option<Box<Settlement>>,
@@ -52,7 +54,8 @@ impl SourceRules {
         let meters = graph.meters_of_price(id).to_vec();
         let drops_ends = graph.is_mapping(id) && graph.rule_set() >= RuleSet::Five;
         let edit = graph.settlement().map(|it| Settlement { judgement: Default::default(), ..*it }.into());
-        Self { rules, merge, initial, name, tracks, retain_ms, meters, drops_ends, rule_set: graph.rule_set(), edit }
+        let (keeps_first, rule_set) = (graph.keeps_names(id), graph.rule_set());
+        Self { rules, merge, initial, name, tracks, retain_ms, meters, drops_ends, keeps_first, rule_set, edit }
     }
 
     /// Those who read prices and mappings go by their changes.
@@ -390,6 +393,9 @@ impl SourcePart {
     }
 
     pub(super) fn write_undated(&mut self, key: u64, value: Value, Writing { source, wave, time, news, .. }: Writing) {
+        if source.keeps_first && self.undated.get(key).is_some() {
+            return;
+        }
         if source.rules.keeps_undated {
             self.book.series.push_undated(key, value.clone(), Arrival::new(wave, time));
             self.book.series.note_skew(key, Arrival::new(wave, time), source.rule_set);

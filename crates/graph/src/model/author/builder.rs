@@ -155,6 +155,18 @@ impl GraphBuilder {
         self.add_source(SourceSpec::new(name, T::TYPE.name(), merge, initial))
     }
 
+    /// The source that keeps the names of this space's keys.
+    pub fn names(&mut self, name: impl Into<String>, space: &Space) {
+        let source = SourceSpec::new(name, crate::ValueType::KEY_NAME.name(), Merge::Last, serde_json::Value::Null);
+        self.per(space).add_source::<()>(source);
+    }
+
+    /// A source for each key of `from`, whose values are keys of `to`.
+    pub fn mapping(&mut self, name: impl Into<String>, from: &Space, to: &Space) -> Signal<i64> {
+        let source = SourceSpec::new(name, i64::TYPE.name(), Merge::Last, serde_json::Value::Null);
+        self.per(from).add_source(SourceSpec { maps_to: Some(to.0.clone()), ..source })
+    }
+
     fn add_source<T>(&mut self, source: SourceSpec) -> Signal<T> {
         let name = source.name.clone();
         self.spec.sources.push(SourceSpec { per: self.per.take(), ..source });

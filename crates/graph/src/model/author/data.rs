@@ -2,7 +2,7 @@
 
 use crate::storage::state::{Shape, has_non_finite, misread};
 use crate::types::guard::{Activity, name_subject, watched};
-use crate::{Error, Result, Value};
+use crate::{Error, KeyName, Result, Value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
@@ -50,6 +50,8 @@ pub trait Custom: Serialize + DeserializeOwned + Default + 'static {
 #[derive(Clone, Copy, Debug)]
 pub struct ValueType {
     name: &'static str,
+    /// A program may have a type of its own that is called the same.
+    is_key_name: bool,
     /// The type of the keys' values, if it is keyed.
     of_keys: Option<fn() -> ValueType>,
     admit: fn(Value) -> Result<Value>,
@@ -60,9 +62,22 @@ pub struct ValueType {
 }
 
 impl ValueType {
+    /// Of a source that keeps its keys' names. No Rust type has it, so no reactor can read it.
+    pub(crate) const KEY_NAME: Self = Self {
+        name: "name",
+        is_key_name: true,
+        of_keys: None,
+        admit: |value| KeyName::of_value(&value).map(|it| it.to_value()).ok_or_else(|| Error::new("expected a name")),
+        default: || Ok(Value::Json("null".into())),
+        shape: || 0,
+        is_open: || false,
+        parts: |_| None,
+    };
+
     pub(super) const fn keyed<T: Data>() -> Self {
         Self {
             name: "keyed",
+            is_key_name: false,
             of_keys: Some(|| T::TYPE),
             admit: |_| Err(not_an_output()),
             default: || Err(not_an_output()),
@@ -82,10 +97,10 @@ impl ValueType {
 
     /// Whether checking a value calls an author's code.
     pub(crate) fn is_custom(self) -> bool {
-        !self.is_keyed() && ![i64::TYPE, f64::TYPE, bool::TYPE].contains(&self)
+        !self.is_keyed() && ![i64::TYPE, f64::TYPE, bool::TYPE, Self::KEY_NAME].contains(&self)
     }
 
-    /// `int`, `float`, `bool`, `keyed` or a [`Custom::NAME`].
+    /// `int`, `float`, `bool`, `name`, `keyed` or a [`Custom::NAME`].
     pub fn name(self) -> &'static str {
         self.name
     }
@@ -93,6 +108,7 @@ impl ValueType {
     const fn new<T: Data + DeserializeOwned>(name: &'static str, admit: fn(Value) -> Result<Value>) -> Self {
         Self {
             name,
+            is_key_name: false,
             of_keys: None,
             admit,
             default: || T::default().into_value(),
@@ -151,7 +167,7 @@ impl ValueType {
 
 impl PartialEq for ValueType {
     fn eq(&self, other: &Self) -> bool {
-        self.name == other.name
+        self.name == other.name && self.is_key_name == other.is_key_name
     }
 }
 

@@ -5,7 +5,7 @@ use super::keying::{self, Wired};
 use super::packed::put_inputs;
 use super::section::{FoldedSection, SECTION_LEN, Sheet, add_run};
 use super::spaces::Spaces;
-use super::{Graph, Merging, Setup, Signals, SourceSetup, alarms, order};
+use super::{Graph, KeyRole, Merging, Setup, Signals, SourceSetup, alarms, order};
 use crate::limits;
 use crate::model::kinds::Kind;
 use crate::types::error::excerpt;
@@ -57,8 +57,8 @@ pub(super) struct Assembly<'a> {
     register: Register,
     sources: usize,
     source_setups: Vec<SourceSetup>,
-    /// By type, merge, `initial` as JSON, and options.
-    known_source_setups: BTreeMap<(String, u8, String, SourceOptions), u32>,
+    /// By type, merge, `initial` as JSON, options and role.
+    known_source_setups: BTreeMap<(String, u8, String, SourceOptions, KeyRole), u32>,
     /// The sources that leave out `initial`, rising.
     pub unset: Vec<SignalId>,
     /// Whether the next reactor's form leaves out the type of its [input of dates](crate::Reactor::input_of_dates).
@@ -119,12 +119,13 @@ impl<'a> Assembly<'a> {
         if initial.is_null() && *merge != Merge::Sum && !options.starts_empty {
             self.unset.push(SignalId(self.sources as u32));
         }
-        let key = (value_type.clone(), *merge as u8, initial.to_string(), options);
+        let role = KeyRole::of(source, self.kinds);
+        let key = (value_type.clone(), *merge as u8, initial.to_string(), options, role.clone());
         let setup = match self.known_source_setups.get(&key) {
             Some(&known) => known,
             None => {
                 let initial = (!initial.is_null()).then(|| Value::from_json(initial));
-                let setup = self.source_setup(value_type, Merging { merge: *merge, options }, initial);
+                let setup = self.source_setup(value_type, Merging { merge: *merge, options, role }, initial);
                 let setup = setup.map_err(|problem| GraphError::about("source", name, problem))?;
                 *self.known_source_setups.entry(key).or_insert(setup)
             }
@@ -138,6 +139,9 @@ impl<'a> Assembly<'a> {
 
     fn try_source(&mut self, name: &str, per: Option<&str>, setup: u32) -> Result<()> {
         let (id, own) = (SignalId(self.sources as u32), &self.source_setups[setup as usize]);
+        if own.role != KeyRole::None {
+            self.check_role(&own.role, per)?;
+        }
         if per.is_some() {
             keying::check_source(own.merging())?;
             self.spaces.add(id, per, None)?;
@@ -145,6 +149,22 @@ impl<'a> Assembly<'a> {
         }
         self.sources += 1;
         self.signal(name, setup, own.value_type)
+    }
+
+    fn check_role(&self, role: &KeyRole, per: Option<&str>) -> Result<()> {
+        let per = per.ok_or_else(|| Error::new("with `maps_to` or the type \"name\" it needs a `per`"))?;
+        if let Some(space) = role.maps_to() {
+            return self.spaces.place_of(space).map(drop);
+        }
+        let is_rival = |id: SignalId| self.keeps_names(id) && self.spaces.of(id).is_some_and(|it| it.name == per);
+        self.keyed_sources.keys().find(|&&id| is_rival(id)).map_or(Ok(()), |rival| {
+            let rival = excerpt(self.register.get(rival.index()));
+            Err(Error::new(format!("a key space has one source of names, and {per:?} has {rival:?}")))
+        })
+    }
+
+    fn keeps_names(&self, id: SignalId) -> bool {
+        self.types[self.type_of[id.index()] as usize] == ValueType::KEY_NAME
     }
 
     pub fn reactor(
@@ -166,6 +186,12 @@ impl<'a> Assembly<'a> {
         params: &str,
         inputs: &[SignalId],
     ) -> Result<()> {
+        if self.types.contains(&ValueType::KEY_NAME)
+            && let Some(names) = inputs.iter().find(|&&input| self.keeps_names(input))
+        {
+            let names = excerpt(self.register.get(names.index()));
+            return Err(Error::new(format!("input {names:?} keeps names, which no reactor can read")));
+        }
         let setup = self.choose_form(name, kind, params, inputs)?;
         let form = &self.setups[setup as usize].kind;
         if !self.spaces.is_empty() || per.is_some() || form.traits.keying != Keying::EachKey {

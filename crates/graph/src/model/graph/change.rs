@@ -62,7 +62,10 @@ impl Graph {
                 plan.rewired.push(name());
             }
             let is_retuned = match new.is_source(id) {
-                true => (self.initial(old), self.options(old)) != (new.initial(id), new.options(id)),
+                true => {
+                    (self.initial(old), self.options(old), self.maps_to(old))
+                        != (new.initial(id), new.options(id), new.maps_to(id))
+                }
                 false => tuning(self.setup(old)) != tuning(new.setup(id)),
             };
             let retention = |graph: &Graph, id| graph.space(id).map(|space| space.retain_days);

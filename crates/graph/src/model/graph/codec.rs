@@ -246,7 +246,7 @@ impl FoldedGraph {
             source_setups: self
                 .source_setups
                 .iter()
-                .map(|(name, merge, initial)| (&**name, *merge, initial.clone()))
+                .map(|(name, merge, initial)| (&**name, merge.clone(), initial.clone()))
                 .collect(),
             setups: self.setups.iter().map(|(kind, _, params)| (&**kind, &**params)).collect(),
             runs,

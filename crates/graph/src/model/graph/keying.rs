@@ -1,5 +1,6 @@
 //! Which inputs a signal may have, by its key space and by how its kind goes with keys.
 
+use super::key_names::check_target;
 use super::{Merging, SourceSetup};
 use crate::model::kinds::Kind;
 use crate::types::error::excerpt;
@@ -13,7 +14,7 @@ pub(super) struct Wired<'a> {
     pub source: Option<&'a SourceSetup>,
 }
 
-pub(super) fn check_source(Merging { merge, options }: Merging) -> Result<()> {
+pub(super) fn check_source(Merging { merge, options, .. }: Merging) -> Result<()> {
     if merge == Merge::SumByKey {
         return Err(Error::new("with `per` its merge is \"last\" or \"sum\"; a group_sum adds up its keys"));
     }
@@ -66,6 +67,7 @@ fn check_lookup(kind: &Kind, per: Option<&str>, inputs: &[Wired]) -> Result<()> 
     if per != Some(space) {
         return Err(Error::new(format!("its mapping {:?} is per {space:?}, so it must be too", excerpt(mapping.name))));
     }
+    check_target(mapping.name, mapping.source, choices.first().and_then(|it| it.per))?;
     match choices.iter().find(|it| it.per.is_some()) {
         None if !choices.is_empty() => Ok(()),
         Some(keyed) if choices.len() == 1 && keyed.per != per => Ok(()),
@@ -91,7 +93,7 @@ fn gathered<'a>(kind: &Kind, per: Option<&str>, inputs: &[Wired<'a>]) -> Result<
                 "its mapping {:?} is per {other:?}, but input {name:?} is per {space:?}",
                 excerpt(mapping.name)
             ))),
-            _ => Ok(space),
+            _ => check_target(mapping.name, mapping.source, per).map(|()| space),
         },
     }
 }

@@ -12,6 +12,7 @@ mod departed;
 mod diff;
 mod directory;
 pub mod edited;
+mod key_names;
 mod keyed_divisors;
 mod keyed_uses;
 mod keyed_wirings;
@@ -36,7 +37,7 @@ pub(crate) mod tables;
 pub mod uses;
 mod wirings;
 
-pub(crate) use setup::{Merging, Setup, SourceSetup};
+pub(crate) use setup::{KeyRole, Merging, Setup, SourceSetup};
 
 use crate::model::author::ports::Port;
 use crate::past::graph::Traces;
@@ -71,6 +72,7 @@ pub struct Graph {
     spaces: Spaces,
     source_setups: Vec<SourceSetup>,
     has_only_int_sources: bool,
+    has_names: bool,
     pub(crate) setups: Vec<Setup>,
     signals: Signals,
     pub(crate) readers: OnceLock<Readers>,
@@ -134,6 +136,7 @@ impl Graph {
             births: Vec::new(),
             departed: Default::default(),
             spaces: Spaces::default(),
+            has_names: source_setups.iter().any(|setup| setup.role == KeyRole::Names),
             source_setups,
             has_only_int_sources,
             setups,
@@ -376,11 +379,11 @@ impl Graph {
     }
 
     fn source_spec(&self, id: SignalId) -> SourceSpec {
-        let SourceSetup { value_type, merge, initial, options } = self.source_setup(id);
+        let SourceSetup { value_type, merge, initial, options, role } = self.source_setup(id);
         let initial = serde_json::to_value(initial.as_json()).expect("an admitted value is JSON");
         let mut source = SourceSpec::new(self.name(id), value_type.name(), *merge, initial);
         source.set_options(*options);
-        SourceSpec { per: self.per(id).map(str::to_owned), ..source }
+        SourceSpec { per: self.per(id).map(str::to_owned), maps_to: role.maps_to().map(str::to_owned), ..source }
     }
 
     fn reactor_spec(&self, id: SignalId) -> ReactorSpec {

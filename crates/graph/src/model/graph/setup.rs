@@ -6,7 +6,9 @@ use crate::types::error::excerpt;
 use crate::types::guard::{Activity, isolate_for_a_writer, watched_if};
 use crate::types::limits;
 use crate::types::zones::Atlas;
-use crate::{Data, Error, Graph, GraphError, Kinds, Merge, Result, SourceOptions, Update, Value, ValueType};
+use crate::{
+    Data, Error, Graph, GraphError, Kinds, Merge, Result, SourceOptions, SourceSpec, Update, Value, ValueType,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -16,17 +18,50 @@ pub(crate) struct SourceSetup {
     pub merge: Merge,
     pub initial: Value,
     pub options: SourceOptions,
+    pub role: KeyRole,
+}
+
+/// What a source's values have to do with keys.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum KeyRole {
+    #[default]
+    None,
+    /// They are its keys' names.
+    Names,
+    /// They are keys of this space.
+    MapsTo(String),
+}
+
+impl KeyRole {
+    pub fn of(source: &SourceSpec, kinds: &Kinds) -> Self {
+        let type_name = ValueType::KEY_NAME.name();
+        match &source.maps_to {
+            Some(space) => Self::MapsTo(space.clone()),
+            None if source.value_type == type_name && kinds.find_type(type_name).is_err() => Self::Names,
+            None => Self::None,
+        }
+    }
+
+    pub fn maps_to(&self) -> Option<&str> {
+        if let Self::MapsTo(space) = self { Some(space) } else { None }
+    }
 }
 
 impl SourceSetup {
     pub fn new(
         kinds: &Kinds,
         type_name: &str,
-        Merging { merge, options }: Merging,
+        Merging { merge, options, role }: Merging,
         initial: Option<Value>,
     ) -> Result<Self> {
         if options.remember == Some(0) || options.ahead_ms > limits::AT_MS_MAX {
             return Err(Error::new("remember must be at least 1, and ahead_ms is in milliseconds"));
+        }
+        if role.maps_to().is_some() && (type_name != "int" || merge != Merge::Last) {
+            return Err(Error::new("with `maps_to` it is a mapping, which has ints and the merge \"last\""));
+        }
+        if role == KeyRole::Names {
+            return Self::of_names(kinds, Merging { merge, options, role }, initial);
         }
         let value_type = kinds.find_type(type_name)?;
         if merge != Merge::Last && value_type != i64::TYPE && value_type != f64::TYPE {
@@ -38,11 +73,22 @@ impl SourceSetup {
             Some(value) => admit(value_type, value).map_err(|problem| Error::new(format!("initial: {problem}"))),
             None => value_type.default_value(),
         })?;
-        Ok(Self { value_type, merge, initial, options })
+        Ok(Self { value_type, merge, initial, options, role })
+    }
+
+    fn of_names(kinds: &Kinds, Merging { merge, options, role }: Merging, given: Option<Value>) -> Result<Self> {
+        let (value_type, initial) = (ValueType::KEY_NAME, ValueType::KEY_NAME.default_value()?);
+        if kinds.find_type(value_type.name()).is_ok() {
+            return Err(Error::new("it keeps keys' names, so no type of the program may be called \"name\""));
+        }
+        if merge != Merge::Last || options.ahead_ms > 0 || given.is_some_and(|given| given != initial) {
+            return Err(Error::new("it keeps each key's first name, so it takes no merge, initial or ahead_ms"));
+        }
+        Ok(Self { value_type, merge, initial, options, role })
     }
 
     pub fn merging(&self) -> Merging {
-        Merging { merge: self.merge, options: self.options }
+        Merging { merge: self.merge, options: self.options, role: self.role.clone() }
     }
 
     /// The value of the source of this name before its first update.
@@ -52,11 +98,12 @@ impl SourceSetup {
 }
 
 /// A merge with its options. Without any, it is stored as format 1 stored the merge.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(from = "StoredMerging", into = "StoredMerging")]
 pub(crate) struct Merging {
     pub merge: Merge,
     pub options: SourceOptions,
+    pub role: KeyRole,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,27 +112,34 @@ enum StoredMerging {
     Sum,
     SumByKey,
     With(Merge, SourceOptions),
+    /// These two have the merge `Last`, and came with version 6.
+    Names(SourceOptions),
+    MapsTo(SourceOptions, String),
 }
 
 impl From<Merging> for StoredMerging {
-    fn from(Merging { merge, options }: Merging) -> Self {
-        match merge {
+    fn from(Merging { merge, options, role }: Merging) -> Self {
+        match (role, merge) {
+            (KeyRole::Names, _) => Self::Names(options),
+            (KeyRole::MapsTo(space), _) => Self::MapsTo(options, space),
             _ if options != SourceOptions::default() => Self::With(merge, options),
-            Merge::Last => Self::Last,
-            Merge::Sum => Self::Sum,
-            Merge::SumByKey => Self::SumByKey,
+            (_, Merge::Last) => Self::Last,
+            (_, Merge::Sum) => Self::Sum,
+            (_, Merge::SumByKey) => Self::SumByKey,
         }
     }
 }
 
 impl From<StoredMerging> for Merging {
     fn from(stored: StoredMerging) -> Self {
-        let plain = |merge| Self { merge, options: SourceOptions::default() };
+        let plain = |merge| Self { merge, ..Self::default() };
         match stored {
             StoredMerging::Last => plain(Merge::Last),
             StoredMerging::Sum => plain(Merge::Sum),
             StoredMerging::SumByKey => plain(Merge::SumByKey),
-            StoredMerging::With(merge, options) => Self { merge, options },
+            StoredMerging::With(merge, options) => Self { options, ..plain(merge) },
+            StoredMerging::Names(options) => Self { options, merge: Merge::Last, role: KeyRole::Names },
+            StoredMerging::MapsTo(options, space) => Self { options, merge: Merge::Last, role: KeyRole::MapsTo(space) },
         }
     }
 }
@@ -183,6 +237,9 @@ impl Graph {
         let mut custom = Vec::new();
         for (place, update) in updates.iter_mut().enumerate() {
             let source = update.source;
+            if self.keeps_names(source) {
+                self.admit_name(update)?;
+            }
             if !update.quality().is_actual() {
                 self.admit_estimate(source)?;
             }

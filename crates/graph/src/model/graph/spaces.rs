@@ -110,7 +110,7 @@ impl Spaces {
         self.place_of(name).ok().map(|place| &self.all[place as usize])
     }
 
-    fn place_of(&self, name: &str) -> Result<u32> {
+    pub fn place_of(&self, name: &str) -> Result<u32> {
         let unknown = |_| Error::new(format!("unknown key space {:?}: declare it under `keys`", excerpt(name)));
         self.all.binary_search_by(|space| space.name.as_str().cmp(name)).map(|place| place as u32).map_err(unknown)
     }

@@ -2,7 +2,7 @@
 
 use super::{LISTED_MAX, check_limit, describe, find, read, scan};
 use crate::Handle;
-use crate::http::{ApiResult, json_response, to_json};
+use crate::http::{ApiResult, names, to_json};
 use crate::parts::{self, Part, Read};
 use crate::selecting::Patterns;
 use crate::serving::aside_if;
@@ -12,13 +12,13 @@ use futures_util::TryStreamExt;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use std::cmp::Ordering;
-use wavefront_graph::Value;
+use wavefront_graph::{Labels, Value};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct KeyQuery {
     per: String,
-    key: u64,
+    key: String,
 }
 
 #[derive(Deserialize)]
@@ -49,16 +49,28 @@ pub async fn one(State(handle): State<Handle>, query: Result<Query<KeyQuery>, Qu
     .await;
     let matching = signals.len();
     signals.truncate(LISTED_MAX);
-    let frame = if matching == 0 { None } else { Some(read(&handle, &program, signals.clone(), Some(key)).await?) };
-    let signals = Vec::from_iter(frame.iter().flat_map(|frame| signals.iter().map(|&signal| describe(frame, signal))));
-    Ok(json_response(to_json(&json!({"wave": frame.map(|it| it.wave), "matching": matching, "signals": signals}))))
+    let first = signals.first().map(|&signal| program.graph().name(signal));
+    let key = names::key(&handle, first, first.and(Some(&key))).await?;
+    let frame = if matching == 0 { None } else { Some(read(&handle, &program, signals.clone(), key).await?) };
+    let print = move |labels: &mut Labels| {
+        let described = signals.iter().filter_map(|&signal| Some(describe(frame.as_ref()?, signal, labels)));
+        let signals = Vec::from_iter(described);
+        let space =
+            signals.first().and_then(|it| it["per"].as_str()).filter(|it| program.graph().name_source(it).is_ok());
+        let key = key.map(|key| labels.key(space, key));
+        to_json(
+            &json!({"wave": frame.as_ref().map(|it| it.wave), "key": key, "matching": matching, "signals": signals}),
+        )
+    };
+    names::answer(&handle, false, print).await
 }
 
 /// Goes through all keys of one wave, a part at a time.
 pub async fn top(State(handle): State<Handle>, query: Result<Query<TopQuery>, QueryRejection>) -> ApiResult {
     let Query(TopQuery { name, order, limit }) = query?;
     let mut ranking = Ranking { order, limit: check_limit(limit)?, ..Ranking::default() };
-    find(&*handle.program()?, &name)?;
+    let program = handle.program()?;
+    let naming = program.graph().naming(find(&program, &name)?);
     let mut parts = match parts::read(&handle, Patterns::new(vec![name])?, vec![], None).await?.1 {
         Read::Whole(frame) => parts::split(frame),
         Read::InParts(parts) => parts,
@@ -69,9 +81,15 @@ pub async fn top(State(handle): State<Handle>, query: Result<Query<TopQuery>, Qu
         ranking = aside_if(true, move || frame.values.iter().fold(ranking, |ranking, (_, it)| ranking.with(it))).await;
     }
     let Ranking { keys, active, failed, best, error, .. } = ranking;
-    let top = Vec::from_iter(best.into_iter().map(|it| (it.key, it.value)));
-    let answer = json!({"wave": wave, "keys": keys, "active": active, "failed": failed, "top": top, "error": error});
-    Ok(json_response(to_json(&answer)))
+    let print = move |labels: &mut Labels| {
+        let labelled = |Ranked { key, value, .. }: &Ranked| {
+            let mapped = value.as_i64().map(|int| json!(labels.value(&naming, &Value::Int(int)).as_json()));
+            (labels.key(naming.keys.as_deref(), *key), mapped.unwrap_or_else(|| value.clone()))
+        };
+        let top = Vec::from_iter(best.iter().map(labelled));
+        to_json(&json!({"wave": wave, "keys": keys, "active": active, "failed": failed, "top": top, "error": error}))
+    };
+    names::answer(&handle, false, print).await
 }
 
 #[derive(Default)]

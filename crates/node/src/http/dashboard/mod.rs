@@ -10,7 +10,7 @@ use crate::serving::{FEW_SIGNALS_MAX, aside_if, in_time};
 use crate::{Handle, SharedFrame};
 use std::sync::Arc;
 use wavefront_core::{Frame, Program, Refusal, Selection};
-use wavefront_graph::SignalId;
+use wavefront_graph::{Labels, SignalId, Value};
 
 /// The most entries in one list of an answer.
 const LISTED_MAX: usize = 200;
@@ -51,7 +51,7 @@ fn check_limit(limit: Option<usize>) -> Result<usize, Refusal> {
     }
 }
 
-fn describe(frame: &Frame, signal: SignalId) -> serde_json::Value {
+fn describe(frame: &Frame, signal: SignalId, labels: &mut Labels) -> serde_json::Value {
     let graph = frame.program.graph();
     let place = frame.values.binary_search_by_key(&signal, |&(id, _)| id).ok();
     let series = match signal {
@@ -59,6 +59,7 @@ fn describe(frame: &Frame, signal: SignalId) -> serde_json::Value {
         _ if graph.is_source(signal) => Some("readings"),
         _ => graph.closes_periods(signal).then_some("statements"),
     };
+    let value = place.map(|place| labels.value(&graph.naming(signal), &frame.values[place].1));
     serde_json::json!({
         "name": graph.name(signal),
         "kind": graph.kind(signal),
@@ -68,7 +69,7 @@ fn describe(frame: &Frame, signal: SignalId) -> serde_json::Value {
         "cell": frame.program.cell_of(signal),
         "inputs": graph.inputs(signal).len(),
         "readers": graph.present_readers(signal).len(),
-        "value": place.map(|place| frame.values[place].1.as_json()),
+        "value": value.as_ref().map(Value::as_json),
     })
 }
 

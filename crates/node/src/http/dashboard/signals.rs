@@ -2,14 +2,14 @@
 
 use super::{Search, check_limit, describe, find, read, scan};
 use crate::Handle;
-use crate::http::{ApiResult, json_response, to_json};
+use crate::http::{ApiResult, json_response, names, to_json};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use rustc_hash::FxHashSet;
 use serde::Deserialize;
 use serde_json::json;
 use std::cmp::Reverse;
-use wavefront_graph::{Graph, SignalId};
+use wavefront_graph::{Graph, Labels, SignalId};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,7 +23,7 @@ pub struct SignalsQuery {
 #[serde(deny_unknown_fields)]
 pub struct SignalQuery {
     name: String,
-    key: Option<u64>,
+    key: Option<String>,
     #[serde(default)]
     search: Search,
     #[serde(default)]
@@ -72,20 +72,24 @@ pub async fn around(State(handle): State<Handle>, query: Result<Query<SignalQuer
     })
     .await;
     let shown = [&[signal], &inputs.signals[..], &readers.signals].concat();
+    let key = names::key(&handle, shown.iter().map(|&it| program.graph().name(it)), key.as_deref()).await?;
     let key = key.or(shown.iter().any(|&it| program.graph().space(it).is_some()).then_some(0));
     let frame = read(&handle, &program, shown, key).await?;
 
-    let side = |Page { matching, from, signals }| {
-        let signals: Vec<_> = signals.into_iter().map(|signal| describe(&frame, signal)).collect();
-        json!({"matching": matching, "from": from, "signals": signals})
+    let print = move |labels: &mut Labels| {
+        let [inputs, readers] = [&inputs, &readers].map(|Page { matching, from, signals }| {
+            let signals: Vec<_> = signals.iter().map(|&signal| describe(&frame, signal, labels)).collect();
+            json!({"matching": matching, "from": from, "signals": signals})
+        });
+        to_json(&json!({
+            "wave": frame.wave,
+            "time_ms": frame.time_ms,
+            "signal": describe(&frame, signal, labels),
+            "inputs": inputs,
+            "readers": readers,
+        }))
     };
-    Ok(json_response(to_json(&json!({
-        "wave": frame.wave,
-        "time_ms": frame.time_ms,
-        "signal": describe(&frame, signal),
-        "inputs": side(inputs),
-        "readers": side(readers),
-    }))))
+    names::answer(&handle, false, print).await
 }
 
 struct Page {

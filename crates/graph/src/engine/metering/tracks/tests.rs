@@ -23,7 +23,13 @@ const ALL: [Tracking; 6] = [
 ];
 
 fn source(merge: Merge, remember: u32) -> Sources {
-    let setup = SourceSetup { value_type: i64::TYPE, merge, initial: Value::Int(0), options: Default::default() };
+    let setup = SourceSetup {
+        value_type: i64::TYPE,
+        merge,
+        initial: Value::Int(0),
+        options: Default::default(),
+        role: Default::default(),
+    };
     let mut sources = Sources::default();
     sources.push(
         &setup,

@@ -42,7 +42,8 @@ struct Driven {
 impl Driven {
     fn new(merge: Merge, initial: Value, rules: Rules) -> Self {
         let value_type = if matches!(initial, Value::Int(_)) { i64::TYPE } else { f64::TYPE };
-        let setup = SourceSetup { value_type, merge, initial, options: SourceOptions::default() };
+        let setup =
+            SourceSetup { value_type, merge, initial, options: SourceOptions::default(), role: Default::default() };
         let mut sources = Sources::default();
         sources.push(&setup, rules, true);
         Self { sources, setup, rules, wave: 0, changes: Vec::new() }
