@@ -53,7 +53,7 @@ paths:
                   body:
                     oneOf: [{$ref: "#/components/schemas/Receipt"}, {$ref: "#/components/schemas/Error"}]
         "409":
-          description: "`sequence_gap`, `sequence_reused` or `already_saved`."
+          description: "`sequence_gap`, `sequence_reused`, `already_saved` or `name_taken`."
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Error"}
@@ -92,7 +92,7 @@ paths:
         - name: key
           in: query
           description: Without it, a keyed signal has rows for each key.
-          schema: {$ref: "#/components/schemas/Count"}
+          schema: {$ref: "#/components/schemas/Key"}
         - {name: from_ms, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 0}
         - {name: to_ms, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 4102444800000}
         - name: step_ms
@@ -117,7 +117,7 @@ paths:
         - name: key
           in: query
           description: Without it, each key that has gaps has rows.
-          schema: {$ref: "#/components/schemas/Count"}
+          schema: {$ref: "#/components/schemas/Key"}
           example: 7
         - {name: from_ms, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 0}
         - {name: to_ms, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 4102444800000}
@@ -138,6 +138,55 @@ paths:
                   rows: {$ref: "#/components/schemas/Gaps"}
                   keys: {type: object, additionalProperties: {$ref: "#/components/schemas/Gaps"}}
                   forgotten_until_ms: {$ref: "#/components/schemas/Count"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/names:
+    post:
+      operationId: saveNames
+      summary: Save names of a key space, and get their keys
+      description: The token must allow writing a source of that space, or one that maps to it.
+      x-role: WriteSome
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [space, names]
+              additionalProperties: false
+              properties:
+                space: {type: string}
+                names: {type: array, items: {type: string}, maxItems: 1000}
+            example: {space: meter, names: [F-12]}
+      responses:
+        "200":
+          description: All are saved. A text that is a number is that key.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keys]
+                properties:
+                  keys: {type: array, items: {$ref: "#/components/schemas/Count"}}
+        default: {$ref: "#/components/responses/Refused"}
+    get:
+      operationId: readNames
+      summary: The names of some keys, as fresh as a read
+      description: The token must allow reading a signal of that space, or one whose values are its keys.
+      x-role: ReadSome
+      parameters:
+        - {name: space, in: query, required: true, schema: {type: string}, example: meter}
+        - {name: keys, in: query, required: true, description: "At most 1,000 numbers, with commas.", schema: {type: string}, example: "7,9"}
+      responses:
+        "200":
+          description: A key without a name has null.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [names]
+                properties:
+                  names: {type: array, items: {type: [string, "null"]}}
         default: {$ref: "#/components/responses/Refused"}
 
   /v1/subscribe:
@@ -317,7 +366,7 @@ paths:
         - name: key
           in: query
           description: A signal with `per` needs it.
-          schema: {$ref: "#/components/schemas/Count"}
+          schema: {$ref: "#/components/schemas/Key"}
         - name: wave
           in: query
           description: By default, that of the signal's last change.
@@ -659,7 +708,7 @@ paths:
         - {name: name, in: query, required: true, schema: {type: string}, example: grid/load}
         - $ref: "#/components/parameters/search"
         - $ref: "#/components/parameters/limit"
-        - {name: key, in: query, description: "Of keyed signals, only this key. It is 0 by default if some signal has `per`.", schema: {$ref: "#/components/schemas/Count"}}
+        - {name: key, in: query, description: "Of keyed signals, only this key. It is 0 by default if some signal has `per`.", schema: {$ref: "#/components/schemas/Key"}}
         - {name: inputs_from, in: query, schema: {$ref: "#/components/schemas/Count"}}
         - {name: readers_from, in: query, schema: {$ref: "#/components/schemas/Count"}}
       responses:
@@ -685,7 +734,7 @@ paths:
       x-role: ReadAll
       parameters:
         - {name: per, in: query, required: true, description: The key space., schema: {type: string}, example: meter}
-        - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 7}
+        - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}, example: 7}
       responses:
         "200":
           description: All values are of one wave. An unknown space has no signals.
@@ -696,6 +745,7 @@ paths:
                 required: [wave, matching, signals]
                 properties:
                   wave: {type: [integer, "null"]}
+                  key: {oneOf: [{$ref: "#/components/schemas/Key"}, {type: "null"}], description: "Its name, if it has one."}
                   matching: {$ref: "#/components/schemas/Count"}
                   signals: {type: array, items: {$ref: "#/components/schemas/Signal"}}
         default: {$ref: "#/components/responses/Refused"}
@@ -752,7 +802,7 @@ components:
     keys:
       name: keys
       in: query
-      description: Of keyed signals, only these keys. They are separated by commas, and at most 1,000.
+      description: Of keyed signals, only these keys, by number or name. They are separated by commas, and at most 1,000.
       schema: {type: string}
       example: 7,9
     at:
@@ -803,6 +853,9 @@ components:
 
   schemas:
     Count: {type: integer, minimum: 0, maximum: 18446744073709551615}
+    Key:
+      description: A number, or a name if its key space has a source of type `name`.
+      oneOf: [{$ref: "#/components/schemas/Count"}, {type: string, minLength: 1, maxLength: 128}]
     Names: {type: array, items: {type: string}}
     ClientName:
       description: Of up to 256 bytes, less the name of the token's holder and a colon.
@@ -848,7 +901,7 @@ components:
         step_ms: {type: integer, minimum: 1}
         intervals: {type: boolean, description: Whether each reading of a series lasts until the next step.}
         value: {$ref: "#/components/schemas/Value", description: "With `at_ms`, null withdraws the reading."}
-        key: {$ref: "#/components/schemas/Count", description: "A keyed source needs it. For any other it is 0 if left out."}
+        key: {$ref: "#/components/schemas/Key", description: "A keyed source needs it. For any other it is 0 if left out."}
         at_ms:
           description: >-
             When the reading was taken, or its interval began, in Unix milliseconds. A time before 2000 or after 2200
@@ -948,6 +1001,7 @@ components:
             properties:
               name: {type: string}
               per: {type: string, description: "Its key space, if it has a value for each key."}
+              maps_to: {type: string, description: "The key space whose keys its values are."}
               type: {type: string, default: int}
               merge: {enum: [last, sum, sum_by_key], default: last}
               initial: {$ref: "#/components/schemas/Value"}
@@ -1005,7 +1059,7 @@ components:
         error:
           enum: [malformed, invalid, unauthenticated, forbidden, not_found, method_not_allowed, timeout, too_large,
                  sequence_gap, sequence_reused, already_saved, outdated, history_gone, other_cluster, overloaded,
-                 unavailable]
+                 unavailable, name_taken]
         message: {type: string, description: The cause and the remedy.}
         expected: {$ref: "#/components/schemas/Count", description: "With `sequence_gap`: the writer's next `seq`."}
         oldest: {$ref: "#/components/schemas/Count", description: "With `history_gone`: the oldest wave to resume after."}
@@ -1180,7 +1234,7 @@ components:
                   required: [wave, key, at_ms, value, cause]
                   properties:
                     wave: {$ref: "#/components/schemas/Count"}
-                    key: {$ref: "#/components/schemas/Count"}
+                    key: {$ref: "#/components/schemas/Key"}
                     at_ms: {$ref: "#/components/schemas/Count"}
                     value: {}
                     cause: {enum: [too_far_ahead, forgotten, conflict, overlap, corrected, doubted]}
@@ -1190,7 +1244,7 @@ components:
       required: [signal, wave, time_ms, changed, signals]
       properties:
         signal: {type: string}
-        key: {$ref: "#/components/schemas/Count"}
+        key: {$ref: "#/components/schemas/Key"}
         wave: {$ref: "#/components/schemas/Count"}
         time_ms: {$ref: "#/components/schemas/Count"}
         changed: {type: boolean}
@@ -1241,7 +1295,7 @@ components:
               writer: {type: string}
               seq: {$ref: "#/components/schemas/Count"}
               index: {$ref: "#/components/schemas/Count"}
-              key: {$ref: "#/components/schemas/Count"}
+              key: {$ref: "#/components/schemas/Key"}
               value: {$ref: "#/components/schemas/Value"}
               at_ms: {type: [integer, "null"]}
               until_ms: {type: integer}

@@ -15,7 +15,11 @@ SPEC = yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())
 OPERATIONS = [(path, method, operation) for path, item in SPEC["paths"].items() for method, operation in item.items()]
 GRAPH = {
     "keys": {"meter": {"expected": 10, "retain_days": 1}},
-    "sources": [{"name": "tx/17", "merge": "sum_by_key"}, {"name": "wh", "per": "meter"}],
+    "sources": [
+        {"name": "tx/17", "merge": "sum_by_key"},
+        {"name": "wh", "per": "meter"},
+        {"name": "meter/name", "per": "meter", "type": "name"},
+    ],
     "reactors": [
         {"name": "grid/load", "kind": "sum", "inputs": ["tx/17"]},
         {"name": "grid/alarm", "kind": "threshold", "inputs": ["grid/load"], "params": {"on_above": 2, "off_below": 1}},

@@ -30,6 +30,7 @@ impl Catalog {
         let signals = (0..).zip(sources).map(|(id, &(name, value_type, merge))| SignalInfo {
             is_mapping: Some(name == "plan"),
             born_in: 0,
+            naming: Default::default(),
             takes_estimates: merge != Merge::Sum,
             per: None,
             id: SignalId(id),

@@ -24,7 +24,7 @@ pub const ARRIVALS_KEY: &str = "wavefront-arrivals";
 /// The metadata of a refused call.
 pub const ERROR_KEY: &str = "wavefront-error";
 pub const OLDEST_KEY: &str = "wavefront-oldest";
-pub const TAKEN_KEY: &str = "wavefront-key";
+pub const TAKEN_KEY: &str = "wavefront-name-bin";
 
 impl std::str::FromStr for Only {
     type Err = String;

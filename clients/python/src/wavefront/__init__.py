@@ -7,6 +7,7 @@ from ._errors import (
     Error,
     HistoryGone,
     Invalid,
+    NameTaken,
     NotSent,
     NoValue,
     OtherCluster,
@@ -15,7 +16,7 @@ from ._errors import (
     Unsettled,
 )
 from ._sink import Sink
-from ._values import Frame, Gap, Gaps, Json, Keyed, Receipt, Rows, Series, SignalError, Statement, Update
+from ._values import Frame, Gap, Gaps, Json, Key, Keyed, Receipt, Rows, Series, SignalError, Statement, Update
 from ._writer import Writer
 
 __version__ = "0.6.0"
@@ -31,7 +32,9 @@ __all__ = [
     "HistoryGone",
     "Invalid",
     "Json",
+    "Key",
     "Keyed",
+    "NameTaken",
     "NoValue",
     "NotSent",
     "OtherCluster",

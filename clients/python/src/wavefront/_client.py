@@ -3,16 +3,19 @@
 import json
 import os
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from itertools import islice
 from pathlib import Path
 from typing import Any, Self
 
 from ._cluster import STATUS, Cluster
 from ._errors import Invalid
 from ._sink import Sink, sink_path
-from ._transport import Request, Transport, get
-from ._values import Frame, Gaps, Only, Rows
+from ._transport import Request, Transport, get, post
+from ._values import Frame, Gaps, Key, Only, Rows
 from ._writer import Writer
+
+_NAMES_PER_REQUEST_MAX = 1000
 
 
 class Client:
@@ -76,7 +79,7 @@ class Client:
         after: int | None = None,
         name: str | None = None,
         every_wave: bool = False,
-        keys: Iterable[int] | None = None,
+        keys: Iterable[Key] | None = None,
         only: Only | None = None,
     ) -> Sink:
         """A sink for the signals that match. It subscribes when its first frame is asked for.
@@ -92,7 +95,7 @@ class Client:
         *patterns: str,
         wave: int | None = None,
         at_ms: int | None = None,
-        keys: Iterable[int] | None = None,
+        keys: Iterable[Key] | None = None,
         only: Only | None = None,
     ) -> Frame:
         """A snapshot that is no older than any wave acknowledged or emitted before this call.
@@ -104,7 +107,7 @@ class Client:
         return Frame.from_json(self._cluster.call(request))
 
     def series(
-        self, signal: str, from_ms: int, to_ms: int, *, key: int | None = None, step_ms: int | None = None
+        self, signal: str, from_ms: int, to_ms: int, *, key: Key | None = None, step_ms: int | None = None
     ) -> Rows:
         """A source's readings, a running total's growth or a `close`'s statements, as fresh as a read.
 
@@ -114,7 +117,7 @@ class Client:
         return Rows.from_json(self._cluster.call(request))
 
     def gaps(
-        self, source: str, from_ms: int, to_ms: int, *, key: int | None = None, every_ms: int | None = None
+        self, source: str, from_ms: int, to_ms: int, *, key: Key | None = None, every_ms: int | None = None
     ) -> Gaps:
         """The times from `from_ms` up to `to_ms` for which the keys of a source with `per` have no actual reading.
 
@@ -122,6 +125,16 @@ class Client:
         """
         request = get("/v1/gaps", signal=source, key=key, from_ms=from_ms, to_ms=to_ms, every_ms=every_ms)
         return Gaps.from_json(self._cluster.call(request))
+
+    def save_names(self, space: str, names: Iterable[str]) -> list[int]:
+        """Saves names of this key space, and gives their keys. A write saves its names by itself."""
+        requests = (post("/v1/names", {"space": space, "names": page}) for page in _pages(names))
+        return [key for request in requests for key in self._cluster.call(request)["keys"]]
+
+    def names(self, space: str, keys: Iterable[int]) -> list[str | None]:
+        """Each key's name, if it has one. It is as fresh as a read."""
+        requests = (get("/v1/names", space=space, keys=_listed(page)) for page in _pages(keys))
+        return [name for request in requests for name in self._cluster.call(request)["names"]]
 
     def drop_sink(self, name: str) -> None:
         """Forgets a named sink's position, and lets go of the history that was kept for it."""
@@ -148,8 +161,20 @@ def _joined(patterns: tuple[str, ...]) -> str:
     return ",".join(patterns)
 
 
-def _listed(keys: Iterable[int] | None) -> str | None:
-    listed = None if keys is None else ",".join(map(str, keys))
-    if listed == "":
+def _listed(keys: Iterable[Key] | None) -> str | None:
+    if keys is None:
+        return None
+    texts = [str(key) for page in _pages(keys) for key in page]
+    if not texts:
         raise Invalid("`keys` is empty: name at least one, or leave it out to get all")
-    return listed
+    if bad := [text for text in texts if "," in text]:
+        raise Invalid(f"{bad[0]!r} is no key: a name has no commas")
+    return ",".join(texts)
+
+
+def _pages(keys: Iterable[Key]) -> Iterator[list[Key]]:
+    if isinstance(keys, str):
+        raise Invalid(f"give a list of keys or names, such as [{keys!r}]")
+    rest = iter(keys)
+    while page := list(islice(rest, _NAMES_PER_REQUEST_MAX)):
+        yield page

@@ -11,6 +11,10 @@ class Invalid(Error):
     """An unknown name, a wrong type or something past a limit. Nothing was saved."""
 
 
+class NameTaken(Invalid):
+    """A name's key has another name. No update was saved."""
+
+
 class Denied(Error):
     """The token is missing or unknown, or does not allow this."""
 
@@ -77,6 +81,8 @@ def refusal(body: dict[str, Any]) -> Error:
             return HistoryGone(message, body["oldest"])
         case "outdated":
             return Outdated(message, body["as_of"])
+        case "name_taken":
+            return NameTaken(message)
         case "unauthenticated" | "forbidden":
             return Denied(message)
         case _:

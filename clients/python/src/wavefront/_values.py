@@ -8,6 +8,8 @@ from typing import Any, Literal, Protocol, Self, TypeAlias, TypeVar
 from ._errors import NoValue
 
 Json: TypeAlias = "int | float | bool | str | Sequence[Json] | Mapping[str, Json] | None"
+Key: TypeAlias = int | str
+"""A number, or a name if its key space has names."""
 Only: TypeAlias = Literal["true", "error", "true,error"]
 T = TypeVar("T")
 _TOO_MANY_KEYS = re.compile(r"it has \d+ keys, and a snapshot holds \d+: name some")
@@ -18,7 +20,7 @@ class Update:
     source: str
     value: Json
     """With `at_ms`, `None` withdraws the reading."""
-    key: int | None = None
+    key: Key | None = None
     """A keyed source needs one. To any other, none is the same as 0."""
     at_ms: int | None = None
     """When the reading was taken, in Unix milliseconds."""
@@ -45,7 +47,7 @@ class Series:
     at_ms: int
     """Of the first."""
     step_ms: int
-    key: int | None = None
+    key: Key | None = None
     intervals: bool = False
     """Whether each reading lasts until the next step."""
     revision: int = 0
@@ -107,7 +109,7 @@ class Frame:
 class Keyed:
     """A copy of a keyed signal, which the frames keep up to date."""
 
-    values: "dict[int, Json | SignalError]" = field(default_factory=dict)
+    values: "dict[Key, Json | SignalError]" = field(default_factory=dict)
     error: SignalError | None = None
     """Why the values are not up to date: the reactor's last run failed, or the snapshot had too many keys."""
 
@@ -128,9 +130,9 @@ class Keyed:
         self.error = SignalError(cause) if isinstance(cause := value.get("error"), str) else lasting
         for key, new in keys.items():
             if new is None:
-                self.values.pop(int(key), None)
+                self.values.pop(_key(key), None)
             else:
-                self.values[int(key)] = _value(new)
+                self.values[_key(key)] = _value(new)
         return self
 
 
@@ -164,14 +166,14 @@ class Rows:
     wave: int
     rows: Sequence[Row]
     """Of a plain signal, or of the key that was named."""
-    keys: Mapping[int, Sequence[Row]]
+    keys: Mapping[Key, Sequence[Row]]
     """Otherwise, those of each key that has some."""
     forgotten_until_ms: int | None = None
     """A source's updates from before this time may be missing, since they are not kept."""
 
     @classmethod
     def from_json(cls, answer: dict[str, Any]) -> Self:
-        keys = {int(key): list(map(_row, rows)) for key, rows in answer.get("keys", {}).items()}
+        keys = {_key(key): list(map(_row, rows)) for key, rows in answer.get("keys", {}).items()}
         return cls(answer["wave"], list(map(_row, answer.get("rows", ()))), keys, answer.get("forgotten_until_ms"))
 
 
@@ -191,13 +193,18 @@ class Gaps:
     wave: int
     rows: Sequence[Gap]
     """Of the key that was named."""
-    keys: Mapping[int, Sequence[Gap]]
+    keys: Mapping[Key, Sequence[Gap]]
     """Otherwise, those of each key that has some."""
 
     @classmethod
     def from_json(cls, answer: dict[str, Any]) -> Self:
-        keys = {int(key): [Gap(*row) for row in rows] for key, rows in answer.get("keys", {}).items()}
+        keys = {_key(key): [Gap(*row) for row in rows] for key, rows in answer.get("keys", {}).items()}
         return cls(answer["wave"], [Gap(*row) for row in answer.get("rows", ())], keys)
+
+
+def _key(text: str) -> Key:
+    """Digits are a name only if they are too many for a key."""
+    return int(text) if text.isascii() and text.isdigit() and int(text) < 2**64 else text
 
 
 def _row(row: list[Any] | dict[str, Any]) -> Row:

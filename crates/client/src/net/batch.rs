@@ -4,9 +4,12 @@ use super::aliases::DIRECTORY;
 use super::{Error, SignalInfo};
 use prost::Message;
 use prost::bytes::Bytes;
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use wavefront_graph::{Data, Merge, Quality, Reading, Sender, SignalId, Update, check_revision};
+use wavefront_graph::{
+    AnyKey, Data, KeyName, Merge, Naming, Quality, Reading, Sender, SignalId, Update, check_revision,
+};
 use wavefront_proto::{BATCH_READINGS_MAX, BATCH_UPDATES_MAX, REQUEST_BYTES_MAX, Signal, Updates};
 
 /// Leaves room in the message for the writer's name and numbers.
@@ -19,11 +22,13 @@ pub struct Source<T> {
     id: SignalId,
     name: Arc<str>,
     has_per: bool,
+    naming: Naming,
     takes: PhantomData<fn(T)>,
 }
 
 impl<T: Data> Source<T> {
     pub(super) fn new(graph: u64, signal: Signal) -> Result<Self, Error> {
+        let naming = super::lookup::naming(&signal);
         let (name, found, wanted) = (signal.name, signal.r#type, T::TYPE.name());
         if found != wanted {
             return Err(Error::Invalid(format!("the source {name:?} takes {found}, not {wanted}")));
@@ -33,6 +38,7 @@ impl<T: Data> Source<T> {
             id: SignalId(signal.number),
             name: name.into(),
             has_per: !signal.per.is_empty(),
+            naming,
             takes: PhantomData,
         })
     }
@@ -62,6 +68,8 @@ pub struct Batch {
     updates: Updates,
     flaw: Option<String>,
     quality: Quality,
+    /// By key space. They are saved before it is sent.
+    pub(super) names: BTreeMap<String, Vec<KeyName>>,
 }
 
 impl Batch {
@@ -118,7 +126,7 @@ impl Batch {
     /// Empties the batch and keeps its memory.
     pub fn clear(&mut self) {
         self.updates.clear();
-        (self.flaw, self.quality) = Default::default();
+        (self.flaw, self.quality, self.names) = Default::default();
     }
 
     /// Says that none of its updates was given a key, so that a source with `per` refuses it. It holds until the batch
@@ -150,6 +158,37 @@ impl Batch {
         self.updates.plain_sources.push(source.id.0);
         self.push(source, 0, value);
         self
+    }
+
+    /// The key to write for a name, such as a meter's id. A [`Writer`](super::Writer) saves the name before the batch.
+    pub fn key<T>(&mut self, source: &Source<T>, name: &str) -> u64 {
+        let parsed = name.parse().map(|key: AnyKey| (key.key(), key.into_name()));
+        self.note_name(source, source.naming.keys.as_deref(), parsed)
+    }
+
+    /// The same for a value of a source with `maps_to`.
+    pub fn mapped(&mut self, source: &Source<i64>, name: &str) -> i64 {
+        self.note_name(source, source.naming.values.as_deref(), AnyKey::mapped(name))
+    }
+
+    /// Has a name of this key space saved before the batch.
+    pub fn add_name(&mut self, space: &str, name: KeyName) {
+        self.names.entry(space.into()).or_default().push(name);
+    }
+
+    fn note_name<T, N: Default>(
+        &mut self,
+        source: &Source<T>,
+        space: Option<&str>,
+        parsed: Result<(N, Option<KeyName>), String>,
+    ) -> N {
+        let (number, name) = parsed.inspect_err(|cause| self.spoil(source, cause)).unwrap_or_default();
+        match (name, space) {
+            (Some(name), Some(space)) => self.add_name(space, name),
+            (Some(name), None) => self.spoil(source, name.unasked_for()),
+            (None, _) => {}
+        }
+        number
     }
 
     pub fn push<T: Data>(&mut self, source: &Source<T>, key: u64, value: T) {

@@ -5,6 +5,7 @@ mod survey;
 use super::Options;
 use super::credentials::{Credentials, Stamp};
 use super::error::{Error, Failure};
+use super::keys::NameCaches;
 use super::pulse::{Pulse, WithPulse};
 use crate::logic::{Micros, NodeIndex, Routes};
 use futures_util::FutureExt;
@@ -38,6 +39,7 @@ pub struct Cluster {
     started: Instant,
     call_timeout: Duration,
     state: Mutex<State>,
+    pub(super) name_caches: Mutex<NameCaches>,
 }
 
 pub struct State {
@@ -192,7 +194,12 @@ impl Cluster {
             last_deferral: String::new(),
         };
         cluster_id.map_or(Ok(()), |id| state.pin(id))?;
-        let cluster = Arc::new(Self { started: Instant::now(), call_timeout, state: Mutex::new(state) });
+        let cluster = Arc::new(Self {
+            started: Instant::now(),
+            call_timeout,
+            state: Mutex::new(state),
+            name_caches: Mutex::default(),
+        });
         let list = cluster.call(survey::list_nodes).await?;
         if cluster_id.is_none() && !list.cluster_id.is_empty() {
             cluster.lock().pin(&list.cluster_id)?;

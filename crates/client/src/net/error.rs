@@ -1,5 +1,5 @@
 use tonic::{Code, Status};
-use wavefront_proto::{ERROR_KEY, OLDEST_KEY, RefusalCode};
+use wavefront_proto::{ERROR_KEY, OLDEST_KEY, RefusalCode, TAKEN_KEY};
 
 /// What retrying cannot mend.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -21,6 +21,9 @@ pub enum Error {
     OtherCluster(String),
     #[error("that history is gone, and the oldest wave to resume after is {oldest}: start again from a snapshot")]
     HistoryGone { oldest: u64 },
+    /// This name's key has another name. No update was saved.
+    #[error("{cause}")]
+    NameTaken { name: String, cause: String },
     /// A signal shows an error, or has another type than was asked for.
     #[error("{0}")]
     NoValue(String),
@@ -54,6 +57,10 @@ impl From<Status> for Failure {
             Some(RefusalCode::HistoryGone) => {
                 let oldest = text(OLDEST_KEY).and_then(|wave| wave.parse().ok()).unwrap_or(0);
                 Self::Final(Error::HistoryGone { oldest })
+            }
+            Some(RefusalCode::NameTaken) => {
+                let name = status.metadata().get_bin(TAKEN_KEY).and_then(|it| it.to_bytes().ok()).unwrap_or_default();
+                Self::Final(Error::NameTaken { name: String::from_utf8_lossy(&name).into(), cause: message })
             }
             Some(_) => Self::Final(Error::Invalid(message)),
             None if matches!(status.code(), Code::Unauthenticated | Code::PermissionDenied) => {

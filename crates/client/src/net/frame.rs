@@ -4,7 +4,7 @@ use super::Error;
 use std::collections::HashMap;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
-use wavefront_graph::{Data, SignalId, Value};
+use wavefront_graph::{Data, Labels, Naming, SignalId, Value};
 use wavefront_proto::{Signal, Signals};
 
 /// The values of one wave: those that changed, or all in a snapshot. Every earlier wave is complete.
@@ -72,6 +72,24 @@ impl Frame {
     pub fn value_type(&self, name: &str) -> Option<&str> {
         let signal = self.names.signal(self.names.find(name)?)?;
         Some(if signal.per.is_empty() { &signal.r#type } else { "keyed" })
+    }
+
+    /// Where a signal's keys and values have names.
+    pub fn naming(&self, name: &str) -> Naming {
+        self.names.find(name).and_then(|id| self.names.signal(id)).map(super::lookup::naming).unwrap_or_default()
+    }
+
+    pub(super) fn labelled(&self, labels: &mut Labels) -> Self {
+        let mut frame = self.clone();
+        for (id, value) in &mut frame.values {
+            let Some(signal) = self.names.signal(*id) else { continue };
+            match (super::lookup::naming(signal), signal.per.is_empty()) {
+                (naming, _) if naming.is_empty() => {}
+                (naming, true) => *value = labels.value(&naming, value),
+                (naming, false) => *value = labels.keyed_json(&naming, value),
+            }
+        }
+        frame
     }
 
     /// Each signal's name and value.

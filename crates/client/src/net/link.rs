@@ -118,6 +118,8 @@ pub fn interpret(answer: proto::Answer) -> Answer {
         RefusalCode::OtherGraph => Answer::SequenceGap { expected: answer.seq },
         RefusalCode::Forbidden => Answer::Forbidden(refusal.message),
         RefusalCode::Invalid => Answer::Unfit(refusal.message),
-        RefusalCode::SequenceReused | RefusalCode::HistoryGone => Answer::Rejected(refusal.message),
+        RefusalCode::SequenceReused | RefusalCode::HistoryGone | RefusalCode::NameTaken => {
+            Answer::Rejected(refusal.message)
+        }
     }
 }

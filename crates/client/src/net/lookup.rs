@@ -8,7 +8,7 @@ use crate::logic::Answer;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 use tonic::{Response, Status};
-use wavefront_graph::{Merge, SetAside, SignalId};
+use wavefront_graph::{Merge, Naming, SetAside, SignalId};
 use wavefront_proto::{self as proto, ResolveRequest, Survey, WriteRequest};
 
 /// That of the day on which the clocks go back.
@@ -32,9 +32,16 @@ pub struct SignalInfo {
     pub born_in: u64,
     /// It is a source with another merge than `sum`, and the cluster is at version 6 or later.
     pub takes_estimates: bool,
+    /// Where its keys and values may be names.
+    pub naming: Naming,
 }
 
 impl SignalInfo {
+    /// Whether it is the source of its key space's names, which cannot be written.
+    pub fn keeps_names(&self) -> bool {
+        self.is_source && self.value_type == "name" && self.per.is_some() && self.naming.keys.is_none()
+    }
+
     /// Why a source should not be given a value for this interval, if there is a reason.
     pub fn check_interval(&self, times_ms: Range<u64>) -> Result<(), String> {
         let would_wait_long = || {
@@ -78,6 +85,7 @@ impl Client {
             is_mapping: signal.is_mapping.or((!could_be_mapping(&signal)).then_some(false)),
             born_in: signal.born_in,
             takes_estimates: signal.takes_estimates,
+            naming: naming(&signal),
             merge: signal.is_source.then(|| signal.merge().into()),
             name: signal.name,
             per: Some(signal.per).filter(|per| !per.is_empty()),
@@ -134,6 +142,11 @@ impl Client {
         };
         self.cluster.call(ask).await?
     }
+}
+
+pub(super) fn naming(signal: &proto::Signal) -> Naming {
+    let [keys, values] = [&signal.named_keys, &signal.named_values].map(|it| (!it.is_empty()).then(|| it.clone()));
+    Naming { keys, values }
 }
 
 fn could_be_mapping(signal: &proto::Signal) -> bool {

@@ -164,6 +164,11 @@ impl<T> WriterPool<T> {
 
     /// Gives the batch its `seq`. Fails if it is invalid or the writer has no room.
     pub fn push(&mut self, writer: WriterId, batch: &Batch, token: T) -> Result<u64, Error> {
+        if !batch.names.is_empty() {
+            return Err(Error::Invalid(
+                "a pool saves no names: call `Client::save_names`, and write their keys".into(),
+            ));
+        }
         self.push_encoded(writer, batch.encode()?, token)
     }
 

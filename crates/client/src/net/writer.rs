@@ -16,6 +16,7 @@ const ORDERS_PER_TURN_MAX: usize = 4096;
 ///
 /// A writer is cheap: all of a client's writers share one stream to each node.
 pub struct Writer {
+    cluster: Arc<Cluster>,
     orders: mpsc::UnboundedSender<Order>,
     seat: Arc<Seat>,
     room: Arc<Semaphore>,
@@ -49,10 +50,16 @@ impl Writer {
         self.send(batch).await?.await
     }
 
-    /// Starts a batch on its way, and waits only while 64 others are. An error here leaves the writer as it was.
+    /// Starts a batch on its way, and waits only while 64 others are or its names are being saved.
+    /// An error here leaves the writer as it was.
     pub async fn send(&mut self, batch: Batch) -> Result<Pending, Error> {
         check_name(self.name())?;
-        let batch = batch.encode()?;
+        let (batch, names) = (batch.encode()?, batch.names);
+        for (space, names) in &names {
+            while let Err(error) = self.cluster.save_names(space, names).await {
+                matches!(error, Error::Unreachable(_)).then_some(()).ok_or(error)?;
+            }
+        }
         let permit = self.room.clone().acquire_owned().await.expect("the semaphore is never closed");
         let (outcome, pending) = oneshot::channel();
         let _ = self.orders.send(Order::Send(self.seat.clone(), batch, Waiter { outcome, _permit: permit }));
@@ -86,18 +93,24 @@ impl Future for Pending {
 }
 
 #[derive(Clone)]
-pub(super) struct Pump(mpsc::UnboundedSender<Order>);
+pub(super) struct Pump(mpsc::UnboundedSender<Order>, Arc<Cluster>);
 
 impl Pump {
     pub fn start(cluster: Arc<Cluster>) -> Self {
         let (sender, orders) = mpsc::unbounded_channel();
-        tokio::spawn(pump(WriterPool::on(cluster), orders));
-        Self(sender)
+        tokio::spawn(pump(WriterPool::on(cluster.clone()), orders));
+        Self(sender, cluster)
     }
 
     pub fn writer(&self, name: &str, next_seq: u64) -> Writer {
         let seat = Arc::new(Seat { name: name.into(), first_seq: next_seq, id: OnceLock::new() });
-        Writer { orders: self.0.clone(), seat, room: Arc::new(Semaphore::new(BATCHES_IN_FLIGHT_MAX)), next_seq }
+        Writer {
+            cluster: self.1.clone(),
+            orders: self.0.clone(),
+            seat,
+            room: Arc::new(Semaphore::new(BATCHES_IN_FLIGHT_MAX)),
+            next_seq,
+        }
     }
 }
 

@@ -225,10 +225,10 @@ impl From<NameError> for Status {
         match error {
             NameError::Refused(refusal) => status(refusal),
             NameError::Denied(denial) => denial.into(),
-            NameError::Taken { key, cause } => {
+            NameError::Taken { name, cause } => {
                 let (mut status, code) = (Self::already_exists(cause), RefusalCode::NameTaken.as_str_name());
                 status.metadata_mut().insert(proto::ERROR_KEY, MetadataValue::from_static(code));
-                status.metadata_mut().insert(proto::TAKEN_KEY, key.into());
+                status.metadata_mut().insert_bin(proto::TAKEN_KEY, MetadataValue::from_bytes(name.as_str().as_bytes()));
                 status
             }
         }

@@ -16,7 +16,7 @@ use wavefront_graph::{AnyKey, Graph, KeyName, Labels, SignalId};
 pub enum NameError {
     Refused(Refusal),
     Denied(Denial),
-    Taken { key: u64, cause: String },
+    Taken { name: KeyName, cause: String },
 }
 
 impl From<Refusal> for NameError {

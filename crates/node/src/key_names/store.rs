@@ -102,7 +102,7 @@ impl Handle {
     pub(crate) async fn check_names(&self, program: &Arc<Program>, claims: &mut Claims) -> Result<u64, NameError> {
         let mut time_ms = 0;
         for (source, claim) in &mut claims.0 {
-            let found = self.read_names(program, *source, claim.keys()).await?;
+            let found = self.read_names(program, *source, claim.keys(), None).await?;
             found.names.iter().try_for_each(|(&key, name)| claim.hear(key, name)).map_err(|it| self.taken(it))?;
             time_ms = found.time_ms;
         }
@@ -118,17 +118,22 @@ impl Handle {
         freshness: Freshness,
     ) -> Result<Vec<Option<KeyName>>, Refusal> {
         let now_ms = (freshness == Freshness::OfAStream).then(now_ms);
-        let cached = self.names.with_cache(program.graph(), source, |cache| {
-            Vec::from_iter(keys.iter().map(|&key| cache.get(key, now_ms).map(Option::<&KeyName>::cloned)))
-        });
+        let cached = self.names.with_cache(program.graph(), source, |cache| cache.get_all(keys, now_ms));
         let unknown = keys.iter().zip(&cached).filter(|(_, name)| name.is_none()).map(|(&key, _)| key);
-        let found = self.read_names(program, source, unknown.collect()).await?;
+        let found = self.read_names(program, source, unknown.collect(), now_ms).await?;
         Ok(keys.iter().zip(cached).map(|(key, name)| name.unwrap_or_else(|| found.names.get(key).cloned())).collect())
     }
 
-    async fn read_names(&self, program: &Arc<Program>, source: SignalId, keys: Vec<u64>) -> Result<Found, Refusal> {
-        let pages =
-            Vec::from_iter(keys.chunks(NAMES_PER_REQUEST_MAX).map(|keys| self.read_page(program, source, keys)));
+    async fn read_names(
+        &self,
+        program: &Arc<Program>,
+        source: SignalId,
+        keys: Vec<u64>,
+        now_ms: Option<u64>,
+    ) -> Result<Found, Refusal> {
+        let pages = Vec::from_iter(
+            keys.chunks(NAMES_PER_REQUEST_MAX).map(|keys| self.read_page(program, source, keys, now_ms)),
+        );
         let join = |mut all: Found, page: Found| {
             all.names.extend(page.names);
             std::future::ready(Ok(Found { time_ms: page.time_ms, ..all }))
@@ -136,7 +141,13 @@ impl Handle {
         stream::iter(pages).buffer_unordered(READS_AT_ONCE_MAX).try_fold(Found::default(), join).await
     }
 
-    async fn read_page(&self, program: &Arc<Program>, source: SignalId, keys: &[u64]) -> Result<Found, Refusal> {
+    async fn read_page(
+        &self,
+        program: &Arc<Program>,
+        source: SignalId,
+        keys: &[u64],
+        now_ms: Option<u64>,
+    ) -> Result<Found, Refusal> {
         let graph = program.graph();
         let (patterns, signals) = ([graph.name(source).to_owned()].into(), [source].into());
         let selection = Selection { program: program.clone(), patterns, signals, keys: None }.with_keys(keys.to_vec());
@@ -148,7 +159,6 @@ impl Handle {
         let [(_, Value::Keys(values))] = &frame.values[..] else { return Err(graph_has_changed()) };
         frame.values.first().map(|(id, _)| id).filter(|id| is_same(id)).ok_or_else(graph_has_changed)?;
         let names = FxHashMap::from_iter(values.iter().filter_map(|(key, it)| Some((key, KeyName::of_value(&it?)?))));
-        let now_ms = now_ms();
         self.names.with_cache(graph, source, |cache| {
             keys.iter().for_each(|key| cache.note(*key, names.get(key).cloned(), now_ms));
         });
@@ -158,7 +168,7 @@ impl Handle {
     /// Only a token that may read all learns the other name.
     fn taken(&self, taken: NameTaken) -> NameError {
         let cause = if self.censor.is_some() { taken.without_owner() } else { taken.to_string() };
-        NameError::Taken { key: taken.name.key(), cause }
+        NameError::Taken { name: taken.name, cause }
     }
 }
 

@@ -1,7 +1,9 @@
 //! `wavefront set-aside`.
 
+use super::key_names::KeyNames;
 use super::target::Target;
 use anyhow::Result;
+use serde_json::value::RawValue;
 use std::fmt::Write as _;
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -22,12 +24,13 @@ pub struct Args {
 
 pub fn run(Args { patterns, json, target }: Args) -> Result<ExitCode> {
     let (node, _) = target.find()?;
-    let report: SetAsideReport = node.answer(node.get("set-aside").query("signals", patterns.join(",")).call())?;
-    let text = if json { serde_json::to_string(&report)? + "\n" } else { table(&report)? };
+    let answer: Box<RawValue> = node.answer(node.get("set-aside").query("signals", patterns.join(",")).call())?;
+    let (report, names) = KeyNames::split_off(&answer)?;
+    let text = if json { format!("{answer}\n") } else { table(&report, &names)? };
     super::print::finish(io::stdout().write_all(text.as_bytes()))
 }
 
-fn table(SetAsideReport { wave, signals }: &SetAsideReport) -> Result<String> {
+fn table(SetAsideReport { wave, signals }: &SetAsideReport, names: &KeyNames) -> Result<String> {
     let mut out = String::new();
     if signals.is_empty() {
         writeln!(out, "no reading was set aside up to wave {wave}")?;
@@ -48,7 +51,7 @@ fn table(SetAsideReport { wave, signals }: &SetAsideReport) -> Result<String> {
                 Cause::Conflict => "conflict: it may be a repeat as well as news",
                 Cause::Overlap | Cause::OverlapUntil(_) => "overlap: another interval counts in its place",
             };
-            writeln!(out, "  {value} at {time} (key {key}, wave {wave}): {cause}")?;
+            writeln!(out, "  {value} at {time} (key {}, wave {wave}): {cause}", names.of(*key))?;
         }
     }
     if signals.iter().flat_map(|signal| &signal.readings).any(|reading| reading.cause == Cause::Conflict) {

@@ -1,10 +1,12 @@
 //! `wavefront explain`.
 
 use super::archive;
+use super::key_names::KeyNames;
 use super::target::Target;
 use crate::App;
 use crate::rereadable::Rereadable;
 use anyhow::Result;
+use serde_json::value::RawValue;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write as _;
 use std::io::{self, Write};
@@ -12,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use wavefront_core::Wave;
 use wavefront_core::history::{Account, Alarm, Crossing, Explanation, Moment, Written};
+use wavefront_graph::AnyKey;
 use wavefront_node::Time;
 
 /// Without `--all`: of one signal's causes or updates.
@@ -24,7 +27,7 @@ pub struct Args {
     signal: String,
     /// The key to explain, of a signal with `per`
     #[arg(long)]
-    key: Option<u64>,
+    key: Option<AnyKey>,
     /// The wave to explain [default: the last in which the signal changed]
     #[arg(long)]
     wave: Option<Wave>,
@@ -45,19 +48,32 @@ pub struct Args {
 }
 
 pub fn run(Args { signal, key, wave, at, archive, all, json, target }: Args, app: &App) -> Result<ExitCode> {
-    let explanation: Explanation = match archive {
-        Some(file) => from_archive(&Rereadable::new(&file)?.path, app, (&signal, key), wave, at)?,
+    let answer: Box<RawValue> = match archive {
+        Some(file) => {
+            let number = key.as_ref().map(AnyKey::key);
+            serde_json::value::to_raw_value(&from_archive(
+                &Rereadable::new(&file)?.path,
+                app,
+                (&signal, number),
+                wave,
+                at,
+            )?)?
+        }
         None => {
             let (node, _) = target.find()?;
             let moment = wave.map(|wave| ("wave", wave)).or(at.map(|Time(time_ms)| ("at", time_ms)));
-            let request =
-                node.get("explain").query("signal", &signal).query_pairs(key.map(|key| ("key", key.to_string())));
+            let request = node
+                .get("explain")
+                .query("signal", &signal)
+                .query_pairs(key.as_ref().map(|key| ("key", key.to_string())));
             node.answer(request.query_pairs(moment.map(|(key, number)| (key, number.to_string()))).call())?
         }
     };
+    let (explanation, mut names) = KeyNames::split_off(&answer)?;
+    key.into_iter().for_each(|key| names.add(key));
     let text = match json {
-        true => serde_json::to_string(&explanation)? + "\n",
-        false => story(&explanation, wave.is_none(), if all { usize::MAX } else { SHOWN_MAX })?,
+        true => format!("{answer}\n"),
+        false => story(&explanation, &names, wave.is_none(), if all { usize::MAX } else { SHOWN_MAX })?,
     };
     super::print::finish(io::stdout().write_all(text.as_bytes()))
 }
@@ -84,7 +100,7 @@ fn from_archive(
     Ok(found)
 }
 
-fn story(explanation: &Explanation, is_searched: bool, shown_max: usize) -> Result<String> {
+fn story(explanation: &Explanation, names: &KeyNames, is_searched: bool, shown_max: usize) -> Result<String> {
     let Explanation { ref signal, wave, time_ms, changed, last_change, ref alarm, .. } = *explanation;
     let (mut out, when) = (String::new(), archive::describe(Moment { wave, time_ms }));
     match (last_change, is_searched) {
@@ -99,7 +115,7 @@ fn story(explanation: &Explanation, is_searched: bool, shown_max: usize) -> Resu
         (None, true) => writeln!(out, "{signal} has no change on record; this is {when}")?,
     }
     let Some(Alarm { params, params_wave, present_params, rose, crossed }) = alarm.as_deref() else {
-        return tree(out, explanation, signal, shown_max);
+        return tree(out, explanation, names, signal, shown_max);
     };
     let present = present_params.iter().map(|params| ("now".into(), params));
     for (when, params) in [(format!("in wave {params_wave}"), params)].into_iter().chain(present) {
@@ -115,12 +131,12 @@ fn story(explanation: &Explanation, is_searched: bool, shown_max: usize) -> Resu
     if let Some(&Crossing { wave, time_ms, ref input, ref value, .. }) = crossed.as_ref() {
         writeln!(out, "{input} crossed the limit with {value} in {}", archive::describe(Moment { wave, time_ms }))?;
     }
-    out = tree(out, explanation, signal, shown_max)?;
+    out = tree(out, explanation, names, signal, shown_max)?;
     match crossed {
         Some(Crossing { why: Some(why), input, wave, .. }) => {
             writeln!(out, "in wave {wave}:")?;
             let has_news = why.signals.iter().any(|account| account.name == *input);
-            tree(out, why, if has_news { input } else { signal }, shown_max)
+            tree(out, why, names, if has_news { input } else { signal }, shown_max)
         }
         _ => Ok(out),
     }
@@ -129,6 +145,7 @@ fn story(explanation: &Explanation, is_searched: bool, shown_max: usize) -> Resu
 fn tree(
     mut out: String,
     Explanation { signals, .. }: &Explanation,
+    names: &KeyNames,
     signal: &String,
     shown_max: usize,
 ) -> Result<String> {
@@ -154,7 +171,12 @@ fn tree(
             let date = date + &until_ms.map(|until_ms| format!(", until_ms {until_ms}")).unwrap_or_default();
             let date = date + &revision.map(|revision| format!(", revision {revision}")).unwrap_or_default();
             let date = date + if quality.is_actual() { "" } else { ", estimated" };
-            writeln!(out, "{indent}  {} wrote {value} (seq {seq}, key {key}{date})", writer.escape_debug())?;
+            writeln!(
+                out,
+                "{indent}  {} wrote {value} (seq {seq}, key {}{date})",
+                writer.escape_debug(),
+                names.of(*key)
+            )?;
         }
         let unchanged: Vec<_> = steady.iter().take(shown_max).map(|it| format!("{} = {}", it.name, it.value)).collect();
         if !unchanged.is_empty() {

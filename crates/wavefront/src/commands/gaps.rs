@@ -7,7 +7,7 @@ use anyhow::Result;
 use jiff::{SignedDuration, Timestamp};
 use std::io::{self, Write};
 use std::process::ExitCode;
-use wavefront_client::{Client, Gap};
+use wavefront_client::{AnyKey, Client, Gap};
 use wavefront_node::Time;
 
 #[derive(clap::Args)]
@@ -22,11 +22,11 @@ pub struct Args {
     to: Option<Time>,
     /// Print only this key [default: all]
     #[arg(long)]
-    key: Option<u64>,
+    key: Option<AnyKey>,
     /// The most that a reading without an end covers, such as 15m [default: the time to the next reading]
     #[arg(long, value_name = "LENGTH")]
     every: Option<SignedDuration>,
-    /// Leave out the tab that keeps a spreadsheet from rounding a long key
+    /// Leave out the tab that keeps a spreadsheet from changing a long key or a name
     #[arg(long)]
     bare_keys: bool,
     #[command(flatten)]
@@ -42,14 +42,11 @@ fn write(Args { source, from: Time(from_ms), to, key, every, bare_keys, target }
     let every_ms = every.map(|every| u64::try_from(every.as_millis()).unwrap_or(0));
     let mut out = io::BufWriter::new(io::stdout());
     target.with_client(async |client: Client| {
+        let key = client.keys(&[&source], key.as_slice()).await?.pop();
         let mut answer = client.gaps(&source, from_ms..to_ms).key(key).every_ms(every_ms).read().await?;
         writeln!(out, "{}start,end,cause", if key.is_none() { "key," } else { "" })?;
-        while let Some((own, gaps)) = answer.next().await? {
-            let own = if key.is_none() {
-                String::from_iter(key_cell(own, bare_keys, &mut itoa::Buffer::new())) + ","
-            } else {
-                String::new()
-            };
+        while let Some((own, gaps)) = answer.next_named().await? {
+            let own = if key.is_none() { key_cell(&own, bare_keys) + "," } else { String::new() };
             for Gap { start_ms, end_ms, cause } in gaps {
                 writeln!(out, "{own}{},{},{}", time(start_ms), time(end_ms), cause.name())?;
             }

@@ -8,6 +8,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use wavefront_client::Client;
+use wavefront_graph::Labels;
 
 /// A smaller file is checked too quickly to show how far that has come.
 const LARGE_FILE_BYTES: u64 = 16 << 20;
@@ -63,6 +64,9 @@ pub fn run(Args { file, name, play, dry_run, target, options, answers }: Args) -
         if let Some(last_line) = last_line {
             last_line.note(&client).await?;
         }
+        for (space, names) in &sheet.names {
+            client.save_names(space, names).await.with_context(nothing)?;
+        }
         let (client, survey, zone) = (&client, &survey, options.time_zone.as_ref());
         let import = Import { client, graph, survey, sheet: &sheet, zone, edition, name, is_name_given, answers, is_played: play };
         let notify = |notice: &str| _ = writeln!(io::stderr(), "{}: {notice}", file.display());
@@ -113,10 +117,15 @@ fn progress(all: u64, template: &str, line: impl Fn(u64) -> String) -> Result<im
 
 fn print_updates(sheet: &Sheet) -> io::Result<()> {
     let mut out = io::BufWriter::new(io::stdout().lock());
+    let mut labels = Labels::default();
+    for (space, names) in &sheet.names {
+        labels.learn(space.clone(), names.iter().map(|name| (name.key(), Some(name.clone()))));
+    }
     for update in sheet.updates().map_err(io::Error::other)? {
         let update = update.map_err(io::Error::other)?;
-        let (source, key, value) =
-            (serde_json::to_string(sheet.source_of(&update))?, update.key, update.written_value());
+        let (source, naming) = (serde_json::to_string(sheet.source_of(&update))?, sheet.naming_of(&update));
+        let key = serde_json::to_string(&labels.key(naming.keys.as_deref(), update.key))?;
+        let value = labels.value(naming, &update.written_value());
         let at_ms = update.at_ms.map_or(String::new(), |at_ms| format!(r#","at_ms":{at_ms}"#));
         let until_ms = update.until_ms.map_or(String::new(), |until_ms| format!(r#","until_ms":{until_ms}"#));
         let (number, quality) = match sheet.is_estimate(&update) {

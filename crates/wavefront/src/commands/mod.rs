@@ -14,6 +14,7 @@ mod explain;
 mod gaps;
 mod generate;
 mod import;
+mod key_names;
 mod keys;
 mod node;
 mod print;

@@ -4,7 +4,7 @@ use super::print::{self, FrameFormat};
 use super::target::Target;
 use anyhow::{Result, bail};
 use std::process::ExitCode;
-use wavefront_client::{Client, Error, Only};
+use wavefront_client::{AnyKey, Client, Error, Only};
 use wavefront_node::Time;
 
 #[derive(clap::Args)]
@@ -18,9 +18,9 @@ pub struct Args {
     /// Read the values at this time: 2027-01-05T13:02:11Z, "90m ago" or Unix milliseconds
     #[arg(long, value_name = "TIME", conflicts_with = "wave")]
     at: Option<Time>,
-    /// Of keyed signals, read only these keys
+    /// Of keyed signals, read only these keys: numbers or names
     #[arg(long, value_delimiter = ',')]
-    keys: Vec<u64>,
+    keys: Vec<AnyKey>,
     /// Read only the signals and keys whose value is true, such as alarms that are on, or is an error
     #[arg(long, value_delimiter = ',', value_name = "true,error")]
     only: Vec<Only>,
@@ -32,7 +32,7 @@ pub struct Args {
 
 pub fn run(Args { patterns, wave, at, keys, only, format, target }: Args) -> Result<ExitCode> {
     target.with_client(async |client: Client| {
-        let client = client.with_keys(keys).with_only(only);
+        let client = client.with_keys(client.keys(&patterns, &keys).await?).with_only(only);
         let frame = match (wave, at) {
             (Some(wave), _) => client.read_at(patterns, wave).await?,
             (_, Some(Time(time_ms))) => match client.read_at_time(patterns, time_ms).await {
@@ -43,6 +43,6 @@ pub fn run(Args { patterns, wave, at, keys, only, format, target }: Args) -> Res
             },
             (None, None) => client.read(patterns).await?,
         };
-        print::finish(format.print(&frame))
+        print::finish(format.print(&client.with_names(&frame).await?))
     })
 }

@@ -4,7 +4,7 @@ use super::print::{self, FrameFormat};
 use super::target::Target;
 use anyhow::Result;
 use std::process::ExitCode;
-use wavefront_client::{Client, Only};
+use wavefront_client::{AnyKey, Client, Error, Only};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -17,9 +17,9 @@ pub struct Args {
     /// Have the cluster keep the position under this name, so that the next run goes on from there
     #[arg(long, value_name = "NAME")]
     sink: Option<String>,
-    /// Of keyed signals, follow only these keys
+    /// Of keyed signals, follow only these keys: numbers or names
     #[arg(long, value_delimiter = ',')]
-    keys: Vec<u64>,
+    keys: Vec<AnyKey>,
     /// Follow only the signals and keys whose value is true, such as alarms that are on, or is an error
     #[arg(long, value_delimiter = ',', value_name = "true,error")]
     only: Vec<Only>,
@@ -37,7 +37,7 @@ const COMMIT_EVERY_MS: u64 = 1000;
 
 pub fn run(Args { patterns, after, sink: name, keys, only, frames, format, target }: Args) -> Result<ExitCode> {
     target.with_client(async |client: Client| {
-        let mut sink = client.with_keys(keys).with_only(only).sink(patterns);
+        let mut sink = client.with_keys(client.keys(&patterns, &keys).await?).with_only(only).sink(patterns);
         if let Some(wave) = after {
             sink = sink.after(wave);
         }
@@ -50,7 +50,13 @@ pub fn run(Args { patterns, after, sink: name, keys, only, frames, format, targe
             let frame = sink.next().await?;
             if frame.snapshot || !frame.is_empty() {
                 left -= 1;
-                if let Err(error) = format.print(&frame) {
+                let named = loop {
+                    match client.with_names(&frame).await {
+                        Err(Error::Unreachable(_)) => {}
+                        named => break named?,
+                    }
+                };
+                if let Err(error) = format.print(&named) {
                     return print::finish(Err(error));
                 }
             }
@@ -58,7 +64,7 @@ pub fn run(Args { patterns, after, sink: name, keys, only, frames, format, targe
                 committed_ms = frame.time_ms;
                 match sink.commit(frame.wave).await {
                     // The watch outlasts an outage, and commits again afterwards.
-                    Err(wavefront_client::Error::Unreachable(_)) if left > 0 => {}
+                    Err(Error::Unreachable(_)) if left > 0 => {}
                     outcome => outcome?,
                 }
             }

@@ -2,7 +2,7 @@
 
 use super::print;
 use super::target::Target;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::Timestamp;
 use std::ffi::OsString;
 use std::io::{self, Write};
@@ -10,9 +10,9 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
-use wavefront_client::{Batch, Client, Error, Options, Receipt};
+use wavefront_client::{AnyKey, Batch, Client, Error, Options, Receipt};
 use wavefront_graph::limits::REVISION_MAX;
-use wavefront_graph::{Quality, SignalId, Update, Value};
+use wavefront_graph::{Kinds, Quality, SignalId, Update, Value};
 
 /// How long after it has given up a write can be repeated under the name that it made up.
 const REPEATABLE_FOR: Duration = Duration::from_secs(24 * 3600);
@@ -22,9 +22,9 @@ pub struct Args {
     /// Sources, each followed by its value as JSON; all land in one wave. With --at, null withdraws a reading
     #[arg(required = true, value_names = ["SOURCE", "VALUE"], num_args = 2.., allow_negative_numbers = true)]
     updates: Vec<String>,
-    /// The key of the updates, which a source with `per` needs [default: 0]
+    /// The key of the updates, which a source with `per` needs: a number or a name [default: 0]
     #[arg(long)]
-    key: Option<u64>,
+    key: Option<AnyKey>,
     /// When the reading was taken, such as 2027-01-05T14:30:00+01:00
     #[arg(long, value_name = "TIME")]
     at: Option<Timestamp>,
@@ -66,12 +66,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     ensure!(rest.is_empty(), "{:?} has no value: follow each source with one", rest[0]);
     let ms = |time: Option<Timestamp>| time.map(|time| u64::try_from(time.as_millisecond())).transpose();
     let (at_ms, until_ms) = (ms(at).context("--at is before 2000")?, ms(until).context("--until is before 2000")?);
-    let blank = Update { at_ms, until_ms, revision, ..Update::new(SignalId(0), key.unwrap_or(0), None) };
+    let blank =
+        Update { at_ms, until_ms, revision, ..Update::new(SignalId(0), key.as_ref().map_or(0, AnyKey::key), None) };
     let blank = blank.with_quality(if estimated { Quality::Estimated } else { Quality::Actual });
-    let batch = Batch::of_names(pairs.iter().map(|pair| named(pair, blank.clone())).collect::<Result<_>>()?);
-    let batch = if key.is_some() { batch } else { batch.without_keys() };
+    let updates = pairs.iter().map(|pair| named(pair, blank.clone())).collect::<Result<_>>()?;
     let (timeout, started) = (Duration::from_secs(timeout_s.into()), Instant::now());
     target.with_client_of(Options { call_timeout: timeout, ..Options::default() }, async |client: Client| {
+        let batch = batch_of(&client, updates, key, writer.is_some()).await?;
         let mut writer = match writer.zip(seq) {
             Some((name, seq)) => client.named_writer(&name, seq),
             None => client.writer_for(timeout.saturating_add(REPEATABLE_FOR)),
@@ -101,6 +102,46 @@ pub fn run(args: Args) -> Result<ExitCode> {
             false => writeln!(io::stdout(), "saved in wave {wave}"),
         })
     })
+}
+
+/// Looks the sources up if a key or a value may be a name.
+async fn batch_of(
+    client: &Client,
+    mut updates: Vec<(&str, Update)>,
+    key: Option<AnyKey>,
+    may_be_a_repeat: bool,
+) -> Result<Batch> {
+    let text_of = |update: &Update| serde_json::from_str::<String>(&update.written_value().to_string()).ok();
+    let (name, mut names) = (key.as_ref().and_then(AnyKey::name), vec![]);
+    let has_names = name.is_some() || updates.iter().any(|(_, update)| text_of(update).is_some());
+    let found = match has_names {
+        false => vec![],
+        true => match client.signals(&Vec::from_iter(updates.iter().map(|&(source, _)| source))).await {
+            Err(Error::Invalid(_)) if may_be_a_repeat => vec![],
+            found => found?.0,
+        },
+    };
+    let mut fits = true;
+    for (source, update) in &mut updates {
+        let Some(signal) = found.iter().find(|it| it.name == *source) else { continue };
+        if let Some(name) = name.filter(|_| !signal.keeps_names()) {
+            let space = signal.naming.keys.as_ref();
+            names.push((space.with_context(|| format!("source {source:?}: {}", name.unasked_for()))?, name.clone()));
+        }
+        if let Some((space, text)) = signal.naming.values.as_ref().zip(text_of(update)) {
+            let (int, name) = AnyKey::mapped(&text).map_err(|cause| anyhow!("the value for {source:?}: {cause}"))?;
+            update.value = Some(Value::Int(int));
+            names.extend(name.map(|name| (space, name)));
+        }
+        let (kinds, value_type) = (Kinds::standard(), signal.value_type.as_str());
+        let is_known = kinds.type_names().any(|known| known == value_type);
+        let is_unfit = is_known && update.value.clone().is_some_and(|value| kinds.admit(value_type, value).is_err());
+        fits &= signal.is_source && !signal.keeps_names() && !is_unfit;
+    }
+    let mut batch = Batch::of_names(updates);
+    // The cluster tells why it refuses such a batch, which is to leave no name behind.
+    names.into_iter().filter(|_| fits).for_each(|(space, name)| batch.add_name(space, name));
+    Ok(if key.is_some() { batch } else { batch.without_keys() })
 }
 
 /// The name is not looked up, since a repeat is owed its receipt even if the source is gone.

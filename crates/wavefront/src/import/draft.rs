@@ -202,6 +202,7 @@ impl<'a> Draft<'a> {
             sources: (0..).zip(&self.shapes).filter(|(_, it)| **it != Shapes::default()).map(|it| it.0).collect(),
             selection,
             left_out,
+            names: Default::default(),
             misreading,
             coarse_gaps: self.coarse_gaps,
             fine_meters: self.fine_meters,

@@ -1,6 +1,7 @@
 //! Finds the source and the key for what a file calls a meter.
 
 use super::input::{Stored, text_of_bytes};
+use super::names::Names;
 use super::numbers::Numbers;
 use super::options::{Hashing, Options, matching};
 use super::{excerpt, parsed, units};
@@ -9,7 +10,8 @@ use arrow_array::types::{ArrowPrimitiveType, Decimal256Type};
 use rustc_hash::FxHashMap;
 use std::borrow::Cow;
 use std::cell::OnceCell;
-use wavefront_client::{SignalInfo, is_key_name, key_of};
+use std::collections::BTreeMap;
+use wavefront_client::{AnyKey, KeyName, SignalInfo, is_key_name, key_of};
 use wavefront_graph::Merge;
 
 #[derive(Clone, Copy)]
@@ -30,6 +32,7 @@ pub struct Meters<'a> {
     pub stored: Stored,
     /// Their names may then end with a unit.
     pub are_columns: bool,
+    pub names: Names<'a>,
     /// By source.
     owners: Vec<Owners>,
     count: u32,
@@ -61,6 +64,7 @@ impl<'a> Meters<'a> {
             by_lower_name,
             stored: Stored::Text,
             are_columns: false,
+            names: Names::default(),
             owners,
             count: 0,
             labels,
@@ -85,13 +89,18 @@ impl<'a> Meters<'a> {
             bail!("the graph has no source {}{hint}", excerpt(wanted));
         };
         ensure!(signal.is_source, "{} is a reactor, and only sources can be written", excerpt(wanted));
+        ensure!(!signal.keeps_names(), "{} keeps names, and cannot be written: use them as keys", excerpt(wanted));
         Ok(signal)
+    }
+
+    pub fn into_names(self) -> BTreeMap<String, Vec<KeyName>> {
+        self.names.into_lists()
     }
 
     /// Whether it has a source, and a key's cell of which the flags can make a key.
     pub fn knows(&self, name: &str, key_cell: &str) -> bool {
         let is_told = self.options.hash_keys.is_some() || matching(&self.options.key, key_cell).is_some();
-        self.source(name).is_ok() && (is_told || !is_key_name(key_cell))
+        self.source(name).is_ok_and(|it| is_told || it.naming.keys.is_some() || !is_key_name(key_cell))
     }
 
     /// Refuses a meter whose readings would be taken for another's.
@@ -122,14 +131,26 @@ impl<'a> Meters<'a> {
         let was_named = self.stored == Stored::Uuid
             || matches!(self.stored, Stored::WideDecimal(_)) && self.options.hash_keys.is_some();
         let is_too_long = || key_cell.len() > u64::MAX.ilog10() as usize && key_cell.parse::<u64>().is_err();
-        let is_named =
-            if is_digits { is_too_long() } else { is_key_name(key_cell) } || was_named && !key_cell.is_empty();
+        let space = source.naming.keys.as_deref();
+        let is_serial = || {
+            space.is_some()
+                && numbers.whole::<u64>(key_cell).is_err()
+                && matches!(key_cell.parse(), Ok(AnyKey::Name(_)))
+        };
+        let is_named = if is_digits { is_too_long() } else { is_key_name(key_cell) || is_serial() };
+        let is_named = is_named || was_named && !key_cell.is_empty();
         let [is_mapped, is_keyed] = self.have_matched;
         self.have_matched = [is_mapped || matching(&self.options.map, name).is_some(), is_keyed || told_key.is_some()];
+        let mut hashed_text = None;
+        let mut hashed = |text| {
+            let found = self.hashed(text, numbers, space.is_some())?;
+            hashed_text = found.and_then(|(_, text)| text);
+            anyhow::Ok(found.map(|(key, _)| key))
+        };
         let key = match told_key {
-            Some(&key) => Some(key),
-            None if key_cell.is_empty() && self.shares_source(name) => self.hashed(name, numbers)?,
-            None if is_named => Some(self.hashed(key_cell, numbers)?.with_context(|| {
+            Some(key) => Some(key.key()),
+            None if key_cell.is_empty() && self.shares_source(name) => hashed(name)?,
+            None if is_named => Some(hashed(key_cell)?.with_context(|| {
                 format!("the meter {} needs a number: add --key '{key_cell}=1', or --hash-keys", excerpt(key_cell))
             })?),
             None => parsed(key_cell, "key", |text| numbers.whole(text))?,
@@ -144,6 +165,17 @@ impl<'a> Meters<'a> {
         // 007 may be another meter than 7.
         let is_padded = key_cell.len() > 1 && key_cell.starts_with('0') && is_digits;
         let own = (name, if is_named || is_padded || told_key.is_some() { key_cell } else { "" });
+        let is_new = |owners: &Owners| !owners.by_key.contains_key(&key.unwrap_or(0));
+        if (space.is_some() || told_key.is_some()) && self.owners.get(source.id.index()).is_none_or(is_new) {
+            match (told_key.and_then(AnyKey::name), hashed_text, space) {
+                (Some(name), _, Some(space)) => self.names.add(space, name.clone())?,
+                (Some(name), _, None) => bail!("--key: {}", name.unasked_for()),
+                (None, Some(text), Some(space)) => {
+                    self.names.add_hashed(space, text, self.options.hash_keys.is_some())?
+                }
+                _ => {}
+            }
+        }
         let owner = match self.claim(source, key.unwrap_or(0), own)? {
             Ok(number) => return Ok(Meter { source, key, number }),
             Err(owner) => owner,
@@ -227,9 +259,12 @@ impl<'a> Meters<'a> {
         !name.is_empty() && told.is_some_and(|template| !template.contains("{}"))
     }
 
-    /// Where 0.4.0 made another key, only the user knows under which of the two the meter's readings are.
-    fn hashed(&self, name: &str, numbers: Numbers) -> Result<Option<u64>> {
-        let Some(hashing) = self.options.hash_keys else { return Ok(None) };
+    /// The key, and the text that it is the hash of. Where 0.4.0 made another key, only the user knows under which of
+    /// the two the meter's readings are.
+    fn hashed<'t>(&self, name: &'t str, numbers: Numbers, has_names: bool) -> Result<Option<(u64, Option<&'t str>)>> {
+        let Some(hashing) = self.options.hash_keys.or(has_names.then_some(Some(Hashing::Names))) else {
+            return Ok(None);
+        };
         let bare = Some(units::split(name).0).filter(|bare| self.are_columns && !bare.is_empty()).unwrap_or(name);
         // A space before its quote has made that part of the cell.
         let bare = bare.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(bare);
@@ -241,7 +276,8 @@ impl<'a> Meters<'a> {
             "up to 0.4.0, --hash-keys gave such a meter another key than other files do, so it could count twice: \
              use --hash-keys=names, or --hash-keys=legacy to go on with the keys that such a release made of such files"
         );
-        Ok(Some(if hashing == Some(Hashing::Legacy) { legacy() } else { key }))
+        let chosen = if hashing == Some(Hashing::Legacy) { legacy() } else { key };
+        Ok(Some((chosen, Some(bare).filter(|_| chosen == key && number.is_none()))))
     }
 }
 

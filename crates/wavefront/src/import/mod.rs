@@ -29,6 +29,7 @@ mod midnights;
 mod misread;
 #[cfg(test)]
 mod misread_tests;
+mod names;
 mod nem12;
 mod newest;
 mod notes;
@@ -92,8 +93,8 @@ impl<'a, 's: 'a> Reader<'a, 's> {
             None => table::read(&mut self, &heads)?,
         };
         let has_keys = meters.check_keys().and_then(|()| meters.check_flags());
-        drop(meters);
-        let mut sheet = draft.finish(self.signals)?;
+        let names = meters.into_names();
+        let mut sheet = Sheet { names, ..draft.finish(self.signals)? };
         sheet.misreading = sheet.misreading.or(self.misreading());
         has_keys.map(|()| sheet)
     }

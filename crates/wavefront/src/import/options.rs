@@ -8,7 +8,7 @@ use super::values::Quality;
 use clap::ValueEnum;
 use encoding_rs::Encoding;
 use jiff::tz::{TimeZone, TimeZoneDatabase};
-use wavefront_graph::pattern_matches;
+use wavefront_graph::{AnyKey, pattern_matches};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "How to read the file")]
@@ -19,9 +19,9 @@ pub struct Options {
     /// The source of one meter, column or NEM12 channel, such as '*/E1=consumption'
     #[arg(long, value_name = "METER=SOURCE", value_parser = |text: &str| pair(text, |source| Ok(source.to_owned())))]
     pub(super) map: Vec<(String, String)>,
-    /// The key of a meter that has a name and no number, such as A=1
-    #[arg(long, value_name = "METER=KEY", value_parser = |text: &str| pair(text, |key| key.parse::<u64>().map_err(|it| it.to_string())))]
-    pub(super) key: Vec<(String, u64)>,
+    /// The key of a meter that has a name and no number, such as A=1, or another name for it
+    #[arg(long, value_name = "METER=KEY", value_parser = |text: &str| pair(text, |key| key.parse::<AnyKey>()))]
+    pub(super) key: Vec<(String, AnyKey)>,
     /// Make the key of such a meter from its name. A file whose keys depend on the release needs =HOW
     #[arg(long, value_name = "HOW", require_equals = true)]
     pub(super) hash_keys: Option<Option<Hashing>>,

@@ -8,9 +8,9 @@ use super::record::Hull;
 use super::row::{Row, Standing};
 use super::sort::{Cursor, Sorted, Sorter};
 use anyhow::Result;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use wavefront_client::SignalInfo;
-use wavefront_graph::{Quality, SignalId, Update};
+use wavefront_graph::{KeyName, Naming, Quality, SignalId, Update};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub struct Sheet<'a> {
@@ -29,6 +29,8 @@ pub struct Sheet<'a> {
     pub(super) coarse_gaps: Vec<Gap>,
     pub(super) fine_meters: FineMeters,
     pub left_out: LeftOut,
+    /// By key space, to be saved before any row.
+    pub names: BTreeMap<String, Vec<KeyName>>,
 }
 
 /// Which of a file's meters are read.
@@ -90,6 +92,10 @@ impl<'a> Sheet<'a> {
     /// Whether its revision has the bit of an estimate. Before version 6, that bit is part of the number.
     pub fn is_estimate(&self, update: &Update) -> bool {
         signal(self.signals, update.source).takes_estimates && update.quality() == Quality::Estimated
+    }
+
+    pub fn naming_of(&self, update: &Update) -> &Naming {
+        &signal(self.signals, update.source).naming
     }
 
     pub fn source_of(&self, update: &Update) -> &'a str {

@@ -269,7 +269,8 @@ impl Table<'_, '_> {
                         shift: self.shift(row, column, meter.source, draft)?,
                         ..spelled(self.numbers, self.stored, Some(column.place))
                     };
-                    parsed(cell, "value", |text| values::value(text, value_type, numbers))?
+                    let as_name = |error| self.meters.names.mapped(meter.source, cell).unwrap_or(Err(error)).map(Some);
+                    parsed(cell, "value", |text| values::value(text, value_type, numbers)).or_else(as_name)?
                 }
             };
             if let Some(clock) = column.clock.as_ref().filter(|_| value.is_some()) {

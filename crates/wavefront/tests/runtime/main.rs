@@ -36,6 +36,7 @@ mod losing_nodes;
 mod machines;
 mod meters;
 mod misfits;
+mod names;
 mod other_clusters;
 mod pages;
 mod past;

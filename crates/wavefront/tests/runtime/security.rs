@@ -24,8 +24,12 @@ struct Closed {
 
 impl Closed {
     fn start(nodes: usize) -> Self {
+        Self::of(nodes, &diamond())
+    }
+
+    fn of(nodes: usize, graph: &Value) -> Self {
         let cluster = Cluster::launch(WAVEFRONT.into(), nodes, |launch| Launch {
-            graph: Some(write_graph(&launch.dir, &diamond())),
+            graph: Some(write_graph(&launch.dir, graph)),
             tls: true,
             ..launch
         });
@@ -458,4 +462,56 @@ fn a_formula_tells_a_narrow_token_only_of_its_own_error() {
     assert_eq!(error(&narrow, "open/own"), "open/own: value, column 3: no finite result");
     assert_eq!(error(&narrow, "open/passed"), "open/passed: the cause lies in a signal that this token may not read");
     assert_eq!(error(&admin, "open/passed"), "hidden: value, column 3: no finite result");
+}
+
+#[test]
+fn names_are_for_tokens_that_may_use_their_keys() {
+    use crate::names::RIVALS;
+    let closed = Closed::of(1, &crate::names::graph());
+    let [mapper, meters, feeders, stranger] = [
+        "mapper --write feeder_of",
+        "meters --write wh",
+        "feeders --read feeder/used",
+        "stranger --write plain --read plain",
+    ]
+    .map(|roles| closed.token(roles));
+    let save = |token: &str, space: &str, name: &str| {
+        closed.call(token, "POST /v1/names", &json!({"space": space, "names": [name]}).to_string())
+    };
+    let read = |token: &str, space: &str| closed.call(token, &format!("GET /v1/names?space={space}&keys=7"), "").0;
+    for (token, saves, reads) in [
+        (&mapper, [200, 200, 403], [403; 3]),
+        (&meters, [200, 403, 403], [403; 3]),
+        (&feeders, [403; 3], [403, 200, 403]),
+        (&stranger, [403; 3], [403; 3]),
+    ] {
+        let spaces = ["meter", "feeder", "nothing"];
+        assert_eq!((spaces.map(|it| save(token, it, RIVALS[0]).0), spaces.map(|it| read(token, it))), (saves, reads));
+    }
+    let (status, refusal) = save(&meters, "meter", RIVALS[1]);
+    assert!(status == 409 && !refusal.to_string().contains(RIVALS[0]), "{refusal}");
+
+    let write = |token: &str, update: Value| {
+        closed.call(token, "POST /v1/write", &json!({"writer": "w", "seq": 1, "updates": [update]}).to_string()).0
+    };
+    assert_eq!(write(&stranger, json!({"source": "wh", "key": "stranger", "value": 1})), 403);
+    assert_eq!(
+        write(&mapper, json!({"source": "feeder_of", "key": "A", "value": "F-12", "at_ms": 1_767_225_600_000_u64})),
+        200
+    );
+    run(async {
+        let client = closed.client(Some(&meters)).await.unwrap();
+        let (wh, mut batch) = (client.source::<i64>("wh").await.unwrap(), Batch::new());
+        let key = batch.key(&wh, "A");
+        batch.push(&wh, key, 5);
+        client.writer().write(batch).await.unwrap();
+        let client = closed.client(Some(&feeders)).await.unwrap();
+        let frame = client.with_names(&client.read(["feeder/used"]).await.unwrap()).await.unwrap();
+        assert_eq!(frame.value("feeder/used").unwrap().to_string(), r#"{"keys":{"F-12":5}}"#);
+        assert!(matches!(client.names("meter", &[key]).await, Err(Error::Denied(_))));
+    });
+    let values =
+        |token: &str, query: &str| closed.call(token, &format!("GET /v1/read?signals={query}"), "").1["values"].take();
+    assert_eq!(values(&feeders, "feeder/used&keys=F-12"), json!({"feeder/used": {"keys": {"F-12": 5}}}));
+    assert!(!values(&closed.first_token("admin"), "meter/name").to_string().contains("stranger"));
 }

@@ -13,15 +13,17 @@ const NAMELESS_MS: u64 = 10_000;
 pub struct NameCache(FxHashMap<u64, Result<KeyName, u64>>);
 
 impl NameCache {
-    pub fn note(&mut self, key: u64, name: Option<KeyName>, now_ms: u64) {
+    /// Only one who has seen the key in a stream gives the time. Any other key may get its name before its first use.
+    pub fn note(&mut self, key: u64, name: Option<KeyName>, now_ms: Option<u64>) {
+        let Some(news) = name.map(Ok).or(now_ms.map(Err)) else { return };
         if self.0.len() >= KEYS_MAX {
             // Meters report in turn, so forgetting the oldest would forget each just before its next use.
             let eighth = key % 8;
             self.0.retain(|other, _| other % 8 != eighth);
         }
-        let known = self.0.entry(key).or_insert(Err(now_ms));
+        let known = self.0.entry(key).or_insert(Err(0));
         if known.is_err() {
-            *known = name.ok_or(now_ms);
+            *known = news;
         }
     }
 
@@ -31,6 +33,10 @@ impl NameCache {
             Ok(name) => Some(Some(name)),
             Err(seen_ms) => (now_ms? < seen_ms + NAMELESS_MS).then_some(None),
         }
+    }
+
+    pub fn get_all(&self, keys: &[u64], now_ms: Option<u64>) -> Vec<Option<Option<KeyName>>> {
+        keys.iter().map(|&key| self.get(key, now_ms).map(Option::<&KeyName>::cloned)).collect()
     }
 
     /// Those of the names that it does not know to be saved.
@@ -62,9 +68,9 @@ mod tests {
         let taken = Some(NameTaken { name: second.clone(), owner: first.clone() });
         assert_eq!(cache.claim([&first, &first, &second]).err(), taken);
         assert_eq!(cache.claim([&second]).unwrap().hear(first.key(), &first).err(), taken);
-        cache.note(first.key(), Some(first.clone()), 0);
+        cache.note(first.key(), Some(first.clone()), None);
         // An answer from before the name was saved may come later.
-        cache.note(first.key(), None, 1);
+        cache.note(first.key(), None, Some(1));
         assert_eq!(cache.claim([&second]).err(), taken);
         assert!(cache.claim([&first]).unwrap().is_empty());
     }
@@ -72,8 +78,10 @@ mod tests {
     #[test]
     fn it_is_bounded_and_the_lack_of_a_name_grows_old() {
         let mut cache = NameCache::default();
-        (0..2 * KEYS_MAX as u64).for_each(|key| cache.note(key, None, 5));
+        (0..2 * KEYS_MAX as u64).for_each(|key| cache.note(key, None, Some(5)));
         assert!((KEYS_MAX / 2..=KEYS_MAX).contains(&cache.0.len()));
+        cache.note(u64::MAX, None, None);
+        assert_eq!(cache.get(u64::MAX, Some(5)), None);
         let last = 2 * KEYS_MAX as u64 - 1;
         assert_eq!([None, Some(6), Some(5 + NAMELESS_MS)].map(|now| cache.get(last, now)), [None, Some(None), None]);
     }

@@ -5,16 +5,32 @@ use super::{Printer, time};
 use anyhow::Result;
 use rustc_hash::FxHashMap;
 use std::io::Write;
-use wavefront_client::SeriesRow;
+use wavefront_client::{AnyKey, SeriesRow};
 use wavefront_graph::Value;
 
 /// A spreadsheet shows a larger number as `1.23457E+11`, and saves it so.
 const BARE_KEY_MAX: u64 = 99_999_999_999;
 const TIMES_KNOWN_MAX: usize = 1 << 17;
 
-/// Quotes alone do not make a long key text in a spreadsheet. Programs that expect a number skip the tab.
-pub fn key_cell(key: u64, is_bare: bool, digits: &mut itoa::Buffer) -> [&str; 3] {
-    if key > BARE_KEY_MAX && !is_bare { ["\"\t", digits.format(key), "\""] } else { ["", digits.format(key), ""] }
+/// Quotes alone do not keep a spreadsheet from taking a cell for a number, a date or a formula, and a tab does.
+/// Programs that expect a number skip the tab.
+pub fn key_cell(key: &AnyKey, is_bare: bool) -> String {
+    let mut cell = String::new();
+    put_key(key, is_bare, &mut cell);
+    cell
+}
+
+fn put_key(key: &AnyKey, is_bare: bool, line: &mut String) {
+    match key {
+        AnyKey::Number(key) if *key > BARE_KEY_MAX && !is_bare => {
+            line.extend(["\"\t", itoa::Buffer::new().format(*key), "\""])
+        }
+        AnyKey::Number(key) => *line += itoa::Buffer::new().format(*key),
+        AnyKey::Name(name) => {
+            let tab = if is_bare || name.as_str().starts_with(char::is_alphabetic) { "" } else { "\t" };
+            line.extend(["\"", tab, &name.as_str().replace('"', "\"\""), "\""]);
+        }
+    }
 }
 
 pub struct Csv<W> {
@@ -34,7 +50,7 @@ impl<W: Write> Csv<W> {
 }
 
 impl<W: Write> Printer for Csv<W> {
-    fn print(&mut self, key: u64, rows: &[SeriesRow]) -> Result<()> {
+    fn print(&mut self, key: &AnyKey, rows: &[SeriesRow]) -> Result<()> {
         let Self { out, table, has_bare_keys, times, line } = self;
         let quoted = |text: &str| format!("\"{}\"", text.replace('"', "\"\""));
         if times.len() > TIMES_KNOWN_MAX {
@@ -44,7 +60,7 @@ impl<W: Write> Printer for Csv<W> {
             line.clear();
             table.cells(key, row, |cell| {
                 match cell {
-                    Cell::Key(key) => line.extend(key_cell(key, *has_bare_keys, &mut itoa::Buffer::new())),
+                    Cell::Key(key) => put_key(key, *has_bare_keys, line),
                     Cell::Time(ms) => line.push_str(times.entry(ms).or_insert_with(|| time(ms))),
                     Cell::Value(&Value::Int(int)) => *line += itoa::Buffer::new().format(int),
                     Cell::Value(value @ (Value::Float(_) | Value::Bool(_))) => *line += &value.to_string(),

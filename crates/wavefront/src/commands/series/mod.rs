@@ -15,7 +15,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use table::Table;
-use wavefront_client::{Client, SeriesRow};
+use wavefront_client::{AnyKey, Client, SeriesRow};
 use wavefront_node::Time;
 
 #[derive(clap::Args)]
@@ -30,7 +30,7 @@ pub struct Args {
     to: Option<Time>,
     /// Print only this key [default: all]
     #[arg(long)]
-    key: Option<u64>,
+    key: Option<AnyKey>,
     /// Print a running total's growth in steps of this length, such as 15m or 24h
     #[arg(long, value_name = "LENGTH")]
     step: Option<SignedDuration>,
@@ -40,7 +40,7 @@ pub struct Args {
     /// Write this file, whole or not at all. If its name ends in .parquet, it is Parquet
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
-    /// In CSV, leave out the tab that keeps a spreadsheet from rounding a long key
+    /// In CSV, leave out the tab that keeps a spreadsheet from changing a long key or a name
     #[arg(long)]
     bare_keys: bool,
     #[command(flatten)]
@@ -48,7 +48,7 @@ pub struct Args {
 }
 
 trait Printer {
-    fn print(&mut self, key: u64, rows: &[SeriesRow]) -> Result<()>;
+    fn print(&mut self, key: &AnyKey, rows: &[SeriesRow]) -> Result<()>;
 
     fn finish(&mut self) -> Result<()> {
         Ok(())
@@ -72,9 +72,10 @@ fn write(args: Args, out: impl Write + Send) -> Result<()> {
     let step_ms = step.map(|step| u64::try_from(step.as_millis()).unwrap_or(0));
     let mut out = io::BufWriter::with_capacity(1 << 16, out);
     target.with_client(async |client: Client| {
+        let key = client.keys(&[&signal], key.as_slice()).await?.pop();
         let mut answer = client.series(&signal, from_ms..to_ms).key(key).step_ms(step_ms).read().await?;
         let found = client.signals(&[&signal]).await?.0.into_iter().find(|it| it.name == signal);
-        let mut next = answer.next().await?;
+        let mut next = answer.next_named().await?;
         let first_rows = next.as_ref().map_or(&[][..], |(_, rows)| rows);
         let table = Table::of(&found.context("the signal has left the graph")?, answer.is_by_key, first_rows);
         let mut printer: Box<dyn Printer> = match () {
@@ -83,8 +84,8 @@ fn write(args: Args, out: impl Write + Send) -> Result<()> {
             () => Box::new(csv::Csv::new(&mut out, table, bare_keys)?),
         };
         while let Some((key, rows)) = next {
-            printer.print(key, &rows)?;
-            next = answer.next().await?;
+            printer.print(&key, &rows)?;
+            next = answer.next_named().await?;
         }
         if let Some(until_ms) = answer.forgotten_until_ms {
             eprintln!("updates from before {} may be missing, since they are not kept", time(until_ms));
@@ -105,8 +106,8 @@ struct JsonLines<W> {
 }
 
 impl<W: Write> Printer for JsonLines<W> {
-    fn print(&mut self, key: u64, rows: &[SeriesRow]) -> Result<()> {
-        let key = if self.has_keys { format!(r#""key":{key},"#) } else { String::new() };
+    fn print(&mut self, key: &AnyKey, rows: &[SeriesRow]) -> Result<()> {
+        let key = if self.has_keys { format!(r#""key":{},"#, serde_json::json!(key)) } else { String::new() };
         let rows = serde_json::to_string(&Vec::from_iter(rows.iter().map(SeriesRow::as_json)))?;
         Ok(writeln!(self.out, r#"{{"wave":{},{key}"rows":{rows}}}"#, self.wave)?)
     }

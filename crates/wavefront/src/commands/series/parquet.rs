@@ -9,7 +9,7 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use std::io::Write;
-use wavefront_client::SeriesRow;
+use wavefront_client::{AnyKey, SeriesRow};
 use wavefront_graph::Value;
 
 /// Of a row group, as it is held in memory.
@@ -42,13 +42,16 @@ impl Column {
         self.levels.push((!matches!(cell, Cell::Empty)).into());
         match (&mut self.values, cell) {
             (_, Cell::Empty) => {}
-            (Values::Ints(ints), Cell::Key(bits) | Cell::Time(bits)) => ints.push(bits as i64),
+            (Values::Ints(ints), Cell::Key(&AnyKey::Number(bits)) | Cell::Time(bits)) => ints.push(bits as i64),
             (Values::Ints(ints), Cell::Value(&Value::Int(int))) => ints.push(int),
             (Values::Floats(floats), Cell::Value(&Value::Int(int))) => floats.push(int as f64),
             (Values::Floats(floats), Cell::Value(&Value::Float(float))) => floats.push(float),
             (Values::Bools(flags), Cell::Value(&Value::Bool(flag))) => flags.push(flag),
             (Values::Texts(texts), Cell::Value(value)) => {
                 return Ok(texts.push_mut(value.to_string().into_bytes().into()).len());
+            }
+            (Values::Texts(texts), Cell::Key(key)) => {
+                return Ok(texts.push_mut(key.to_string().into_bytes().into()).len());
             }
             (Values::Texts(texts), Cell::Text(text)) => return Ok(texts.push_mut(text.into()).len()),
             _ => bail!("the signal has got another type meanwhile"),
@@ -95,7 +98,7 @@ impl<W: Write + Send> Parquet<W> {
 }
 
 impl<W: Write + Send> Printer for Parquet<W> {
-    fn print(&mut self, key: u64, rows: &[SeriesRow]) -> Result<()> {
+    fn print(&mut self, key: &AnyKey, rows: &[SeriesRow]) -> Result<()> {
         for row in rows {
             let mut columns = self.columns.iter_mut();
             let mut push = |cell: Cell| {

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use wavefront_client::{SeriesRow, SignalInfo};
+use wavefront_client::{AnyKey, KeyName, SeriesRow, SignalInfo};
 use wavefront_graph::Value;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -17,7 +17,7 @@ pub enum Type {
 }
 
 pub enum Cell<'a> {
-    Key(u64),
+    Key(&'a AnyKey),
     Time(u64),
     Value(&'a Value),
     Text(&'a str),
@@ -28,6 +28,8 @@ pub struct Table {
     pub columns: Vec<(&'static str, Type)>,
     has_keys: bool,
     has_details: bool,
+    /// Its values are keys, some of which have names.
+    is_mapping: bool,
 }
 
 /// What an `invoice` states besides its amount.
@@ -51,27 +53,31 @@ impl Table {
         };
         let (number, of_ints) = name.strip_prefix("float_").map_or((Type::Int, name), |rest| (Type::Float, rest));
         let has_details = !signal.is_source && of_ints == "itemized_statement";
-        let mut columns = Vec::from_iter(has_keys.then_some(("key", Type::Natural)));
+        let (has_names, is_mapping) = (signal.naming.keys.is_some(), signal.naming.values.is_some());
+        let mut columns =
+            Vec::from_iter(has_keys.then_some(("key", if has_names { Type::Text } else { Type::Natural })));
         if has_details || !signal.is_source && of_ints == "statement" {
             columns.extend([("start", Type::Time), ("end", Type::Time), ("amount", number), ("revision", Type::Int)]);
         } else {
             let standard = [("int", Type::Int), ("float", Type::Float), ("bool", Type::Bool)];
             let value = standard.into_iter().find(|&(own, _)| own == name).map_or(Type::Text, |(_, found)| found);
-            columns.extend([("time", Type::Time), ("value", value)]);
+            columns.extend([("time", Type::Time), ("value", if is_mapping { Type::Text } else { value })]);
         }
         if has_details {
             columns.extend([("difference", number), ("complete", Type::Bool), ("lines", Type::Text)]);
             columns.extend([("missing_ms", Type::Int), ("estimated_ms", Type::Int)]);
         }
-        Self { columns, has_keys, has_details }
+        Self { columns, has_keys, has_details, is_mapping }
     }
 
     /// One for each column.
-    pub fn cells(&self, key: u64, row: &SeriesRow, mut each: impl FnMut(Cell) -> Result<()>) -> Result<()> {
+    pub fn cells(&self, key: &AnyKey, row: &SeriesRow, mut each: impl FnMut(Cell) -> Result<()>) -> Result<()> {
         let SeriesRow { at_ms, value, statement, details } = row;
         let (end, revision) = statement.map(|(end_ms, revision)| (end_ms, Value::Int(revision as i64))).unzip();
         let (key, revision) = (self.has_keys.then_some(Cell::Key(key)), revision.as_ref().map(Cell::Value));
-        let cells = [key, Some(Cell::Time(*at_ms)), end.map(Cell::Time), Some(Cell::Value(value)), revision];
+        let name = self.is_mapping.then(|| KeyName::of_value(value)).flatten().map(AnyKey::Name);
+        let value = name.as_ref().map_or(Cell::Value(value), Cell::Key);
+        let cells = [key, Some(Cell::Time(*at_ms)), end.map(Cell::Time), Some(value), revision];
         cells.into_iter().flatten().try_for_each(&mut each)?;
         if !self.has_details {
             return Ok(());
@@ -101,6 +107,7 @@ mod tests {
             per: None,
             is_mapping: None,
             born_in: 0,
+            naming: Default::default(),
             takes_estimates: false,
         };
         for (value, expected) in [(Value::Int(5), Type::Int), (Value::Float(0.5), Type::Float)] {
