@@ -31,6 +31,7 @@ impl Catalog {
             is_mapping: Some(name == "plan"),
             born_in: 0,
             naming: Default::default(),
+            keeps_names: false,
             takes_estimates: merge != Merge::Sum,
             per: None,
             id: SignalId(id),

@@ -42,7 +42,7 @@ impl Client {
         let names = Vec::from_iter(keys.iter().filter_map(AnyKey::name));
         if let Some(first) = names.first() {
             let (signals, _) = self.signals(&Vec::from_iter(patterns.iter().map(AsRef::as_ref))).await?;
-            let spaces = signals.into_iter().filter_map(|it| if it.keeps_names() { it.per } else { it.naming.keys });
+            let spaces = signals.into_iter().filter_map(|it| if it.keeps_names { it.per } else { it.naming.keys });
             let (spaces, numbers) = (BTreeSet::from_iter(spaces), Vec::from_iter(names.iter().map(|it| it.key())));
             if spaces.is_empty() {
                 return Err(Error::Invalid(first.unasked_for()));

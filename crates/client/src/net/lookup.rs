@@ -34,14 +34,11 @@ pub struct SignalInfo {
     pub takes_estimates: bool,
     /// Where its keys and values may be names.
     pub naming: Naming,
+    /// It is the source of its key space's names, and cannot be written.
+    pub keeps_names: bool,
 }
 
 impl SignalInfo {
-    /// Whether it is the source of its key space's names, which cannot be written.
-    pub fn keeps_names(&self) -> bool {
-        self.is_source && self.value_type == "name" && self.per.is_some() && self.naming.keys.is_none()
-    }
-
     /// Why a source should not be given a value for this interval, if there is a reason.
     pub fn check_interval(&self, times_ms: Range<u64>) -> Result<(), String> {
         let would_wait_long = || {
@@ -86,6 +83,7 @@ impl Client {
             born_in: signal.born_in,
             takes_estimates: signal.takes_estimates,
             naming: naming(&signal),
+            keeps_names: signal.keeps_names,
             merge: signal.is_source.then(|| signal.merge().into()),
             name: signal.name,
             per: Some(signal.per).filter(|per| !per.is_empty()),

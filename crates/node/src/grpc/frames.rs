@@ -42,6 +42,7 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
             is_mapping: (graph.is_source(id) && graph.per(id).is_some()).then(|| graph.is_mapping(id)),
             born_in: graph.born_in(id),
             takes_estimates: graph.takes_estimates(id),
+            keeps_names: graph.keeps_names(id),
             named_keys: naming.keys.unwrap_or_default(),
             named_values: naming.values.unwrap_or_default(),
             merge: if graph.is_source(id) { proto::Merge::from(graph.merge(id)).into() } else { 0 },

@@ -124,7 +124,7 @@ async fn batch_of(
     let mut fits = true;
     for (source, update) in &mut updates {
         let Some(signal) = found.iter().find(|it| it.name == *source) else { continue };
-        if let Some(name) = name.filter(|_| !signal.keeps_names()) {
+        if let Some(name) = name.filter(|_| !signal.keeps_names) {
             let space = signal.naming.keys.as_ref();
             names.push((space.with_context(|| format!("source {source:?}: {}", name.unasked_for()))?, name.clone()));
         }
@@ -136,7 +136,7 @@ async fn batch_of(
         let (kinds, value_type) = (Kinds::standard(), signal.value_type.as_str());
         let is_known = kinds.type_names().any(|known| known == value_type);
         let is_unfit = is_known && update.value.clone().is_some_and(|value| kinds.admit(value_type, value).is_err());
-        fits &= signal.is_source && !signal.keeps_names() && !is_unfit;
+        fits &= signal.is_source && !signal.keeps_names && !is_unfit;
     }
     let mut batch = Batch::of_names(updates);
     // The cluster tells why it refuses such a batch, which is to leave no name behind.

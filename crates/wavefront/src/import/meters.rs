@@ -89,7 +89,7 @@ impl<'a> Meters<'a> {
             bail!("the graph has no source {}{hint}", excerpt(wanted));
         };
         ensure!(signal.is_source, "{} is a reactor, and only sources can be written", excerpt(wanted));
-        ensure!(!signal.keeps_names(), "{} keeps names, and cannot be written: use them as keys", excerpt(wanted));
+        ensure!(!signal.keeps_names, "{} keeps names, and cannot be written: use them as keys", excerpt(wanted));
         Ok(signal)
     }
 

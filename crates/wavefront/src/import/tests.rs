@@ -29,6 +29,7 @@ pub(super) fn signals() -> Vec<SignalInfo> {
     let describe = |(id, (name, value_type)): (u32, (&str, &str))| SignalInfo {
         is_mapping: Some(name == "plan"),
         naming: Default::default(),
+        keeps_names: false,
         born_in: 0,
         takes_estimates: name != "events",
         per: matches!(name, "dial" | "plan").then(|| "meter".into()),

@@ -108,6 +108,7 @@ mod tests {
             is_mapping: None,
             born_in: 0,
             naming: Default::default(),
+            keeps_names: false,
             takes_estimates: false,
         };
         for (value, expected) in [(Value::Int(5), Type::Int), (Value::Float(0.5), Type::Float)] {
