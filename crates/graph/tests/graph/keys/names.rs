@@ -1,6 +1,6 @@
 //! Sources of names, and mappings that say what they map to.
 
-use super::rig::{Rig, graph, per};
+use super::rig::{KeyedRig, graph, per};
 use crate::rig::{reactor, source};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
@@ -21,7 +21,7 @@ fn mapping(space: &str) -> Json {
 #[test]
 fn a_key_keeps_its_first_name_within_a_wave_and_beyond_retain_days() {
     let [first, second] = ["M1764FE24BF9FBE", "M0C4580AC29794C"];
-    let (mut rig, key, start_ms) = (Rig::new(&[names(json!({}))]), key_of(first), 20_000 * DAY_MS);
+    let (mut rig, key, start_ms) = (KeyedRig::new(&[names(json!({}))]), key_of(first), 20_000 * DAY_MS);
     rig.write("names", key, first, None).write("names", key, second, None).wave(start_ms);
     for days in [0, 1000, 2000] {
         rig.write("names", key, second, None).wave(start_ms + 1 + days * DAY_MS);
