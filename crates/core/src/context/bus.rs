@@ -28,6 +28,8 @@ pub enum Route {
     FanOut(usize),
     /// One of many for the receiver, through a relay of this node.
     FanIn(usize),
+    /// One of many that carry bulk work, through a relay that few other senders use and that runs no live cell.
+    Haul,
     /// Bulk for every member. In a large cluster it goes through a relay of the receiver, or all would dial all.
     Scatter,
 }
@@ -170,8 +172,8 @@ impl MessageBus {
             Route::FanOut(lane) => self.groups.relay(to, Duty::Out(lane), is_in_reach),
             Route::FanIn(lane) => self.groups.relay(self.me, Duty::In(lane), is_in_reach),
             Route::Scatter if !self.net.slack.is_large_cluster() || self.net.members.len() <= LINKS_MAX => None,
-            Route::Scatter => {
-                self.groups.relay(to, Duty::Bulk(self.me), is_in_reach).filter(|&relay| relay != self.me && relay != to)
+            Route::Haul | Route::Scatter => {
+                self.groups.carrier(to, self.me, is_in_reach).filter(|&relay| relay != self.me && relay != to)
             }
         }
     }

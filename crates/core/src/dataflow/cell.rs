@@ -24,6 +24,7 @@ const WORK_NS_PER_BYTE: u64 = 6;
 
 pub struct Cell {
     program: Arc<Program>,
+    id: CellId,
     engine: Engine,
     freezer: Freezer,
     /// As of its start.
@@ -95,6 +96,7 @@ impl CellBlueprint {
         };
         let part = &program.cells[id as usize];
         Ok(Cell {
+            id,
             upstream: part.upstream.len(),
             readings_set_aside: engine.set_aside_count(),
             routes: routes.into_iter().map(|route| (route.into(), slots(route))).collect(),
@@ -221,8 +223,12 @@ impl Cell {
                 dated.truncate(start);
                 codec::put_change(dated, *signal, &Value::Int(hash as i64));
             }
-            for &part in exports.get(signal).into_iter().flatten() {
-                codec::put_dated(&mut downstream[part], *signal, change);
+            let readers = exports.get(signal).map_or(&[][..], |parts| parts);
+            let cells = &self.program.cells[self.id as usize].downstream;
+            let part_of = |key| cells.binary_search(&self.program.cell_of_key(*signal, key)).ok();
+            let dealt = (readers.len() > 1).then(|| change.deal((graph, *signal), cells.len(), &part_of)).flatten();
+            for &part in readers {
+                codec::put_dated(&mut downstream[part], *signal, dealt.as_ref().map_or(change, |dealt| &dealt[part]));
             }
         }
         while let Some(signal) = self.fresh.pop() {

@@ -301,7 +301,7 @@ impl Inlet {
             // They were on their way when the gap was reported.
             (Flow::Frames { pull, .. }, _) if pull != feed.pull => return,
             (Flow::Frames { .. }, _) => {
-                cx.debug("frames_missed", String::new());
+                cx.debug("frames_missed", format!("from {:?} to {:?}", self.stream.producer, self.stream.consumer));
                 FeedState::Due
             }
         };

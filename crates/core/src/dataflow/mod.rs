@@ -7,6 +7,7 @@ mod clerk;
 mod costs;
 pub mod deduplicator;
 pub mod extracts;
+mod fan;
 mod former;
 mod frozen;
 pub mod inlet;

@@ -1,8 +1,8 @@
 //! The sending end of frames: recent records, and who has pulled them.
 
+use super::fan::{Fan, Strides};
 use super::record::Record;
 use crate::context::Context;
-use crate::context::bus::Route;
 use crate::net::LINKS_MAX;
 use crate::program::plan::CellId;
 use crate::program::{Program, codec};
@@ -24,10 +24,8 @@ const BURST_WAVES_MAX: usize = 2048;
 pub struct Outlet {
     /// The wave before the first record.
     floor: Wave,
-    /// Whether it has so many consumers that it reaches them through relays.
-    is_hub: bool,
-    /// Its runner's lane. The log has none.
-    pub lane: Option<usize>,
+    pub fan: Fan,
+    strides: Strides,
     records: VecDeque<Record>,
     bytes: usize,
     pullers: BTreeMap<(NodeId, Consumer), Puller>,
@@ -79,15 +77,6 @@ impl Want {
     }
 }
 
-fn route(lane: Option<usize>, is_hub: bool, is_crowded: bool) -> Route {
-    match lane {
-        None => Route::Tree,
-        Some(lane) if is_hub => Route::FanOut(lane),
-        Some(lane) if is_crowded => Route::FanIn(lane),
-        Some(_) => Route::Direct,
-    }
-}
-
 fn none_after(pull: u16, sent: Wave, more: bool) -> Flow {
     Flow::Frames { pull, first: sent.saturating_add(1), frames: vec![], more }
 }
@@ -95,11 +84,12 @@ fn none_after(pull: u16, sent: Wave, more: bool) -> Flow {
 impl Outlet {
     pub fn new(floor: Wave, is_hub: bool) -> Self {
         let (records, pullers, last_waves) = Default::default();
-        Self { floor, is_hub, lane: Some(0), records, bytes: 0, pullers, last_waves, awaited: None, is_dirty: false }
+        let (fan, strides) = (Fan { is_hub, lane: Some(0), keyed: None }, Strides::after(floor));
+        Self { floor, fan, strides, records, bytes: 0, pullers, last_waves, awaited: None, is_dirty: false }
     }
 
     pub fn of_the_log(floor: Wave) -> Self {
-        Self { lane: None, ..Self::new(floor, true) }
+        Self { fan: Fan { is_hub: true, lane: None, keyed: None }, ..Self::new(floor, true) }
     }
 
     pub fn last(&self) -> Wave {
@@ -116,6 +106,7 @@ impl Outlet {
 
     pub fn push(&mut self, record: Record) {
         self.bytes += record.weight();
+        self.strides.on_record(self.last() + 1, &record);
         self.records.push_back(record);
         self.is_dirty = true;
     }
@@ -140,8 +131,8 @@ impl Outlet {
         let puller =
             Puller { stream, want, sent: after, is_crowded, is_paused: false, pull: pull.number, pulled_us, told_us };
         self.pullers.insert((from, stream.consumer), puller);
-        (self.is_dirty, self.is_hub) = (true, self.is_hub || self.pullers.len() > LINKS_MAX);
-        if after >= self.last_due() {
+        (self.is_dirty, self.fan.is_hub) = (true, self.fan.is_hub || self.pullers.len() > LINKS_MAX);
+        if after >= self.last_due().min(self.strides.limit(&self.fan, stream, is_crowded)) {
             self.answer(cx, from, stream, pull, none_after(pull.number, after, false));
         }
     }
@@ -159,7 +150,7 @@ impl Outlet {
 
     /// It takes the way of the frames, and so overtakes none.
     pub fn answer(&self, cx: &mut Context, to: NodeId, stream: Stream, pull: &Pull, flow: Flow) {
-        cx.bus.send_by(route(self.lane, self.is_hub, pull.is_crowded), to, Message::Flow(stream, flow));
+        cx.bus.send_by(self.fan.route(stream, pull.is_crowded), to, Message::Flow(stream, flow));
     }
 
     pub fn retain_pullers(&mut self, keep: impl Fn(NodeId, Stream) -> bool) {
@@ -183,6 +174,7 @@ impl Outlet {
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
+        self.is_dirty |= self.fan.keyed.is_some() && self.strides.ends_by_time(cx, self.last());
         if !std::mem::take(&mut self.is_dirty) {
             return;
         }
@@ -190,12 +182,13 @@ impl Outlet {
         let behind = self.pullers.values().filter(|puller| last.saturating_sub(puller.sent) > BURST_WAVES_MIN as Wave);
         let share = BURST_BYTES_MAX / behind.count().max(1);
         self.pullers.retain(|key @ &(node, _), puller| {
+            let last = last.min(self.strides.limit(&self.fan, puller.stream, puller.is_crowded));
             let last = self.last_waves.get(key).map_or(last, |&own| own.min(last));
             let Puller { stream, want, sent, is_crowded, is_paused, told_us, .. } = puller;
             // A watch that has ended says so only in answer to a message, and the next frame may never come.
             if *sent >= last && matches!(want, Want::Signals { .. }) && cx.since(*told_us) > GIVE_UP_US {
                 let message = Message::Flow(*stream, none_after(puller.pull, *sent, *is_paused));
-                cx.bus.send_by(route(self.lane, self.is_hub, *is_crowded), node, message);
+                cx.bus.send_by(self.fan.route(*stream, *is_crowded), node, message);
                 *told_us = cx.mono_us();
             }
             if *sent >= last || *is_paused {
@@ -207,7 +200,7 @@ impl Outlet {
                 return false;
             };
             let (first, mut frames, mut bytes) = (*sent + 1, vec![], 0);
-            for record in self.records.range(skipped as usize..).take(BURST_WAVES_MAX) {
+            for record in self.records.range(skipped as usize..).take(BURST_WAVES_MAX.min((last - *sent) as usize)) {
                 let frame = want.cut(record);
                 // A filter reads the whole record, however little of it is wanted.
                 bytes += if matches!(want, Want::Part(_)) { frame.bytes.len() } else { record.bytes.len() };
@@ -218,9 +211,10 @@ impl Outlet {
             }
             *sent += frames.len() as Wave;
             // Behind a full link, a consumer of a hub's cell asks for each burst too. Else writes would queue behind them.
-            let is_jammed = self.is_hub && self.lane.is_some() && cx.bus.net.is_jammed(node, cx.mono_us(), OVERDUE);
+            let is_jammed =
+                self.fan.is_hub && self.fan.lane.is_some() && cx.bus.net.is_jammed(node, cx.mono_us(), OVERDUE);
             // The end of a backlog is bulk too, unless the link takes it at once, or it would overtake a relay.
-            let route = route(self.lane, self.is_hub, *is_crowded);
+            let route = self.fan.route(*stream, *is_crowded);
             let is_backlog = frames.len() > BURST_WAVES_MIN
                 && node != cx.me
                 && cx.bus.relay_for(route, node).is_none()
@@ -273,6 +267,13 @@ mod tests {
         let (mut cx, mut outlet) = long_backlog();
         let frames = pull(&mut cx, &mut outlet, 10, 1, 0);
         assert!(frames.abs_diff(BURST_BYTES_MAX / FRAME_BYTES) <= 10, "{frames}");
+    }
+
+    #[test]
+    fn a_consumer_that_is_behind_gets_nothing_after_its_last_wave() {
+        let (mut cx, mut outlet) = long_backlog();
+        outlet.set_last_waves([((cx.me, Consumer::Cell(0)), 5)].into());
+        assert_eq!(pull(&mut cx, &mut outlet, 1, 1, 2), 3);
     }
 
     #[test]

@@ -27,6 +27,8 @@ struct Cluster {
     savers: BTreeMap<usize, cell_state::StateSaver>,
     whole: Engine,
     wave: Wave,
+    /// Of all that cells have sent each other.
+    frame_bytes: usize,
 }
 
 fn note(changes: &mut Changes, signal: SignalId, value: &Value) {
@@ -48,7 +50,8 @@ impl Cluster {
         let restore = |(id, saved)| Cell::restore(&program, id, cell_state::open(saved).unwrap()).unwrap();
         let whole =
             Engine::new(program.graph().clone(), &Vec::from_iter(program.graph().units()), &mut |_| None).unwrap();
-        Self { cells: (0..).zip(&cells).map(restore).collect(), savers: BTreeMap::new(), program, whole, wave: 0 }
+        let cells = (0..).zip(&cells).map(restore).collect();
+        Self { cells, savers: BTreeMap::new(), program, whole, wave: 0, frame_bytes: 0 }
     }
 
     /// Checks that the cells report all that the one engine does, and end with its values.
@@ -67,6 +70,7 @@ impl Cluster {
                 records[from as usize].part(program.cells[from as usize].downstream.binary_search(&id).unwrap())
             };
             let frames = Vec::from_iter(program.cells[id as usize].upstream.iter().map(frame));
+            self.frame_bytes += frames.iter().map(|frame| frame.len()).sum::<usize>();
             let share = Slice { time, checkpoint: false, bytes: dealt.part(id as usize) };
             records.push(cell.step(self.wave, &share, &frames, &Progress::default(), &mut 0));
             codec::changes(records[id as usize].changes(true)).for_each(|(id, value)| note(&mut reported, id, &value));
@@ -172,4 +176,45 @@ fn cells_give_what_one_engine_does_through_edits_splits_and_new_cuts() {
         }
     }
     assert!(changed > 5000 && changes > 100, "{changed} values, {changes} changes");
+}
+
+/// The bytes between the cells, and how many of those have groups.
+fn sum_by_groups(value_type: &str, nodes: usize) -> (usize, usize) {
+    let spec = json!({
+        "keys": {"meter": {"expected": 900, "retain_days": 9, "parts": 6}, "house": {"expected": 5000, "retain_days": 9}},
+        "sources": [{"name": "house_of", "per": "meter"}, {"name": "wh", "per": "meter", "type": value_type}],
+        "reactors": [
+            {"name": "used", "kind": "total", "per": "meter", "inputs": ["wh"]},
+            {"name": "by_house", "kind": "group_sum", "per": "house", "inputs": ["house_of", "used"]},
+            {"name": "newest", "kind": "group_sum", "per": "house", "inputs": ["house_of", "wh"]},
+        ],
+    });
+    let (mut cluster, random) = (Cluster::new(spec, nodes), &mut Random::seed_from_u64(1));
+    for wave in 0..6 {
+        let graph = cluster.program.graph().clone();
+        let mut update = |_| {
+            let (source, number) = (graph.source(["house_of", "wh"][wave % 2]).unwrap(), random.random_range(0..400));
+            let is_float = graph.value_type(source).name() == "float";
+            let value = if is_float { Value::Float(number as f64) } else { Value::Int(number) };
+            let at_ms = Some(START_MS - 60_000 * (random.random_range(0..30) + 30 * (1 - wave as u64 % 2)));
+            Update { at_ms, revision: cluster.wave, ..Update::new(source, random.random_range(0..900), value) }
+        };
+        cluster.run(&Vec::from_iter((0..900).map(&mut update)));
+        if wave == 3 {
+            let edit = json!({"reactors": [{"name": "all", "kind": "group_sum", "inputs": ["by_house"]}]});
+            cluster.change(editing(&cluster.program, edit, None).unwrap(), nodes, false, true).unwrap();
+        }
+    }
+    (cluster.frame_bytes, cluster.program.cells_of(cluster.program.graph().find("by_house").unwrap()).len())
+}
+
+#[test]
+fn each_cell_of_groups_hears_only_of_its_own() {
+    for value_type in ["int", "float"] {
+        let [(few_bytes, few), (many_bytes, many)] = [8, 64].map(|nodes| sum_by_groups(value_type, nodes));
+        assert!(
+            (few, many) == (1, 8) && many_bytes < few_bytes * 5 / 4,
+            "{few_bytes} to {few}, {many_bytes} to {many}"
+        );
+    }
 }

@@ -3,11 +3,14 @@
 
 use crate::types::NodeId;
 use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A zone gets groups of its own if they are at least this part of the usual size.
 const SMALLEST_PART: usize = 3;
 /// A small cluster has about this many groups. In a large one there are as many as each has members.
 const GROUPS_MIN: usize = 5;
+/// With fewer carriers than this part of its members, a group would overload them.
+const CARRIERS_PART: usize = 3;
 
 /// What a relay is for. Each duty falls to another member, so that no member gets all the work, and twins do not
 /// depend on the same relay.
@@ -18,8 +21,6 @@ pub enum Duty {
     /// From a hub in this lane to the group, and from the group to hubs.
     Out(usize),
     In(usize),
-    /// This node's bulk for the group. All members share that duty.
-    Bulk(NodeId),
 }
 
 #[derive(Default)]
@@ -33,6 +34,8 @@ struct Group {
     members: Vec<(NodeId, bool)>,
     /// The place of the member that is the root if it can be.
     root: usize,
+    /// Those that relay bulk.
+    carriers: Vec<NodeId>,
 }
 
 impl Groups {
@@ -51,20 +54,47 @@ impl Groups {
                 groups.group_of.extend(part.iter().map(|&(_, id)| (id, groups.groups.len())));
                 let members: Vec<_> = part.iter().map(|&(_, id)| (id, may_relay(id))).collect();
                 let root = members.iter().position(|(id, may_relay)| *may_relay && roots.contains(id)).unwrap_or(0);
-                groups.groups.push(Group { members, root });
+                let carriers = members.iter().filter(|(_, may_relay)| *may_relay).map(|&(id, _)| id).collect();
+                groups.groups.push(Group { members, root, carriers });
             }
         }
         groups
     }
 
+    /// Leaves bulk to these members, unless no group has enough of them.
+    #[must_use]
+    pub fn with_carriers(mut self, is_carrier: impl Fn(NodeId) -> bool) -> Self {
+        let has_enough = |group: &Group| {
+            CARRIERS_PART * group.carriers.iter().filter(|&&id| is_carrier(id)).count() >= group.members.len()
+        };
+        if self.groups.iter().any(has_enough) {
+            for group in &mut self.groups {
+                let has_enough = has_enough(group);
+                group.carriers.retain(|&id| has_enough && is_carrier(id));
+            }
+        }
+        self
+    }
+
+    /// The relay of a sender's bulk for this member's group. Senders spread evenly over the carriers of the group, or else
+    /// of their own. A sender changes its relay only if that one goes, or a better one comes.
+    pub fn carrier(&self, member: NodeId, sender: NodeId, is_in_reach: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+        let place = *self.group_of.get(&member)?;
+        let own = self.group_of.get(&sender).map(|&own| &self.groups[own]);
+        let mut candidates = [&self.groups[place]].into_iter().chain(own).chain(&self.groups);
+        let carriers = &candidates.find(|group| !group.carriers.is_empty())?.carriers;
+        let rank = |id: &NodeId| xxh3_64_with_seed(&id.0.to_le_bytes(), sender.0 ^ place as u64);
+        let best = carriers.iter().copied().max_by_key(rank).filter(|&id| is_in_reach(id));
+        best.or_else(|| carriers.iter().copied().filter(|&id| is_in_reach(id)).max_by_key(rank))
+    }
+
     /// The relay of this member's group. The next member stands in for one that is out of reach.
     pub fn relay(&self, member: NodeId, duty: Duty, is_in_reach: impl Fn(NodeId) -> bool) -> Option<NodeId> {
-        let Group { members, root } = &self.groups[*self.group_of.get(&member)?];
+        let Group { members, root, .. } = &self.groups[*self.group_of.get(&member)?];
         let place = match duty {
             Duty::Root => 0,
             Duty::Out(lane) => (1 + lane % 2 * 2) * members.len() / 5,
             Duty::In(lane) => (2 + lane % 2 * 2) * members.len() / 5,
-            Duty::Bulk(sender) => (sender.0 % members.len() as u64) as usize,
         };
         let (before, after) = members.split_at((root + place) % members.len());
         after.iter().chain(before).find(|&&(id, may_relay)| may_relay && is_in_reach(id)).map(|&(id, _)| id)
@@ -100,6 +130,23 @@ mod tests {
         let duties = [Duty::Root, Duty::Out(0), Duty::Out(1), Duty::In(0), Duty::In(1)];
         let relays = duties.map(|duty| groups.relay(NodeId(1), duty, |_| true).unwrap());
         assert_eq!((relays[0], BTreeSet::from(relays).len()), (NodeId(11), 5));
+    }
+
+    #[test]
+    fn bulk_spreads_over_the_carriers_and_a_lost_one_moves_only_its_own_senders() {
+        let is_carrier = |id: NodeId| !id.0.is_multiple_of(5) || id.0 == 5;
+        let [all, fewer] = [999, 7].map(|lost| five_sites(|id| id.0 != lost).with_carriers(is_carrier));
+        let mut counts = FxHashMap::<NodeId, usize>::default();
+        for (sender, member) in (0..150).flat_map(|sender| (0..5).map(move |member| (NodeId(sender), NodeId(member)))) {
+            let [relay, later] = [&all, &fewer].map(|groups| groups.carrier(member, sender, |_| true).unwrap());
+            assert!(
+                !relay.0.is_multiple_of(5) && (relay.0 % 5 == member.0 || member.0 == 0),
+                "{relay:?} for {member:?}"
+            );
+            assert_eq!(relay == later, relay != NodeId(7));
+            *counts.entry(relay).or_default() += 1;
+        }
+        assert!(counts.len() > 110 && counts.values().all(|&count| count < 18), "{counts:?}");
     }
 
     #[test]

@@ -123,6 +123,12 @@ impl Program {
         self.regions.get_or_init(|| RegionMap::new(self))
     }
 
+    /// Whether the cell has keyed signals, or is downstream of one that has. A deduplicator does not.
+    pub(crate) fn rests_on_keys(&self, cell: CellId) -> bool {
+        let RegionMap { of_cell, keyed, behind_keys, .. } = self.regions();
+        of_cell.get(cell as usize).is_some_and(|&region| Regions::one(region).meets(*keyed | *behind_keys))
+    }
+
     /// One that was packed for another program may reach any.
     pub(crate) fn regions_reached(&self, epoch: u64, entry: &Entry) -> Regions {
         if epoch != self.epoch {

@@ -136,6 +136,7 @@ impl Deposit {
                 _ if is_keeper => Route::Direct,
                 // A second try is usual in a checkpoint, and would dial every member.
                 1 | 2 if is_bulk => Route::Scatter,
+                1 if shard.len() > SMALL_FRAGMENT_BYTES && cx.spares_live_path() => Route::Haul,
                 1 => Route::FanOut(lane),
                 _ => Route::Direct,
             };

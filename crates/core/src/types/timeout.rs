@@ -14,6 +14,8 @@ pub const BURST_US: Micros = 25_000;
 pub const ACK_DELAY_US: Micros = 40_000;
 /// How often time-outs are looked at, and a busy leader is heard. Only waves and elections need a finer clock.
 pub const TICK_US: Micros = 50_000;
+/// In a large cluster, bulk work is handed on this often, since each time costs very many packets.
+pub const BULK_GAP_US: Micros = 100_000;
 /// A node that is well has answered by then, besides its round trip. Whoever has a choice then asks another.
 pub const ANSWER: Timeout = Timeout::one_way(200_000).plus_load();
 /// A request that has no answer is sent again.

@@ -5,7 +5,7 @@ use super::line::{Line, Sort};
 use super::queue::{Copies, Pending, Queue};
 use crate::context::Context;
 use crate::context::bus::Route;
-use crate::ingest::admission::Gate;
+use crate::ingest::admission::{Gate, Size};
 use crate::ingest::lane::Lane;
 use crate::ingest::refusals::Refusals;
 use crate::ingest::valve::Valve;
@@ -14,9 +14,10 @@ use crate::protocol::message::{Answer, Message, Question, ToPrimary};
 use crate::protocol::sharding::{Shard, Stamp};
 use crate::protocol::view::ClusterState;
 use crate::types::roster::Roster;
-use crate::types::timeout::LAG;
+use crate::types::timeout::{LAG, MEMORY_US};
 use crate::types::{Micros, NodeId, Refusal};
 use enum_map::EnumMap;
+use std::collections::BTreeMap;
 
 /// What a question rests on: the primary, the stamp, and the relay.
 type Footing = (NodeId, Stamp, Option<NodeId>);
@@ -28,6 +29,8 @@ pub struct Shards {
     bytes_behind: Vec<EnumMap<Lane, usize>>,
     /// A batch that a primary refuses has filled its link already, and one that waits long is sent again.
     valves: Vec<Valve>,
+    /// When each line last got a large batch.
+    large_us: BTreeMap<Shard, Micros>,
     stamp: Option<Stamp>,
     /// Batches had to start again for the present stamp, and no primary has answered since.
     pub is_set_back: bool,
@@ -75,6 +78,7 @@ impl Shards {
     }
 
     pub fn add(&mut self, cx: &Context, shard: Shard, place: Place, sort: Sort, entry: &[u8]) {
+        self.large_us.extend((sort.1.size == Size::Large).then_some((shard, cx.mono_us())));
         self.lines[shard as usize].add_batch(cx, place, sort, entry);
     }
 
@@ -130,7 +134,10 @@ impl Shards {
             line.close(cx);
             let Some((cluster_state, roster)) = cluster else { continue };
             let Some(primary) = cluster_state.primary(shard) else { continue };
-            let (stamp, route) = (cluster_state.stamp(roster), Route::FanIn(shard as usize));
+            // A relay saves large batches no packet.
+            let is_bulky = self.large_us.get(&shard).is_some_and(|&at_us| cx.since(at_us) < MEMORY_US);
+            let route = if is_bulky && cx.spares_live_path() { Route::Direct } else { Route::FanIn(shard as usize) };
+            let stamp = cluster_state.stamp(roster);
             line.queue.flush(cx, (primary, stamp, cx.bus.relay_for(route, primary)), |cx, ticket, pending| {
                 let (Some(member), Question::Writes { epoch, entries }) = (roster.member(primary), &pending.question)
                 else {

@@ -29,7 +29,7 @@ pub use crate::types::amounts::{Run, Shape};
 pub use crate::types::key_delta::KeyDelta;
 pub(crate) use circuit::KeyedCircuit;
 pub(crate) use generic::{KeyView, PerKey, absent_value};
-pub(crate) use groups::have_moved_keys;
+pub(crate) use groups::{deal_report, have_moved_keys};
 pub(crate) use ledger::Ledger;
 pub(crate) use operator::{Operator, Output, Reach};
 pub use operator::{Operators, Site};

@@ -4,10 +4,10 @@ use super::circuit::{Circuit, Owned};
 use super::faults::Move;
 use super::quarters::Quarters;
 use super::{Facts, Slot, pieces};
-use crate::engine::keyed::{Starts, Told};
+use crate::engine::keyed::{Starts, Told, deal_report};
 use crate::model::live::Role;
 use crate::types::piece::{Phase, Piece};
-use crate::{Change, Data, IntSum, SignalId, Sort, Value};
+use crate::{Change, Data, Graph, IntSum, SignalId, Sort, Value};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -55,6 +55,23 @@ impl Passed {
     pub fn change(&self) -> Option<Change<Value>> {
         let Tidings::Change(change, until_ms) = &self.0 else { return None };
         Some(Change { until_ms: *until_ms, ..change.clone() })
+    }
+
+    /// If it is for the keys of `reactor`, what each of so many engines needs of it. `hand_of` says which owns a key.
+    #[doc(hidden)]
+    pub fn deal(
+        &self,
+        (graph, reactor): (&Graph, SignalId),
+        hands: usize,
+        hand_of: &dyn Fn(u64) -> Option<usize>,
+    ) -> Option<Vec<Self>> {
+        let Tidings::Gathered(report) = &self.0 else { return None };
+        let reports = match graph.space(reactor).map(|_| graph.value_type(reactor).name())? {
+            "int" => deal_report::<i64>(report, hands, hand_of),
+            "float" => deal_report::<f64>(report, hands, hand_of),
+            _ => return None,
+        };
+        Some(reports.into_iter().map(|report| Self(Tidings::Gathered(report))).collect())
     }
 
     fn is_dated(&self, wave: u64) -> bool {

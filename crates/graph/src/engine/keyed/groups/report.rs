@@ -71,14 +71,17 @@ impl<N: Number> Report<N> {
 
     /// Gives it encoded, and keeps its room for the next wave.
     pub fn drain(&mut self, moved: Option<BTreeSet<u64>>) -> Bytes {
-        let encoded: Encoded<_> = (drain_sorted(&mut self.shares), drain_sorted(&mut self.ints));
-        let mut bytes = Vec::with_capacity(16 * encoded.1.len());
-        append(&mut bytes, &encoded).expect("numbers and values encode");
-        if let Some(moved) = moved {
-            bytes.extend(moved.iter().copied().chain([moved.len() as u64]).flat_map(u64::to_le_bytes));
-        }
-        bytes.into()
+        encode(&(drain_sorted(&mut self.shares), drain_sorted(&mut self.ints)), moved)
     }
+}
+
+fn encode<N: Number>(encoded: &Encoded<Share<N>>, moved: Option<BTreeSet<u64>>) -> Bytes {
+    let mut bytes = Vec::with_capacity(16 * encoded.1.len());
+    append(&mut bytes, encoded).expect("numbers and values encode");
+    if let Some(moved) = moved {
+        bytes.extend(moved.iter().copied().chain([moved.len() as u64]).flat_map(u64::to_le_bytes));
+    }
+    bytes.into()
 }
 
 fn drain_sorted<K: Copy + Ord + Hash, V>(map: &mut FxHashMap<K, V>) -> Vec<(K, V)> {
@@ -131,6 +134,29 @@ impl<N: Number> Joined<N> {
         ints.dedup_by(|later, earlier| (later.0 == earlier.0).then(|| earlier.1 += later.1).is_some());
         (self.shares.remove(&index).unwrap_or_default(), ints)
     }
+}
+
+/// Divides a report among so many hands. Each gets the groups that `hand_of` gives it.
+pub(crate) fn deal_report<N: Number>(
+    report: &Bytes,
+    hands: usize,
+    hand_of: impl Fn(u64) -> Option<usize>,
+) -> Vec<Bytes> {
+    let ((shares, ints), rest): (Encoded<Share<N>>, _) =
+        postcard::take_from_bytes(report).expect("a partial side wrote it");
+    let mut dealt = Vec::from_iter((0..hands).map(|_| (Encoded::default(), (!rest.is_empty()).then(BTreeSet::new))));
+    for (group, share) in shares {
+        if let Some(hand) = hand_of(group) {
+            dealt[hand].0.0.push((group, share));
+        }
+    }
+    for own in ints.chunk_by(|one, next| one.0.0 == next.0.0) {
+        hand_of(own[0].0.0).into_iter().for_each(|hand| dealt[hand].0.1.extend(own));
+    }
+    for group in moved_groups(&[report.slice_ref(rest)]) {
+        hand_of(group).into_iter().for_each(|hand| _ = dealt[hand].1.get_or_insert_default().insert(group));
+    }
+    dealt.into_iter().map(|(own, moved)| encode(&own, moved)).collect()
 }
 
 /// The groups that more than an edit has changed, by the reports of its wave. If the reactor
