@@ -2,7 +2,7 @@
 
 use super::Output;
 use super::bundle::{Bundle, Origin};
-use crate::net::{Duty, Groups, LINKS_MAX, Packet, Relay, Transport};
+use crate::net::{Duty, Groups, Packet, Relay, Transport};
 use crate::protocol::message::Message;
 use crate::types::roster::Roster;
 use crate::types::{Class, Config, Invariant, Micros, NodeId, Version, holds};
@@ -30,7 +30,7 @@ pub enum Route {
     FanIn(usize),
     /// One of many that carry bulk work, through a relay that few other senders use and that runs no live cell.
     Haul,
-    /// Bulk for every member. In a large cluster it goes through a relay of the receiver, or all would dial all.
+    /// What any member may send to any other. In a sparse mesh it is hauled, or all would dial all.
     Scatter,
 }
 
@@ -128,6 +128,10 @@ impl MessageBus {
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {
+        self.send_by(if message.is_among_all() { Route::Scatter } else { Route::Direct }, to, message);
+    }
+
+    fn send_straight(&mut self, to: NodeId, message: Message) {
         match to == self.me {
             true => self.local.push_back(message),
             false => self.bundle(to, message.class()).messages.push(message),
@@ -145,8 +149,8 @@ impl MessageBus {
     pub fn send_by(&mut self, route: Route, to: NodeId, message: Message) {
         // Bulk is not held, so a relay saves it no packet.
         match self.relay_for(route, to).filter(|_| message.class() != Class::Bulk || route == Route::Scatter) {
-            Some(relay) => self.entrust(relay, vec![to], &message),
-            None => self.send(to, message),
+            Some(relay) => self.entrust(relay, vec![to], message.class(), message.encode_alone(self.version())),
+            None => self.send_straight(to, message),
         }
     }
 
@@ -154,33 +158,47 @@ impl MessageBus {
     pub fn multicast(&mut self, nodes: impl IntoIterator<Item = NodeId>, message: &Message) {
         let mut by_root = BTreeMap::<Option<NodeId>, Vec<NodeId>>::new();
         nodes.into_iter().for_each(|node| by_root.entry(self.relay_for(Route::Tree, node)).or_default().push(node));
+        let (version, mut bytes) = (self.version(), None);
         for (root, nodes) in by_root {
             match root.filter(|_| nodes.len() >= COPIES_MIN) {
-                Some(root) => self.entrust(root, nodes, message),
+                Some(root) => {
+                    let bytes = bytes.get_or_insert_with(|| message.encode_alone(version)).clone();
+                    self.entrust(root, nodes, message.class(), bytes)
+                }
                 None => nodes.into_iter().for_each(|node| self.send(node, message.clone())),
             }
         }
     }
 
     pub fn relay_for(&self, route: Route, to: NodeId) -> Option<NodeId> {
-        let is_in_reach = |relay| !self.net.is_stalled(relay);
         match route {
             _ if to == self.me => None,
             Route::Direct => None,
             Route::Root => self.root,
             Route::Tree => self.tree.get(&to).copied(),
-            Route::FanOut(lane) => self.groups.relay(to, Duty::Out(lane), is_in_reach),
-            Route::FanIn(lane) => self.groups.relay(self.me, Duty::In(lane), is_in_reach),
-            Route::Scatter if !self.net.slack.is_large_cluster() || self.net.members.len() <= LINKS_MAX => None,
+            Route::FanOut(lane) => self.in_reach(self.groups.relays(to, Duty::Out(lane))?),
+            Route::FanIn(lane) => self.in_reach(self.groups.relays(self.me, Duty::In(lane))?),
+            Route::Scatter if !self.net.is_sparse() => None,
             Route::Haul | Route::Scatter => {
-                self.groups.carrier(to, self.me, is_in_reach).filter(|&relay| relay != self.me && relay != to)
+                self.in_reach(self.groups.carriers(to, self.me)?).filter(|&relay| relay != self.me && relay != to)
             }
         }
     }
 
-    fn entrust(&mut self, relay: NodeId, to: Vec<NodeId>, message: &Message) {
-        let bytes = message.encode_alone(self.version());
-        self.bundle(relay, message.class()).entrusted.push((to, bytes));
+    /// In a sparse mesh only one member stands in. If a whole machine is late, all its senders would else dial all its nodes.
+    fn in_reach(&self, mut relays: impl Iterator<Item = NodeId>) -> Option<NodeId> {
+        let (first, is_sparse) = (relays.next()?, self.net.is_sparse());
+        let mut tried = std::iter::once(first).chain(relays.take(if is_sparse { 1 } else { usize::MAX }));
+        tried.find(|&relay| !self.net.is_stalled(relay)).or(is_sparse.then_some(first))
+    }
+
+    /// Whether so much bulk waits for the peer, or for its relay, that it would ask again before a further answer came.
+    pub fn is_swamped(&self, peer: NodeId, now_us: Micros) -> bool {
+        self.net.is_swamped(self.relay_for(Route::Scatter, peer).unwrap_or(peer), now_us)
+    }
+
+    fn entrust(&mut self, relay: NodeId, to: Vec<NodeId>, class: Class, message: Bytes) {
+        self.bundle(relay, class).entrusted.push((to, message));
     }
 
     /// Passes on what a node has entrusted to this one.
@@ -245,7 +263,7 @@ mod tests {
     fn first_hops(members: u64, sender: u64) -> BTreeSet<NodeId> {
         let (mut bus, ids) = (Context::for_tests().bus, Vec::from_iter((0..members).map(NodeId)));
         bus.net.slack.resize(ids.len(), bus.patient_from_nodes);
-        bus.groups = Groups::new(ids.iter().map(|&id| ("a", id)).collect(), &[], |_| true);
+        bus.groups = Groups::new(ids.iter().map(|&id| ("a", id)).collect(), &[], |_| true, |_| false);
         (bus.me, bus.net.members) = (NodeId(sender), ids.clone());
         ids.into_iter().map(|to| bus.relay_for(Route::Scatter, to).unwrap_or(to)).collect()
     }

@@ -1,6 +1,6 @@
 //! The leader's failure detector for one node.
 
-use crate::types::timeout::{ANSWER, MEMORY_US, ROUND_TRIP_US_MAX, Slack, TICK_US, Timeout};
+use crate::types::timeout::{ANSWER, MEMORY_US, OPERATION_US, ROUND_TRIP_US_MAX, Slack, TICK_US, Timeout};
 use crate::types::{Invariant, Micros, holds};
 
 /// An idle cluster's heartbeat, an answer, and a second try on another path.
@@ -9,6 +9,7 @@ const SILENCE: Timeout = Timeout::urgent(550_000).plus_load();
 pub const PROMPT_US: Micros = 2 * TICK_US;
 /// Queues grow from one answer to the next by no more than this factor. A longer wait was a stall, which is over.
 const GROWTH_MAX: Micros = 3;
+const DOUBLINGS_MAX: u32 = 4;
 
 /// From the best to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,7 +40,9 @@ pub struct Detector {
     pub last_answer: (Micros, Micros),
     /// Nothing has come from it since the last leader was lost.
     pub is_unheard: bool,
-    slow_since_us: Option<Micros>,
+    slow_until_us: Option<Micros>,
+    /// How often it has lately come back from a silence, and when last.
+    returns: (u32, Micros),
     /// The least of recent round trips: that of the path, without the queues on it.
     pub round_trip_us: Option<Micros>,
 }
@@ -60,7 +63,7 @@ impl Detector {
 
     /// Whether it is slow whenever it is not worse.
     pub fn is_slow(&self) -> bool {
-        self.slow_since_us.is_some()
+        self.slow_until_us.is_some()
     }
 
     pub fn has_fallen_silent(&self) -> bool {
@@ -123,7 +126,17 @@ impl Detector {
     }
 
     pub fn mark_slow(&mut self, now_us: Micros) {
-        self.slow_since_us = Some(now_us);
+        self.slow_until_us = self.slow_until_us.max(Some(now_us + MEMORY_US));
+    }
+
+    /// A host that is short of cores answers again as soon as it has nothing to do. So from its second return on, a node
+    /// counts as slow, for twice as long each time.
+    pub fn on_return(&mut self, now_us: Micros) {
+        let (count, last_us) = self.returns;
+        let earlier = if now_us < last_us + 2 * OPERATION_US { count } else { 0 };
+        self.returns = (earlier + 1, now_us);
+        let until_us = (earlier > 0).then(|| now_us + (MEMORY_US << earlier.min(DOUBLINGS_MAX)));
+        self.slow_until_us = self.slow_until_us.max(until_us);
     }
 
     pub fn mark_down(&mut self) {
@@ -134,7 +147,7 @@ impl Detector {
     /// `grace_us` is allowed on top.
     pub fn tick(&mut self, now_us: Micros, excused_us: Micros, grace_us: Micros, slack: Slack) -> bool {
         self.heard_us = (self.heard_us + excused_us).min(now_us);
-        self.slow_since_us.take_if(|since_us| now_us > *since_us + MEMORY_US);
+        self.slow_until_us.take_if(|until_us| now_us > *until_us);
         if let Some((_, due_us)) = self.owed.as_mut().filter(|_| !self.is_down && !self.is_late) {
             *due_us += excused_us;
             self.is_late = now_us > *due_us;
@@ -184,6 +197,20 @@ mod tests {
             })
         };
         assert_eq!([0, 300, u64::MAX].map(down_at_ms), [600, 900, 1_150].map(Some));
+    }
+
+    #[test]
+    fn a_node_that_keeps_falling_silent_is_slow_for_ever_longer() {
+        let mut detector = Detector::new(true, 0);
+        let slow_s = [0, 10, 30, 60, 300].map(|return_s| {
+            detector.on_return(return_s * 1_000_000);
+            let is_slow = |&s: &u64| {
+                detector.on_answer(s * 1_000_000, s * 1_000_000);
+                verdict_at_ms(&mut detector, s * 1000, 0) == Verdict::Slow
+            };
+            (return_s + 1..).take_while(is_slow).count()
+        });
+        assert_eq!(slow_s, [0, 10, 20, 40, 0]);
     }
 
     #[test]

@@ -63,11 +63,6 @@ impl Symptoms {
         self.is_sluggish() || self.has_flaky_links()
     }
 
-    /// Whether they are worse than a busy machine's.
-    pub fn are_stark(&self) -> bool {
-        self.lateness_us > 2 * SLUGGISH_US || self.has_flaky_links()
-    }
-
     /// On a starved machine all nodes are late, and the one with the most to do is the latest. That is not far worse.
     pub fn are_far_worse_than(&self, other: &Self) -> bool {
         let has_better_links = !other.has_flaky_links()

@@ -12,7 +12,7 @@ use crate::protocol::fingerprints::Recorded;
 use crate::protocol::message::{FollowerMessage, Heartbeat, IDLE_WAVE_US, Message, Report, RunnerReport};
 use crate::protocol::repair::Stock;
 use crate::protocol::view::{ClusterState, Marks, View};
-use crate::types::timeout::{ACK_DELAY_US, ANSWER, BEHIND, OVERDUE, PROMISE};
+use crate::types::timeout::{ACK_DELAY_US, ANSWER, BEHIND, MEMORY_US, OVERDUE, PROMISE};
 use crate::types::{Micros, NodeId, Progress, Term, Version, Wave};
 use std::sync::Arc;
 use wavefront_graph::Kinds;
@@ -91,6 +91,12 @@ impl Follower {
     pub fn on_tick(&mut self, cx: &mut Context, overslept_us: Micros) {
         cx.repair.tick(overslept_us, cx.bus.net.slack.is_loaded());
         self.symptoms.on_tick(overslept_us);
+        // A node that is down gets no views. And an election may need routes that the last view made look futile.
+        if cx.since(self.echo.1) > MEMORY_US {
+            cx.bus.net.unwell.clear();
+        } else if self.current().is_some() && !self.is_heard() {
+            cx.bus.net.unwell.insert(cx.me);
+        }
         if overslept_us > cx.allow(PROMISE) {
             self.stale_until_us = cx.mono_us() + cx.allow(ANSWER);
         }

@@ -11,6 +11,8 @@ const SMALLEST_PART: usize = 3;
 const GROUPS_MIN: usize = 5;
 /// With fewer carriers than this part of its members, a group would overload them.
 const CARRIERS_PART: usize = 3;
+/// If less than this part of a group is not slow, its machine is. Without relays that would only get more packets.
+const PROMPT_PART: usize = 4;
 
 /// What a relay is for. Each duty falls to another member, so that no member gets all the work, and twins do not
 /// depend on the same relay.
@@ -40,7 +42,12 @@ struct Group {
 
 impl Groups {
     /// Nodes need not agree on these, since any node relays whatever it is given. `roots` are preferred for that duty.
-    pub fn new(mut members: Vec<(&str, NodeId)>, roots: &[NodeId], may_relay: impl Fn(NodeId) -> bool) -> Self {
+    pub fn new(
+        mut members: Vec<(&str, NodeId)>,
+        roots: &[NodeId],
+        may_relay: impl Fn(NodeId) -> bool,
+        is_slow: impl Fn(NodeId) -> bool,
+    ) -> Self {
         members.sort_unstable();
         let size = (members.len() / GROUPS_MIN).min(super::LINKS_MAX).max(members.len().isqrt()).max(2);
         let (mut zones, small): (Vec<_>, Vec<_>) =
@@ -52,7 +59,10 @@ impl Groups {
             let count = ((zone.len() + size / 2) / size).max(1);
             for part in (0..count).map(|part| &zone[part * zone.len() / count..(part + 1) * zone.len() / count]) {
                 groups.group_of.extend(part.iter().map(|&(_, id)| (id, groups.groups.len())));
-                let members: Vec<_> = part.iter().map(|&(_, id)| (id, may_relay(id))).collect();
+                let mut members: Vec<_> = part.iter().map(|&(_, id)| (id, may_relay(id) && !is_slow(id))).collect();
+                if PROMPT_PART * members.iter().filter(|(_, is_prompt)| *is_prompt).count() < members.len() {
+                    members.iter_mut().for_each(|(id, is_able)| *is_able = may_relay(*id));
+                }
                 let root = members.iter().position(|(id, may_relay)| *may_relay && roots.contains(id)).unwrap_or(0);
                 let carriers = members.iter().filter(|(_, may_relay)| *may_relay).map(|&(id, _)| id).collect();
                 groups.groups.push(Group { members, root, carriers });
@@ -76,20 +86,28 @@ impl Groups {
         self
     }
 
-    /// The relay of a sender's bulk for this member's group. Senders spread evenly over the carriers of the group, or else
-    /// of their own. A sender changes its relay only if that one goes, or a better one comes.
-    pub fn carrier(&self, member: NodeId, sender: NodeId, is_in_reach: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+    /// The relay of a sender's bulk for this member's group, and its stand-ins. Senders spread evenly over the carriers of
+    /// the group, or else of their own. A sender changes its relay only if that one goes, or a better one comes.
+    pub fn carriers(&self, member: NodeId, sender: NodeId) -> Option<impl Iterator<Item = NodeId>> {
         let place = *self.group_of.get(&member)?;
         let own = self.group_of.get(&sender).map(|&own| &self.groups[own]);
         let mut candidates = [&self.groups[place]].into_iter().chain(own).chain(&self.groups);
         let carriers = &candidates.find(|group| !group.carriers.is_empty())?.carriers;
-        let rank = |id: &NodeId| xxh3_64_with_seed(&id.0.to_le_bytes(), sender.0 ^ place as u64);
-        let best = carriers.iter().copied().max_by_key(rank).filter(|&id| is_in_reach(id));
-        best.or_else(|| carriers.iter().copied().filter(|&id| is_in_reach(id)).max_by_key(rank))
+        let rank = move |&id: &NodeId| (xxh3_64_with_seed(&id.0.to_le_bytes(), sender.0 ^ place as u64), id);
+        let mut last = None;
+        Some(std::iter::from_fn(move || {
+            last = Some(carriers.iter().map(rank).filter(|&it| last.is_none_or(|last| it < last)).max()?);
+            last.map(|(_, id)| id)
+        }))
     }
 
     /// The relay of this member's group. The next member stands in for one that is out of reach.
     pub fn relay(&self, member: NodeId, duty: Duty, is_in_reach: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+        self.relays(member, duty)?.find(|&id| is_in_reach(id))
+    }
+
+    /// That relay, and those that stand in for it, in their order.
+    pub fn relays(&self, member: NodeId, duty: Duty) -> Option<impl Iterator<Item = NodeId>> {
         let Group { members, root, .. } = &self.groups[*self.group_of.get(&member)?];
         let place = match duty {
             Duty::Root => 0,
@@ -97,7 +115,7 @@ impl Groups {
             Duty::In(lane) => (2 + lane % 2 * 2) * members.len() / 5,
         };
         let (before, after) = members.split_at((root + place) % members.len());
-        after.iter().chain(before).find(|&&(id, may_relay)| may_relay && is_in_reach(id)).map(|&(id, _)| id)
+        Some(after.iter().chain(before).filter(|(_, may_relay)| *may_relay).map(|&(id, _)| id))
     }
 
     pub fn roots(&self) -> impl Iterator<Item = NodeId> {
@@ -120,7 +138,7 @@ mod tests {
 
     fn five_sites(may_relay: impl Fn(NodeId) -> bool) -> Groups {
         let members = (0..150).map(|id| (["a", "b", "c", "d", "e"][id % 5], NodeId(id as u64))).collect();
-        Groups::new(members, &[NodeId(11)], may_relay)
+        Groups::new(members, &[NodeId(11)], may_relay, |_| false)
     }
 
     #[test]
@@ -138,7 +156,7 @@ mod tests {
         let [all, fewer] = [999, 7].map(|lost| five_sites(|id| id.0 != lost).with_carriers(is_carrier));
         let mut counts = FxHashMap::<NodeId, usize>::default();
         for (sender, member) in (0..150).flat_map(|sender| (0..5).map(move |member| (NodeId(sender), NodeId(member)))) {
-            let [relay, later] = [&all, &fewer].map(|groups| groups.carrier(member, sender, |_| true).unwrap());
+            let [relay, later] = [&all, &fewer].map(|groups| groups.carriers(member, sender).unwrap().next().unwrap());
             assert!(
                 !relay.0.is_multiple_of(5) && (relay.0 % 5 == member.0 || member.0 == 0),
                 "{relay:?} for {member:?}"
@@ -154,8 +172,17 @@ mod tests {
         for zones in [200, 1000] {
             let names: Vec<String> = (0..zones).map(|zone| zone.to_string()).collect();
             let members = (0..1000).map(|id| (&names[id % zones][..], NodeId(id as u64))).collect();
-            assert_eq!(Groups::new(members, &[], |_| true).len(), 31);
+            assert_eq!(Groups::new(members, &[], |_| true, |_| false).len(), 31);
         }
+    }
+
+    #[test]
+    fn slow_members_relay_only_if_nearly_all_of_their_group_are_slow() {
+        let root = |slow| {
+            let members = (0..150).map(|id| ("a", NodeId(id))).collect();
+            Groups::new(members, &[], |_| true, |id| id.0 < slow).relay(NodeId(0), Duty::Root, |_| true)
+        };
+        assert_eq!([20, 25, 30].map(root), [20, 0, 0].map(|id| Some(NodeId(id))));
     }
 
     #[test]

@@ -420,6 +420,8 @@ impl Node {
         for &node in old.iter().flat_map(|old| &old.view.up).filter(|&&node| !new.view.is_up(node)) {
             self.cx.bus.net.on_down(node);
         }
+        let members = self.cx.bus.net.members.iter().copied();
+        self.cx.bus.net.unwell = members.filter(|&node| !new.view.is_up(node) || new.view.is_slow(node)).collect();
         self.store.follow(&new.view);
         self.was_whole = self.was_whole || new.view.footing(self.cx.me).min(self.own_footing()) == Footing::Whole;
         self.cells.on_cluster_state(&mut self.cx, old, &new);

@@ -16,6 +16,11 @@ const LIVE_PAGE_BYTES_MAX: usize = 64 << 10;
 
 impl Message {
     /// Messages that must stay in order have the same class.
+    /// Whether it is one of those that a node sends to most members at once, or that answer those.
+    pub fn is_among_all(&self) -> bool {
+        matches!(self, Self::Blob(_) | Self::Fetch { .. } | Self::Fetched { .. })
+    }
+
     pub fn class(&self) -> Class {
         match self {
             // A wave may be waiting for it.

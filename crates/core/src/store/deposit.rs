@@ -138,6 +138,8 @@ impl Deposit {
                 1 | 2 if is_bulk => Route::Scatter,
                 1 if shard.len() > SMALL_FRAGMENT_BYTES && cx.spares_live_path() => Route::Haul,
                 1 => Route::FanOut(lane),
+                2 if cx.bus.net.is_sparse() => Route::FanOut(lane + 1),
+                _ if cx.bus.net.is_sparse() => Route::Scatter,
                 _ => Route::Direct,
             };
             // Without this, all of a large state would pile up for a member that the quorum does without.

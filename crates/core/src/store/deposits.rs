@@ -66,8 +66,8 @@ impl Deposits {
             return false;
         }
         let k = roster.state_k(|_, member| view.takes_states(member.id)).min(self.k_max);
-        // All cells take the same relays for a checkpoint, which then gather their small fragments.
-        let flush = |cx: &mut Context, it: &mut Deposit| it.flush(cx, view, k, it.blob_ref.key.until as usize);
+        // All cells take the same relays, which then gather their small fragments.
+        let flush = |cx: &mut Context, it: &mut Deposit| it.flush(cx, view, k, 0);
         let mut is_leaving = false;
         for deposit in &mut self.under_way {
             deposit.follow(cx, roster);

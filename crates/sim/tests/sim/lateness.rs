@@ -77,3 +77,31 @@ fn two_lost_sites_are_not_taken_for_load() {
         assert_eq!(run(1, &scenario, &[("elected", 0)]).counters.get("node_down"), 24);
     }
 }
+
+/// Each zone is a machine. Large states and shards make every node keep fragments for many others.
+#[test]
+fn a_machine_that_falls_behind_sets_nobody_dialling() {
+    let dials = |fault: &str| {
+        let scenario = format!(
+            "nodes = 120
+            zones = 5
+            seconds = 10
+            fault = [{fault}]
+            graph = {{ shape = 'halvard', reactors = 3000 }}
+            traffic = {{ updates_per_s = 5000, batch = 20, writers = 40 }}
+            clients = {{ sinks = 0, visits_per_s = 0.0, at_leader = 0.0 }}
+            machines = {{ cores = 1, packet_us = 60, dial_us = 150 }}
+            [settings]
+            ingest_shards = 8
+            relay_from_nodes = 64
+            patient_from_nodes = 0
+            large_state_bytes = 500
+            history_s = 6"
+        );
+        let report = run(1, &scenario, &[("elected", 0), ("detour", 40)]);
+        (report.counters.get("dialled"), report.counters.get("node_slow"))
+    };
+    let [(usual, _), (more, slow)] = ["", "{ at = 3, do = 'slow', nodes = 'zone c', by = 200, for = 5 }"].map(dials);
+    // Fetches complete the mesh within each zone, which has 1,400 links, and that of the relays.
+    assert!(slow >= 20 && more < usual + 2_600, "{usual} and {more} dials, with {slow} slow nodes");
+}

@@ -35,8 +35,7 @@ impl Leader {
             health.is_some_and(|health| health.verdict() < Verdict::Suspect)
         };
         let is_heard = |node| self.peers.get(node).is_some_and(|peer| !peer.health.is_unheard);
-        let may_relay =
-            |node| is_prompt(node) && is_heard(node) && !self.peers.is_slow(node) && !cx.bus.net.is_stalled(node);
+        let may_relay = |node| is_prompt(node) && is_heard(node) && !cx.bus.net.is_stalled(node);
         let branch = |node| Some((node, cx.bus.groups.relay(node, Duty::Root, may_relay)?));
         cx.bus.tree =
             self.peers.up().map(|(node, _)| node).filter(|&node| is_prompt(node)).filter_map(branch).collect();

@@ -16,18 +16,36 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 const TELL_AGAIN_AT_START: Timeout = Timeout::with_slack_percent(250_000, 800);
+/// Nodes that fail together are dealt with together. And a view costs every node in proportion to their number.
+const REVIEW_GAP: Timeout = Timeout::with_slack_percent(5_000, 100);
 
 /// What the nodes were last sent.
 #[derive(Default)]
 pub struct Announced {
     pub roster: RosterVersion,
     pub view: Option<Arc<View>>,
-    pub assigned_us: Option<Micros>,
+    /// When the assignments were last reviewed, or a view went out.
+    reviewed_us: Option<Micros>,
     /// Those that have asked for the program, so that each group gets one copy.
     pub lacking_program: BTreeSet<NodeId>,
 }
 
+impl Announced {
+    pub fn next_review_us(&self, cx: &Context) -> Micros {
+        self.reviewed_us.map_or(0, |reviewed_us| reviewed_us + cx.allow(REVIEW_GAP))
+    }
+}
+
 impl Leader {
+    /// Between two reviews, the leader only heeds who is late.
+    pub(in crate::control) fn publish_if_due(&mut self, cx: &mut Context) {
+        if cx.mono_us() >= self.announced.next_review_us(cx) || !cx.bus.net.is_sparse() {
+            return self.publish(cx);
+        }
+        self.resignation.review(cx, overview!(self), &self.placement.keepers);
+        self.grow_tree(cx);
+    }
+
     /// A roster must reach the nodes before any block that is sent under it.
     pub(in crate::control) fn publish_roster(&mut self, cx: &mut Context) {
         let roster = self.membership.roster.clone();
@@ -67,7 +85,7 @@ impl Leader {
             let retired = self.placement.retirements.ended(&self.placement.assignments);
             retired.for_each(|retired| self.seeding.on_retired(&self.peers, retired));
             self.seeding.is_stale = true;
-            self.announced.assigned_us = Some(cx.mono_us());
+            self.announced.reviewed_us = Some(cx.mono_us());
         }
 
         let told = self.announced.view.as_deref();
@@ -132,6 +150,7 @@ impl Leader {
         let went_down = |member: &&Member| told.is_some_and(|told| told.is_up(member.id)) && !view.is_up(member.id);
         roster.members.iter().filter(went_down).for_each(|member| cx.info("node_down", member.profile.name.clone()));
         view.version += 1;
+        self.announced.reviewed_us = self.announced.reviewed_us.max(cx.bus.net.is_sparse().then_some(cx.mono_us()));
         self.sequencer.shares.retain_pullers(
             |node, stream| matches!(stream.consumer, Consumer::Cell(cell) if view.assignments[cell as usize].contains(&node)),
         );

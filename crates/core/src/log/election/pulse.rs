@@ -5,6 +5,7 @@
 //! none. All other nodes just stop turning bids away, and bid themselves only once the leader counts as stuck.
 
 use crate::context::{Context, Output};
+use crate::net::LINKS_MAX;
 use crate::types::timeout::{ROUND_TRIP_US_MAX, Timeout};
 use crate::types::{Micros, NodeId};
 
@@ -45,7 +46,7 @@ impl Pulse {
             let silent_ms = self.longest_us / 1000;
             cx.info("leader_late", format!("by {} ms; of late its machine was silent for {silent_ms}", late_us / 1000));
         }
-        let is_taken = cx.spares_live_path() && leader != cx.me;
+        let is_taken = (cx.bus.net.members.len() > LINKS_MAX || cx.spares_live_path()) && leader != cx.me;
         self.stuck_us = if is_taken { due_us + cx.allow(STUCK) } else { 0 };
         let watch = Watch { leader, due_us, knock_us: due_us + FIRST_KNOCK_US, silence: None };
         self.watch = (is_taken && is_keeper).then_some(watch);

@@ -50,6 +50,8 @@ pub struct Transport {
     /// Who may carry detours. Every node that counts as up reaches the leader.
     pub members: Vec<NodeId>,
     pub leader: Option<NodeId>,
+    /// The members that the view calls slow or down.
+    pub unwell: BTreeSet<NodeId>,
     pub slack: Slack,
 }
 
@@ -86,8 +88,20 @@ impl Transport {
             doubted: BTreeSet::new(),
             members: vec![],
             leader: None,
+            unwell: BTreeSet::new(),
             slack: Slack::default(),
         }
+    }
+
+    /// Whether the cluster is so large that each node must keep to a few peers, above all when some are late.
+    pub fn is_sparse(&self) -> bool {
+        self.slack.is_large_cluster() && self.members.len() > super::LINKS_MAX
+    }
+
+    /// Whether a stall may be the link's fault. If either end is unwell, other routes and new dials only add to its load.
+    fn may_blame_link(&self, peer: NodeId) -> bool {
+        let is_unwell = |node| self.unwell.contains(&node);
+        !self.is_sparse() || self.leader == Some(peer) || !(is_unwell(peer) || is_unwell(self.me))
     }
 
     /// It is forgotten again unless it is a member's, or in use.
@@ -241,7 +255,7 @@ impl Transport {
                 Step::Wait => {}
                 Step::Search { repeats } => {
                     stalled.push(peer);
-                    searches.extend(session.needs_route().then_some(repeats));
+                    searches.extend(session.needs_route().then_some((peer, repeats)));
                     packets.extend(session.path.is_detour().then(|| (peer, vec![], Kind::Ping(now_us))));
                 }
                 Step::PingStraight => {
@@ -283,7 +297,7 @@ impl Transport {
 
     /// The neighbours whose connections the driver should look at.
     pub fn take_doubted(&mut self) -> BTreeSet<NodeId> {
-        take(&mut self.doubted)
+        take(&mut self.doubted).into_iter().filter(|&peer| self.may_blame_link(peer)).collect()
     }
 
     pub fn flush(&mut self, now_us: Micros, mut write: impl FnMut(Packet)) {

@@ -6,6 +6,7 @@
 //!
 //! On busy machines all paths stall at once, and searches would stall more. So in a large cluster each node has a budget
 //! for its own searches and those of others, which it earns only while its processor has time to spare.
+//! In a sparse mesh, only a stall that lasts sets off a search, and only between nodes that are well.
 
 use super::Transport;
 use crate::net::packet::Kind;
@@ -44,19 +45,28 @@ impl Budget {
 }
 
 impl Transport {
-    /// `repeats` has a count for each stalled path whose turn has come. The others are sought along with those.
-    pub(super) fn search(&mut self, repeats: &[u32], now_us: Micros, rng: &mut impl Rng) {
-        let Some((&least, &most)) = repeats.iter().min().zip(repeats.iter().max()) else { return };
+    /// `due` has each stalled path whose turn has come, and how often it has. The others are sought along with those.
+    pub(super) fn search(&mut self, due: &[(NodeId, u32)], now_us: Micros, rng: &mut impl Rng) {
+        let is_sparse = self.is_sparse();
+        let repeats = due.iter().filter(|&&(peer, _)| self.may_blame_link(peer)).filter_map(|&(peer, repeats)| {
+            repeats.checked_sub(u32::from(is_sparse && ![Some(peer), Some(self.me)].contains(&self.leader)))
+        });
+        let Some((least, most)) = repeats.clone().min().zip(repeats.max()) else { return };
         let is_large = self.members.len() > LINKS_MAX;
         if least > 0 && now_us < self.searched_us + (STALL.base_us << if is_large { least.min(4) - 1 } else { 0 }) {
             return;
         }
         self.searched_us = now_us;
-        let sought = self.sessions.iter().filter(|(_, session)| session.needs_route());
+        let sought =
+            self.sessions.iter().filter(|&(&peer, session)| session.needs_route() && self.may_blame_link(peer));
         let sought = sought.map(|(&peer, _)| peer).choose_multiple(rng, LINKS_MAX);
         let count = if is_large { FIRST_THIRDS << (2 * most.min(2)) } else { LINKS_MAX };
-        let may_carry = |&node: &NodeId| node != self.me && !self.is_stalled(node);
-        let drawn = self.members.choose_multiple(rng, 2 * LINKS_MAX).copied().filter(may_carry).take(count);
+        let is_spared = |node| is_sparse && (self.leader == Some(node) || self.unwell.contains(&node));
+        let may_carry = |&node: &NodeId| node != self.me && !self.is_stalled(node) && !is_spared(node);
+        // Its own peers cost no dial, and others are asked only if those do not help.
+        let own = Vec::from_iter(self.sessions.keys().copied().filter(|it| is_sparse && most < 2 && may_carry(it)));
+        let candidates = if own.is_empty() { &self.members } else { &own };
+        let drawn = candidates.choose_multiple(rng, 2 * LINKS_MAX).copied().filter(may_carry).take(count);
         // Where few links cross a cut, those that other detours use are the likeliest.
         let proven = self.sessions.values().filter_map(|session| session.path.via.first().copied());
         // Every node that is up reaches the leader, which a large cluster spares if it can.
@@ -81,7 +91,7 @@ impl Transport {
         // Each third node spends its budget on other peers.
         peers.sort_unstable_by_key(|peer| peer.0 ^ self.me.0);
         for peer in peers {
-            if peer == self.me || self.directory.address(peer).is_none() {
+            if peer == self.me || self.directory.address(peer).is_none() || !self.may_blame_link(peer) {
                 continue;
             }
             let is_owed = self.sessions.get(&peer).is_some_and(|session| session.path.is_owed());
