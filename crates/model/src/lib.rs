@@ -10,6 +10,8 @@
 //!
 //! [`history`] checks that old waves outlive lost disks and changes of the members, and are not stored twice.
 //!
+//! [`settling`] checks that the state outlives changes of the roster that do not write it again.
+//!
 //! [`expiry`] checks that no leader deletes history that a named sink is owed.
 //!
 //! [`juries`] checks that a cell's outputs never change once two of its runners have agreed on them.
@@ -28,6 +30,7 @@ pub mod loans;
 mod nodes;
 pub mod recovery;
 pub mod rosters;
+pub mod settling;
 pub mod stripes;
 
 pub use check::{Report, SAFETY, check};

@@ -5,7 +5,7 @@ use std::{num::NonZeroUsize, process::ExitCode};
 use clap::{Parser, Subcommand};
 use wavefront_model::{
     catalog::Catalog, check, expiry::Expiry, history::History, juries::Juries, loans::Loans, recovery::Recovery,
-    rosters::Rosters, stripes::Stripes,
+    rosters::Rosters, settling::Settling, stripes::Stripes,
 };
 
 /// Searches every state of a model for a lost block or page, or a value that changes
@@ -26,6 +26,7 @@ enum Which {
     Catalog(Catalog),
     Expiry(Expiry),
     History(History),
+    Settling(Settling),
     Juries(Juries),
     Loans(Loans),
 }
@@ -39,6 +40,7 @@ fn main() -> ExitCode {
         Which::Catalog(model) => check(model, threads.get()),
         Which::Expiry(model) => check(model, threads.get()),
         Which::History(model) => check(model, threads.get()),
+        Which::Settling(model) => check(model, threads.get()),
         Which::Juries(model) => check(model, threads.get()),
         Which::Loans(model) => check(model, threads.get()),
     };

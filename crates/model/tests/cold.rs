@@ -4,6 +4,7 @@ use clap::Parser;
 use wavefront_model::catalog::{Catalog, FREEING, KEEPING, SWEEPING};
 use wavefront_model::expiry::{Expiry, OWING};
 use wavefront_model::history::{self, History};
+use wavefront_model::settling::{self, Settling};
 use wavefront_model::stripes::{PROGRESS, SURVIVAL, Stripes, THRIFT, TRUTH};
 use wavefront_model::{Report, check};
 
@@ -16,6 +17,7 @@ fn search(command: &str) -> Report {
     let report = match command.split(' ').next() {
         Some("stripes") => check(Stripes::parse_from(command.split(' ')), 1),
         Some("history") => check(History::parse_from(command.split(' ')), 1),
+        Some("settling") => check(Settling::parse_from(command.split(' ')), 1),
         Some("expiry") => check(Expiry::parse_from(command.split(' ')), 1),
         _ => check(Catalog::parse_from(command.split(' ')), 1),
     };
@@ -129,6 +131,15 @@ fn history_outlives_one_replacement_after_another_and_is_stored_once() {
     breaks(history::SURVIVAL, command, &["replicas"]);
     breaks(history::TRUTH, command, &["slots"]);
     breaks(history::THRIFT, command, &["same-code"]);
+}
+
+#[test]
+fn the_state_outlives_changes_that_do_not_write_it_again() {
+    let situations = ["a node that lacks the blob votes again", "the members change without a renewal"];
+    for command in ["settling -k 2 --targets 012,0123,01234", "settling --members 012 -k 1 --targets 0,013,01234"] {
+        holds(command, &situations);
+        breaks(settling::SURVIVAL, command, &["readmission", "new-side", "minority"]);
+    }
 }
 
 #[test]

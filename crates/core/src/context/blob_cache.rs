@@ -26,6 +26,8 @@ const ASKED_BYTES_MAX: usize = 8 << 20;
 const JOINED_BYTES_MAX: usize = 64 << 10;
 /// What each node's answer takes for a blob however small: the keys, and a padded fragment.
 const ANSWER_BYTES_MIN: usize = 96;
+/// So few members each store all of a blob.
+const WHOLE_MEMBERS_MAX: usize = 3;
 /// Answers are waited for as long as they take on a busy link. Each repeated request brings several more copies.
 const BYTES_PER_US_MIN: usize = 4;
 
@@ -67,6 +69,8 @@ enum Step {
     /// It waits for room among those that are asked for.
     Queued,
     New,
+    /// Every fragment is a whole copy, so this node's own spares the links.
+    Own,
     Keepers,
     Everyone,
     Joining,
@@ -284,6 +288,15 @@ impl BlobCache {
             let nodes = match search.step {
                 Step::New if waited_us < bus.net.slack.allow(OWN_COPY) && search.blob_ref.keepers.contains(&bus.me) => {
                     continue;
+                }
+                Step::New if search.blob_ref.keepers.is_empty() && bus.net.members.len() <= WHOLE_MEMBERS_MAX => {
+                    (search.step, search.asked_us, search.awaited) = (Step::Own, now_us, [bus.me].into());
+                    requests.entry(bus.me).or_default().push(key);
+                    continue;
+                }
+                Step::Own if all_answered || waited_us > bus.net.slack.allow(ANSWER) => {
+                    search.step = Step::New;
+                    &half
                 }
                 Step::New if search.blob_ref.keepers.is_empty() => &half,
                 Step::New => &search.blob_ref.keepers,

@@ -21,6 +21,7 @@ use wavefront_graph::Kinds;
 pub struct Follower {
     /// Whose messages came last.
     pub leader: Option<(NodeId, Term)>,
+    followed_us: Micros,
     pub cluster_state: Option<ClusterState>,
     /// The last two that came, the newer first. One of them may be yet to come into force.
     programs: [Option<Arc<Program>>; 2],
@@ -66,7 +67,7 @@ impl Follower {
             (self.serial, self.down_in, cx.bus.root, self.stock_told) = (0, 0, None, None);
             // If a loss was accepted, its waves are numbered again.
             self.marks.given_up = Default::default();
-            self.report_us = Some(cx.mono_us());
+            (self.followed_us, self.report_us) = (cx.mono_us(), Some(cx.mono_us()));
             self.memory_use.into_iter().for_each(|memory_use| self.on_memory_use(cx, memory_use));
         }
     }
@@ -81,6 +82,12 @@ impl Follower {
     /// Whether the leader hears this node. If not, its heartbeats still come, but its views do not.
     pub fn is_heard(&self) -> bool {
         self.current().is_some_and(|cluster_state| cluster_state.view.version > self.down_in)
+    }
+
+    /// Whether its view is recent, and of a leader that had led for long enough to judge every member itself.
+    pub fn has_lately_seen_all(&self, cx: &Context) -> bool {
+        let has_lasted = self.saved_us > self.followed_us + cx.allow(PROMISE);
+        has_lasted && self.is_heard() && self.has_fresh_news() && !cx.is_past(self.saved_us, BEHIND)
     }
 
     /// Whether what it knows of the cluster is from after it last stood still.

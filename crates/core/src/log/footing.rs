@@ -25,7 +25,7 @@ pub fn own_footing(cx: &Context, store: &Store, kept: Wave) -> Footing {
 
 /// A wave that never came was saved by enough of the others. That holds only while the members are the same.
 fn may_lack(roster: &Roster, me: &Member, wave: Wave) -> bool {
-    wave >= me.since.max(roster.positions_since) && roster.members.iter().all(|member| wave >= member.joined)
+    wave >= me.since.max(roster.steady_from())
 }
 
 #[cfg(test)]
@@ -38,8 +38,10 @@ mod tests {
         let me = Member::newcomer(cx.profile.clone(), cx.release.clone(), 0, 0, 0);
         let (cluster, version, chain, evicted, drained, is_before_drain_lists) = Default::default();
         let members = vec![me.clone()];
-        let roster =
+        let mut roster =
             Roster { cluster, version, chain, positions_since: 50, members, evicted, drained, is_before_drain_lists };
         assert_eq!([49, 50].map(|wave| may_lack(&roster, &me, wave)), [false, true]);
+        roster.members[0].role = crate::types::roster::Role::Joining;
+        assert!(!may_lack(&roster, &me, 50));
     }
 }

@@ -416,7 +416,8 @@ impl Index {
 
     /// What it holds of these waves, going by the blocks alone.
     pub fn stock(&self, from: Wave, through: Wave) -> Stock {
-        let mut stock = Stock::default();
+        let older = self.segments.values().filter(|segment| segment.ties.is_none()).map(|segment| segment.last_wave);
+        let mut stock = Stock { exact_from: older.max().map_or(0, |last| last + 1), ..Stock::default() };
         for extent in self.segments.values().flat_map(|segment| &segment.extents) {
             let part = self.standard.useful_part(extent).map(|(first, last)| (first.max(from), last.min(through)));
             let Some((first, last)) = part.filter(|(first, last)| first <= last) else { continue };

@@ -58,10 +58,10 @@ impl StoredFragment {
 }
 
 impl Node {
-    /// The blocks that disks keep, as far as the latest checkpoint does without them.
-    pub fn history_below_floor(&self) -> impl Iterator<Item = Piece> {
+    /// The blocks that disks keep, up to the latest checkpoint.
+    pub fn saved_history(&self) -> impl Iterator<Item = Piece> {
         self.follower.current().into_iter().flat_map(|ClusterState { view, marks, .. }| {
-            (marks.kept + 1..=marks.floor).filter_map(|wave| Some(Piece::Block(wave, view.lineage.origin(wave)?)))
+            (marks.kept + 1..=marks.checkpoint).filter_map(|wave| Some(Piece::Block(wave, view.lineage.origin(wave)?)))
         })
     }
 

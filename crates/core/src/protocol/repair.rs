@@ -24,6 +24,8 @@ pub struct Stock {
     pub dropped_through: Wave,
     /// From this wave on, what it lacks never came. It may have lost earlier ones.
     pub sound_from: Wave,
+    /// Version 5 stored earlier ones, and did not note each blob that it missed, or each wave that had two codes.
+    pub exact_from: Wave,
     /// Whole copies, which fit any cut.
     pub whole: Runs,
     /// Each with the largest `k` among those waves.

@@ -218,6 +218,13 @@ impl Roster {
         [0, 1].map(|side| self.members.iter().filter(|member| member.sides()[side]).map(|member| member.id).collect())
     }
 
+    /// The first wave from which the present members have saved each. While the sides change there is none, so that
+    /// whatever is judged by it still holds under the next roster, which may reach a node first.
+    pub fn steady_from(&self) -> Wave {
+        let from = |member: &Member| if member.is_changing_sides() { Wave::MAX } else { member.joined };
+        self.members.iter().map(from).fold(self.positions_since, Wave::max)
+    }
+
     /// For the old side and the new: its size, and how many of its members pass the test.
     fn sides(&self, test: impl Fn(usize, &Member) -> bool) -> [(usize, usize); 2] {
         let mut sides = [(0, 0); 2];

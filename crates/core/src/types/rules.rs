@@ -44,6 +44,12 @@ pub fn is_thin(n: usize, lacking: usize, k: usize) -> bool {
     lacking > 0 && 2 * (lacking + 1) > n.saturating_sub(holders_needed(n, k))
 }
 
+/// Whether `n` members may shrink to those that stay on their word for what they hold. That may be false on a minority of
+/// the `n`, of which the leavers that are silent are a part.
+pub fn keeps_minority(n: usize, staying: usize, silent_leavers: usize) -> bool {
+    minority(n) <= minority(staying) + silent_leavers
+}
+
 /// Whether a side of `n` members may go on alone. Nothing waits for those that are [excused](SideChange::excuses), once
 /// all the others hold it.
 pub fn is_handed_over(n: usize, holders: usize, excused: usize, k: usize) -> bool {

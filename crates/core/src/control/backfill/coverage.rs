@@ -3,7 +3,7 @@
 //! A wave is *covered* if one cut of it keeps `k` fragments whichever minority of either side is lost. It is *thin* once
 //! the next member that lacked it would take over half of the slack beyond that. Only thin waves are repaired.
 
-use crate::protocol::cuts::{Cut, Runs};
+use crate::protocol::cuts::{Cut, Runs, hold};
 use crate::protocol::repair::Stock;
 use crate::protocol::view::Footing;
 use crate::types::roster::Slot;
@@ -21,6 +21,10 @@ pub struct Roll {
     /// The waves that are judged.
     pub first: Wave,
     pub last: Wave,
+    /// From this one on they were saved by the present members.
+    pub steady_from: Wave,
+    /// The first above the floor, if a change of the roster waits for the state to be covered. Else it lies beyond all.
+    pub awaited_from: Wave,
     /// For a new cut, and the largest that suits those that stay.
     pub k: u16,
     pub k_max: u16,
@@ -42,6 +46,8 @@ pub struct Row {
     pub can_take: bool,
     /// It has read all that it holds since the leavers were drained.
     pub is_audited: bool,
+    /// From this wave on, what it lacks never came. It may have lost earlier ones, or their blobs.
+    pub sound_from: Wave,
     /// Of its present run.
     pub stock: Option<Arc<Stock>>,
 }
@@ -53,6 +59,8 @@ pub struct Coverage {
     pub excused: BTreeSet<NodeId>,
     /// In order of wave.
     pub due: Vec<Due>,
+    /// Of the awaited waves.
+    pub uncovered: Runs,
     /// Up to here those that stay and are up cover the history by themselves, and up to the second by their audits.
     pub held_through: Wave,
     pub audited_through: Wave,
@@ -78,6 +86,7 @@ enum Word {
     Contested,
     Dropped,
     Untold,
+    Sound,
 }
 
 /// Sets of members, by their rows.
@@ -89,8 +98,8 @@ struct Members {
     away: FixedBitSet,
     takers: FixedBitSet,
     audited: FixedBitSet,
-    /// They have lost nothing, and the members are the same as when they missed what they lack. Enough others saved that.
-    only_missed: FixedBitSet,
+    /// They have no stock that counts.
+    silent: FixedBitSet,
 }
 
 /// One way to rebuild a wave. Whole copies are among the holders of each.
@@ -105,8 +114,9 @@ struct Holders {
 
 /// Waves that are not covered.
 struct Shortfall {
-    /// The members that lack them.
+    /// The members that lack them and have no excuse, and all that are not known to hold them.
     lacking: FixedBitSet,
+    others: FixedBitSet,
     /// How many holders each side is short of.
     holders: [usize; 2],
 }
@@ -132,6 +142,8 @@ impl Roll {
     /// The waves at which a member begins or ends to say something.
     fn changes(&self) -> BTreeMap<Wave, Vec<(Word, usize)>> {
         let mut changes = BTreeMap::from([(self.first, vec![]), (self.last + 1, vec![])]);
+        let bounds = [self.steady_from, self.awaited_from].into_iter();
+        changes.extend(bounds.filter(|wave| (self.first..=self.last).contains(wave)).map(|wave| (wave, vec![])));
         for (at, row) in self.rows.iter().enumerate() {
             let mut say = |word, runs: &Runs| {
                 let within = runs.iter().map(|(&first, &last)| (first.max(self.first), last.min(self.last)));
@@ -141,6 +153,7 @@ impl Roll {
             };
             let stock = self.told(row);
             say(Word::Untold, &[(stock.map_or(0, |it| it.through.saturating_add(1)), Wave::MAX)].into());
+            say(Word::Sound, &[(row.sound_from, Wave::MAX)].into());
             let Some(stock) = stock else { continue };
             say(Word::Dropped, &[(0, stock.dropped_through)].into());
             say(Word::Whole, &stock.whole);
@@ -160,11 +173,11 @@ impl Coverage {
             away: roll.set(|it| !it.is_up && !it.is_gone),
             takers: roll.set(|it| it.can_take),
             audited: roll.set(|it| it.is_audited),
-            only_missed: roll.set(|it| it.footing() == Footing::Whole),
+            silent: roll.set(|it| roll.told(it).is_none()),
         };
         let mut coverage = Self { held_through: roll.last, audited_through: roll.last, ..Self::default() };
         let mut excused = roll.set(|it| it.footing() > Footing::Voteless && roll.told(it).is_some());
-        excused.union_with(&members.only_missed);
+        excused.union_with(&roll.set(|it| it.footing() == Footing::Whole));
         let mut words = BTreeMap::<Word, FixedBitSet>::new();
         let (changes, mut shortfalls) = (roll.changes(), vec![]);
         for ((&first, changed), &end) in changes.range(..=roll.last).zip(changes.keys().skip(1)) {
@@ -172,16 +185,18 @@ impl Coverage {
                 words.entry(word).or_insert_with(|| FixedBitSet::with_capacity(roll.rows.len())).toggle(at);
             }
             words.retain(|_, members| !members.is_clear());
-            let span = Span::new(roll, &members, &words);
+            let span = Span::new(roll, &members, first, &words);
             if let Some(shortfall) = span.shortfall() {
-                let may_have_lost = roll.set(|it| it.stock.as_ref().is_none_or(|stock| first < stock.sound_from));
-                excused.difference_with(&(&shortfall.lacking & &may_have_lost));
+                shortfall.lacking.difference(&span.sound).for_each(|at| excused.remove(at));
                 shortfalls.push(shortfall);
+                if first >= roll.awaited_from {
+                    hold(&mut coverage.uncovered, first, end - 1);
+                }
             }
             let [is_held, is_audited] = [&members.up, &members.audited].map(|among| span.is_handed_to(among));
             coverage.held_through = coverage.held_through.min(if is_held { Wave::MAX } else { first - 1 });
             coverage.audited_through = coverage.audited_through.min(if is_audited { Wave::MAX } else { first - 1 });
-            span.due(first, end - 1).into_iter().for_each(|due| coverage.add(due));
+            span.due(end - 1).into_iter().for_each(|due| coverage.add(due));
         }
         leave_out(&mut excused, &members, &shortfalls);
         Self { excused: excused.ones().map(|at| roll.rows[at].id).collect(), ..coverage }
@@ -202,10 +217,10 @@ impl Coverage {
 fn leave_out(excused: &mut FixedBitSet, members: &Members, shortfalls: &[Shortfall]) {
     let mut order = Vec::from_iter(excused.ones());
     order.sort_by_cached_key(|&at| Reverse(shortfalls.iter().filter(|it| it.lacking[at]).count()));
-    for Shortfall { lacking, holders } in shortfalls {
+    for Shortfall { lacking, others, holders } in shortfalls {
         for (side, &short) in members.sides.iter().zip(holders) {
             let lacking = lacking & side;
-            let more = short.saturating_sub(lacking.difference_count(excused));
+            let more = short.saturating_sub((others & side).difference_count(excused));
             let chosen = Vec::from_iter(order.iter().copied().filter(|&at| lacking[at] && excused[at]).take(more));
             chosen.into_iter().for_each(|at| excused.remove(at));
         }
@@ -216,13 +231,15 @@ fn leave_out(excused: &mut FixedBitSet, members: &Members, shortfalls: &[Shortfa
 struct Span<'a> {
     roll: &'a Roll,
     members: &'a Members,
+    first: Wave,
     ways: Vec<Holders>,
     dropped: FixedBitSet,
     untold: FixedBitSet,
+    sound: FixedBitSet,
 }
 
 impl<'a> Span<'a> {
-    fn new(roll: &'a Roll, members: &'a Members, words: &BTreeMap<Word, FixedBitSet>) -> Self {
+    fn new(roll: &'a Roll, members: &'a Members, first: Wave, words: &BTreeMap<Word, FixedBitSet>) -> Self {
         let who = |word| words.get(&word).cloned().unwrap_or_else(|| FixedBitSet::with_capacity(roll.rows.len()));
         let mut ways = vec![Holders { cut: None, k: 1, members: who(Word::Whole), is_sure: true }];
         for (word, holders) in words {
@@ -232,7 +249,8 @@ impl<'a> Span<'a> {
             let is_sure = cut != Cut::FIRST || !words.contains_key(&Word::Contested);
             ways.push(Holders { cut: Some(cut), k: k.into(), members: &known | holders, is_sure });
         }
-        Self { roll, members, ways, dropped: who(Word::Dropped), untold: who(Word::Untold) }
+        let [dropped, untold, sound] = [Word::Dropped, Word::Untold, Word::Sound].map(who);
+        Self { roll, members, first, ways, dropped, untold, sound }
     }
 
     /// One that is down counts with what it last told. If it has lost that, it is one of the minority.
@@ -248,17 +266,20 @@ impl<'a> Span<'a> {
             return None;
         }
         let best = self.ways.iter().max_by_key(|way| way.members.intersection_count(&self.members.up))?;
-        let mut excused = &(&self.dropped | &self.untold) | &best.members;
-        // Beside a later cut, such a member cannot tell that its own is of no use.
-        if self.ways.iter().all(|way| way.cut.is_none_or(|cut| cut == Cut::FIRST)) {
-            excused.union_with(&self.members.only_missed);
+        let mut excused = &(&self.dropped | &self.members.silent) | &best.members;
+        // What a member merely missed, enough of the others saved. But they may have given that up for a later cut.
+        let has_no_later_cut = self.ways.iter().all(|way| way.cut.is_none_or(|cut| cut == Cut::FIRST));
+        if self.first >= self.roll.steady_from && has_no_later_cut {
+            excused.union_with(&self.sound);
         }
         let short = |side: &FixedBitSet| {
             let holders = if best.is_sure { side.intersection_count(&best.members) } else { 0 };
             holders_needed(side.count_ones(..), best.k).saturating_sub(holders)
         };
         excused.toggle_range(..);
-        Some(Shortfall { lacking: excused, holders: [0, 1].map(|at| short(&self.members.sides[at])) })
+        let mut others = best.members.clone();
+        others.toggle_range(..);
+        Some(Shortfall { lacking: excused, others, holders: [0, 1].map(|at| short(&self.members.sides[at])) })
     }
 
     /// Whether these members cover it among those that stay. Nothing waits for one that has no room for it.
@@ -280,20 +301,21 @@ impl<'a> Span<'a> {
         sides.iter().all(is_ample)
     }
 
-    fn due(&self, first: Wave, last: Wave) -> Option<Due> {
+    fn due(&self, last: Wave) -> Option<Due> {
         let is_awaited =
             self.roll.has_leaver && self.untold.is_disjoint(&self.members.up) && !self.is_handed_to(&self.members.up);
         let is_urgent = is_awaited || !self.is_covered();
         let mut takers = self.members.takers.clone();
         takers.difference_with(&(&self.dropped | &self.untold));
-        let is_lacked = || self.shortfall().is_some_and(|it| !it.lacking.is_disjoint(&takers));
+        let is_state = self.first >= self.roll.awaited_from;
+        let is_lacked = || self.shortfall().is_some_and(|it| is_state || !it.lacking.is_disjoint(&takers));
         let is_wanted = || is_awaited || (self.untold.is_disjoint(&self.members.up) && is_lacked());
         if self.ways.iter().any(|way| self.is_ample(way)) && !is_wanted() {
             return None;
         }
         let (k, holders) = self.cheapest();
         takers.difference_with(holders);
-        (!takers.is_clear()).then_some(Due { first, last, k, is_urgent, takers })
+        (!takers.is_clear()).then_some(Due { first: self.first, last, k, is_urgent, takers })
     }
 
     /// The cut that all can have for the fewest bytes, with its holders. A new one must halve those.

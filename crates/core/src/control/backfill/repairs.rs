@@ -30,6 +30,8 @@ pub struct Repairs {
     stretch_waves: Option<Wave>,
     turn: usize,
     members_up: usize,
+    /// Earlier waves wait, since a change of the roster waits for these.
+    pub first_wanted: Wave,
     /// A wave that a reader could not get. It is looked for, since no member may know that it lacks it.
     pub unreadable: Option<Wave>,
 }
@@ -135,10 +137,11 @@ impl Repairs {
             return None;
         }
         let cursor = pass.cursor;
-        let mut ahead = coverage.due.iter().filter(|due| due.is_urgent == is_urgent && due.last >= cursor).peekable();
+        let least = if is_urgent { cursor.max(self.first_wanted) } else { cursor };
+        let mut ahead = coverage.due.iter().filter(|due| due.is_urgent == is_urgent && due.last >= least).peekable();
         let head = ahead.peek().copied();
         let doubt = self.unreadable.filter(|&wave| is_urgent && wave >= cursor.max(roll.first));
-        let Some(first) = head.map(|due| due.first.max(cursor)).into_iter().chain(doubt).min() else {
+        let Some(first) = head.map(|due| due.first.max(least)).into_iter().chain(doubt).min() else {
             if cursor > 0 && self.errands.iter().all(|it| it.order.is_urgent != is_urgent) {
                 pass.end(cx);
             }

@@ -3,7 +3,7 @@
 //! Only this file chooses between the way of version 6 and [that of version 5](super::relayed).
 
 use super::coverage::{Coverage, Roll, Row};
-use super::{can_take, history_k};
+use super::{Backfill, can_take, history_k};
 use crate::context::Context;
 use crate::control::Leader;
 use crate::control::members::peers::Peer;
@@ -18,7 +18,7 @@ fn is_relayed(cx: &Context) -> bool {
 }
 
 impl Leader {
-    fn history_roll(&self, cx: &Context) -> Roll {
+    fn history_roll(&self, cx: &Context, told_through: Wave) -> Roll {
         let (roster, peers) = (&self.membership.roster, &self.peers);
         let audit = (self.term, self.stripes.audit_number());
         let row = |member: &Member| {
@@ -35,21 +35,23 @@ impl Leader {
                 is_gone: is(&|it| it.is_gone(cx)),
                 can_take: is(&|it| can_take(cx, it)) && !self.retention.failing_disks.contains(&id),
                 is_audited: is(&Peer::is_up) && stock.is_some_and(|stock| stock.audit == audit),
+                sound_from: stock.map_or(Wave::MAX, |it| self.checkpoints.blobs_from(it.sound_from.max(member.since))),
                 stock: stock.cloned(),
             }
         };
-        // Later waves were saved by the present members, since each loss of a disk or a member raises the floor. A
-        // leaver that is away raises none.
-        let handed = roster.members.iter().filter(|it| it.draining).map(|it| it.since.saturating_sub(1)).max();
-        let latest = &self.checkpoints.latest;
+        // Later waves, and their blobs, were saved by the present runs of the present members.
+        let changed = self.checkpoints.blobs_from(self.membership.latest_change()) - 1;
+        let floor = self.checkpoints.floor();
         let k_max = history_k(roster, peers).unwrap_or(roster.k_max());
         Roll {
             rows: roster.members.iter().map(row).collect(),
             first: self.checkpoints.kept() + 1,
-            last: latest.floor.max(handed.unwrap_or(0).min(latest.wave)),
+            last: floor.max(changed).min(told_through),
+            awaited_from: if self.membership.is_waiting { floor + 1 } else { Wave::MAX },
+            steady_from: roster.steady_from(),
             k: roster.code_k(|_, member| peers.is_up(member.id)).min(k_max) as u16,
             k_max: k_max as u16,
-            has_leaver: handed.is_some(),
+            has_leaver: roster.members.iter().any(|it| it.draining),
             audit: audit.1,
         }
     }
@@ -58,16 +60,44 @@ impl Leader {
         if is_relayed(cx) {
             return self.backfill.recut = super::relayed::recut(&self.membership.roster, &self.peers);
         }
-        let (roll, backfill) = (self.history_roll(cx), &mut self.backfill);
+        let Backfill { stocks, settling, .. } = &mut self.backfill;
+        let have_told = |wave| stocks.iter().all(|(&id, stock)| stock.through >= wave || !self.peers.is_up(id));
+        let told_through = settling.told_through(cx, self.checkpoints.saved(), have_told);
+        // A node that restarts again and again must not hold up a renewal that the others need.
+        let took_us =
+            (self.membership.first_unsettled() <= self.checkpoints.saved()).then(|| self.checkpoints.took_us());
+        let (roll, backfill) = (self.history_roll(cx, told_through), &mut self.backfill);
         backfill.stocks.retain(|&id, _| self.peers.get(id).is_some());
         if roll != backfill.judged.0 {
             backfill.judged.1 = Coverage::new(&roll);
             backfill.judged.0 = roll;
         }
         let (roll, coverage) = &backfill.judged;
+        if roll.rows.iter().all(|row| !row.is_up || row.stock.is_some()) || cx.mono_us() > backfill.inherited.1 {
+            backfill.inherited.0.clear();
+        }
         let through = if crate::types::planted!(cx, OldCodeFreedEarly) { Wave::MAX } else { coverage.held_through };
         backfill.recut = Recut { k_max: roll.k_max.into(), through };
+        let safe = backfill.settling.review(cx, (roll, coverage), took_us);
+        self.membership.needs_renewal = safe.is_none() || backfill.settling.has_failed;
+        let is_first = !self.membership.needs_renewal && !coverage.uncovered.is_empty();
+        backfill.repairs.first_wanted = if is_first { roll.awaited_from } else { 0 };
         backfill.repairs.review(cx, &self.peers, self.membership.roster.version, (roll, coverage));
+        let refilled = safe.filter(|_| self.membership.is_waiting).and_then(|wave| self.checkpoints.locate(wave));
+        // No change ends before its waves are judged, and the nodes have heard what they are short of.
+        let renewed = self.membership.floor().min(roll.last);
+        if self.membership.settle(refilled.map_or(0, |bookmark| bookmark.wave).max(renewed)) {
+            self.publish(cx);
+        }
+    }
+
+    pub(in crate::control) fn settle_on_checkpoint(&mut self, cx: &Context) {
+        let wave = self.checkpoints.latest.wave;
+        let floor = if crate::types::planted!(cx, OldBlobsNotRenewed) { wave } else { self.checkpoints.floor() };
+        self.membership.on_checkpoint_saved(wave, floor);
+        if is_relayed(cx) || crate::types::planted!(cx, OldBlobsNotRenewed) {
+            self.membership.settle(floor);
+        }
     }
 
     pub(in crate::control) fn on_repaired(&mut self, cx: &mut Context, token: u64, outcome: RepairOutcome) {
@@ -112,6 +142,7 @@ impl Leader {
         let (Roll { rows, .. }, coverage) = &self.backfill.judged;
         let stock = rows.binary_search_by_key(&id, |row| row.id).ok().and_then(|at| rows[at].stock.as_ref());
         match stock.is_some_and(|it| it.incarnation == peer.incarnation) {
+            _ if !is_relayed(cx) && self.backfill.inherited.0.contains(&(id, peer.incarnation)) => true,
             true => coverage.excused.contains(&id) || crate::types::planted!(cx, UncoveredHistoryExcused),
             false => peer.footing == Footing::Whole,
         }

@@ -228,6 +228,11 @@ impl Checkpoints {
         (self.written.0 / BYTES_PER_US_MAX) as Micros
     }
 
+    /// How long the last took to collect.
+    pub fn took_us(&self) -> Micros {
+        self.written.1
+    }
+
     pub fn is_collecting(&self) -> bool {
         matches!(self.stage, Stage::Collecting(_))
     }
@@ -558,6 +563,15 @@ impl Checkpoints {
     /// The wave of the first checkpoint that needs nothing up to this one.
     pub fn first_from(&self, wave: Wave) -> Option<Wave> {
         self.bookmarks.iter().find(|bookmark| bookmark.floor >= wave).map(|bookmark| bookmark.wave)
+    }
+
+    /// The first wave from which no block names a blob from before this one. A checkpoint's blobs are named long after
+    /// they were saved.
+    pub fn blobs_from(&self, wave: Wave) -> Wave {
+        let first = |start: fn(&Bookmark) -> Wave| {
+            self.bookmarks.get(self.bookmarks.partition_point(|it| start(it) < wave)).map(|it| start(it) + 1)
+        };
+        first(|it| it.floor).into_iter().chain(first(|it| it.wave)).min().unwrap_or(Wave::MAX)
     }
 
     pub fn locate(&self, wave: Wave) -> Option<Bookmark> {

@@ -2,7 +2,7 @@
 //!
 //! The disks keep everything since the oldest blob that is still needed, the *floor*. So state that does not change is
 //! written again bit by bit, oldest first, in step with all else that is written. That frees the disks, and it is also
-//! how a new roster gets its fragments.
+//! how a new roster gets its fragments where no refill will do.
 
 use crate::context::Context;
 use crate::control::disks::space::{Allowance, Space};
@@ -32,6 +32,8 @@ pub struct Renewer {
     /// A roster or the history waits for this floor.
     pub wanted: Wave,
     pub is_crowded: bool,
+    /// A change of the graph or the roster needs the links, so what is merely owed can wait.
+    pub is_awaited: bool,
     /// The disks have no room for it now.
     pub is_put_off: bool,
     /// A named sink holds all that it would free, and the disks have no room for both.
@@ -110,6 +112,7 @@ impl Renewer {
             && !self.is_in_vain
             && !space.is_tight()
             && self.least_other == 0
+            && (!self.is_awaited || is_crowded)
             && (!holds_waves || (is_crowded && bytes <= SMALL_BYTES));
         // Each cell renews one blob at least.
         let due = if may_renew && due >= bytes.min(one_each) { due } else { 0 };

@@ -47,7 +47,7 @@ impl Leader {
         let keeps_room = k < usual_k && present().flatten().any(|disk| disk.room < state * percent / 100 / k as u64);
         self.checkpoints.renewer.is_put_off = keeps_room || (k < usual_k && present().any(|disk| disk.is_none()));
         // Waves are written in whole copies until the nodes that return count again.
-        let awaits_resync = keeps_room || self.membership.wants_checkpoint || !cx.is_past(self.room.up.1, BEHIND);
+        let awaits_resync = keeps_room || self.membership.is_waiting || !cx.is_past(self.room.up.1, BEHIND);
         self.room.refuses_writes =
             present().flatten().any(|disk| disk.crowds_renewal) || (self.room.refuses_writes && awaits_resync);
         if keeps_room && self.room.renewal_bytes == 0 {

@@ -107,8 +107,10 @@ impl Leader {
             peer.symptoms = tally.symptoms.get(&member.id).copied().unwrap_or_default();
             peer.is_straggler = !has_promised;
             let is_same_run = last_roster.member(member.id).is_some_and(|last| last.incarnation == member.incarnation);
-            // One that has not promised is given a moment to answer, but nobody may count on it.
-            let known = view.as_ref().filter(|_| is_same_run && has_promised);
+            // The quorum is only a bare majority, so the last leader's word stands for the others while it is fresh.
+            let is_trusted =
+                has_promised || (follower.has_lately_seen_all(cx) && silent_zone != Some(&member.profile.zone));
+            let known = view.as_ref().filter(|_| is_same_run && is_trusted);
             peer.footing = known.map(|view| view.footing(member.id)).unwrap_or_default().max(Footing::Voteless);
             if !lives {
                 // Its answer takes a round trip, and a dial another.
@@ -175,6 +177,7 @@ impl Leader {
         let newest = newest.map(|wave| Checkpoint::require(wave, &blocks)).transpose()?;
         let last = blocks.last().map_or(checkpoint, |block| block.wave);
         let stripes = Stripes::new(cx, term, (newest.as_ref().unwrap_or(&latest), last), &peers);
+        let backfill = crate::control::backfill::Backfill::new(cx, &blocks, &peers);
         let mut checkpoints = Checkpoints::new(cx, latest, bookmark, known, &blocks);
         let first_unsaved = blocks.iter().map(|block| block.wave).find(|&wave| wave > saved);
         for block in &blocks {
@@ -217,7 +220,7 @@ impl Leader {
             placement: Placement::new(cx, &program, shards, assignments, keepers),
             seeding: Seeding::new(cx, &program, &blocks),
             inspector: Inspector::new(&program, &blocks),
-            backfill: crate::control::backfill::Backfill::new(&blocks),
+            backfill,
             stripes,
             resignation: Default::default(),
             timeline: None,

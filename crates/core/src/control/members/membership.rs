@@ -1,5 +1,5 @@
-//! Changes the roster. Each change is complete once a checkpoint with a later floor is saved: from then on, nothing
-//! that is still needed rests on how things were before. Stripes lie outside the floor, so it also waits for those.
+//! Changes the roster. Each change is complete once a later checkpoint is saved, and the blobs that it has from before
+//! the change are covered or renewed. Stripes lie outside the floor, so it also waits for those.
 
 use super::peers::{Peer, Peers};
 use crate::context::Context;
@@ -18,14 +18,19 @@ const EVICT_TO_MIN: usize = 3;
 
 pub struct Membership {
     pub roster: Arc<Roster>,
-    /// The floor of the latest checkpoint that was both started and saved in this term.
+    /// The wave of the latest checkpoint that was saved in this term, and its floor.
+    checkpointed: (Wave, Wave),
+    /// The changes up to this wave are complete, as far as the log and the state go.
     pub settled: Wave,
     /// The first wave under the present sides. They change again only once that is settled.
     sides_since: Wave,
     /// Nodes that have said hello. They are taken in once they answer a heartbeat, which shows that both ways are open.
     applicants: BTreeMap<NodeId, Hello>,
     hellos: BTreeMap<NodeId, Hello>,
-    pub wants_checkpoint: bool,
+    /// Whether a change waits to be settled.
+    pub is_waiting: bool,
+    /// No refill will cover the state, so it is to be written again.
+    pub needs_renewal: bool,
     /// No checkpoint can raise the floor now, so no change could be completed.
     pub is_put_off: bool,
     call_us: Micros,
@@ -43,11 +48,13 @@ impl Membership {
         let (roster, applicants, hellos) = (Arc::new(roster), BTreeMap::new(), BTreeMap::new());
         Self {
             roster,
+            checkpointed: (0, 0),
             settled: 0,
             sides_since: first_wave,
             applicants,
             hellos,
-            wants_checkpoint: false,
+            is_waiting: false,
+            needs_renewal: true,
             is_put_off: false,
             call_us: 0,
             restarted_us: 0,
@@ -93,10 +100,41 @@ impl Membership {
         self.roster.members.iter().filter(|member| member.role != Role::Learner).count() == 1
     }
 
-    /// The floor that would complete every change, if one waits.
+    /// The first wave after it. A new term counts only while a change waits.
+    pub fn latest_change(&self) -> Wave {
+        let sides = if self.is_waiting { self.sides_since } else { 0 };
+        self.roster.members.iter().map(|member| member.since).fold(sides, Wave::max)
+    }
+
+    /// The first wave after the oldest change that is not settled.
+    pub fn first_unsettled(&self) -> Wave {
+        let all = self.roster.members.iter().map(|member| member.since).chain([self.sides_since]);
+        all.filter(|&since| since > self.settled).min().unwrap_or(0)
+    }
+
+    pub fn wants_checkpoint(&self) -> bool {
+        self.is_waiting && (if self.needs_renewal { self.floor() } else { self.checkpointed.0 }) < self.latest_change()
+    }
+
+    /// The floor that would complete every change, if nothing else will.
     pub fn wanted_floor(&self) -> Wave {
-        let latest = self.roster.members.iter().map(|member| member.since).fold(self.sides_since, Wave::max);
-        if self.wants_checkpoint { latest } else { 0 }
+        if self.is_waiting && self.needs_renewal { self.latest_change() } else { 0 }
+    }
+
+    pub fn on_checkpoint_saved(&mut self, wave: Wave, floor: Wave) {
+        self.checkpointed = (wave, floor);
+    }
+
+    pub fn floor(&self) -> Wave {
+        self.checkpointed.1
+    }
+
+    /// Takes the wave of a checkpoint, before which the state needs nothing that is not covered. Returns whether
+    /// a change may have waited for that.
+    pub fn settle(&mut self, wave: Wave) -> bool {
+        let before = self.settled;
+        self.settled = before.max(wave.min(self.checkpointed.0));
+        self.is_waiting && self.settled > before
     }
 
     pub fn on_answer(&mut self, from: NodeId, incarnation: Incarnation) {
@@ -241,7 +279,7 @@ impl Membership {
         if changes_sides {
             cx.debug("sides_changed", String::new());
         }
-        self.wants_checkpoint = draft.is_waiting && !self.is_put_off;
+        self.is_waiting = draft.is_waiting && !self.is_put_off;
         if let Cow::Owned(members) = draft.members {
             if self.changed_us == 0 || writers_turn::has_stood(cx, peers, self.changed_us) {
                 self.restless_us = cx.mono_us();
@@ -342,7 +380,7 @@ impl Draft<'_> {
     }
 
     /// Whether a learner has yet to sync the vote that it was given. If the others joined without it, it would wait
-    /// until all state has been written twice more.
+    /// for two more changes to be settled.
     fn awaits_joiner(&self, peers: &Peers) -> bool {
         self.members.iter().any(|member| may_join(member, peers) && !is_sound(member, peers))
     }

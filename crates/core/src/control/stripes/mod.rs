@@ -20,7 +20,6 @@ use crate::control::members::peers::Peers;
 use crate::protocol::catalog::{Catalog, Stripe};
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::stripe::{Coding, StripeId, Verdict};
-use crate::protocol::view::Footing;
 use crate::types::roster::Incarnation;
 use crate::types::rules::code_fits;
 use crate::types::{Micros, NodeId, Term, Wave};
@@ -68,8 +67,6 @@ impl Stripes {
     /// `newest` is the last checkpoint that is whole in the log, which ends with wave `last`. An earlier leader may have
     /// saved it, and nodes may have deleted by it.
     pub fn new(cx: &Context, term: Term, (newest, last): (&Checkpoint, Wave), peers: &Peers) -> Self {
-        let whole = peers.all().filter(|(_, peer)| peer.footing == Footing::Whole);
-        let whole = whole.map(|(id, peer)| (id, peer.incarnation)).collect();
         let mut stripes = Self {
             saved: newest.catalog.clone(),
             written: None,
@@ -77,7 +74,7 @@ impl Stripes {
             inherited_through: last,
             doubt: Some(newest.wave),
             verdict: None,
-            inherited: (whole, cx.mono_us() + cx.allow(crate::types::timeout::PROMISE)),
+            inherited: (peers.whole_runs(), cx.mono_us() + cx.allow(crate::types::timeout::PROMISE)),
             // A founder has given out names already.
             next_name: StripeId { term, number: 0 }.max(newest.catalog.horizon),
             census: Census::default(),

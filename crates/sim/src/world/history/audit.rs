@@ -1,4 +1,4 @@
-//! Holds `can_lose` against the bytes on the disks: whichever replicas are wiped, the others can rebuild all history.
+//! Holds `can_lose` against the bytes on the disks: whichever replicas are wiped, the others can rebuild all history and state.
 
 use crate::report::Promise;
 use crate::scenario::node_named;
@@ -51,7 +51,7 @@ impl World<'_> {
         let (spent, sound): (Vec<usize>, Vec<usize>) = claim.0.iter().copied().partition(is_spent);
         let Some(lost) = claim.1.checked_sub(spent.len()) else { return };
         let Some(process) = &self.machines[leader].process else { return };
-        let blocks = BTreeSet::from_iter(process.core.history_below_floor());
+        let blocks = BTreeSet::from_iter(process.core.saved_history());
         let (mut pieces, mut bytes, mut excess) = (BTreeMap::<Piece, Holders>::new(), 0, None);
         for &node in &sound {
             let (disk, mut repaired) = (&self.machines[node].disk, 0);

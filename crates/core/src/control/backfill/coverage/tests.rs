@@ -4,10 +4,10 @@ use proptest::prelude::*;
 
 /// Has these waves in each cut.
 fn row(id: usize, whole: Runs, coded: BTreeMap<Cut, (u16, Runs)>) -> Row {
-    let stock =
-        Some(Stock { through: 8, footing: Footing::Refilling, sound_from: 9, whole, coded, ..Stock::default() }.into());
+    let stock = Some(Stock { through: 8, footing: Footing::Refilling, whole, coded, ..Stock::default() }.into());
     let (id, slot, sides) = (NodeId(id as u64), id as Slot, [true; 2]);
-    Row { id, slot, sides, is_staying: true, is_up: true, can_take: true, is_audited: true, stock, ..Row::default() }
+    let sound = Row { is_staying: true, is_up: true, can_take: true, is_audited: true, ..Row::default() };
+    Row { id, slot, sides, sound_from: 9, stock, ..sound }
 }
 
 /// So many of the members lack the history, which the others have with this `k`.
@@ -15,7 +15,7 @@ fn roll(members: usize, lacking: usize, k: u16) -> Roll {
     let coded = |id| BTreeMap::from_iter((id >= lacking).then(|| (Cut::FIRST, (k, Runs::from([(1, 8)])))));
     let rows = (0..members).map(|id| row(id, Runs::new(), coded(id))).collect();
     let k_max = (members - minority(members) - 1) as u16;
-    Roll { rows, first: 1, last: 8, k: k_max / 2, k_max, ..Roll::default() }
+    Roll { rows, first: 1, last: 8, steady_from: 9, awaited_from: 9, k: k_max / 2, k_max, ..Roll::default() }
 }
 
 /// The `k` of each repair's cut by slot, and how many it is for.
@@ -36,13 +36,26 @@ fn waves_that_all_miss_in_turn_cost_only_as_many_replicas_as_they_are_short_of()
         let mut runs = Runs::new();
         let held = (1..=8).filter(|wave| id < 149 && (id + 19 * *wave as usize) % 149 >= 39);
         held.for_each(|wave| crate::protocol::cuts::hold(&mut runs, wave, wave));
-        let mut row = row(id, Runs::new(), [(Cut::FIRST, (38, runs))].into());
-        Arc::make_mut(row.stock.as_mut().unwrap()).sound_from = if id < 149 { 1 } else { 9 };
-        row
+        Row { sound_from: if id < 149 { 1 } else { 9 }, ..row(id, Runs::new(), [(Cut::FIRST, (38, runs))].into()) }
     };
     let coverage = Coverage::new(&Roll { rows: (0..150).map(member).collect(), ..roll(150, 0, 38) });
     assert!(coverage.excused.len() >= 144 && !coverage.excused.contains(&NodeId(149)), "{}", coverage.excused.len());
     assert!(coverage.due.len() == 8 && coverage.due.iter().all(|due| due.is_urgent));
+}
+
+#[test]
+fn what_a_member_merely_missed_is_judged_wave_by_wave_and_by_the_leaders_roster() {
+    // All have waves 1 to 4 but ten newcomers. Sixty have missed the later ones, and say that this does no harm.
+    let excused = |steady_from, footing| {
+        let member = |id| {
+            let runs = Runs::from([(if id < 10 { 5 } else { 1 }, if id < 60 { 4 } else { 8 })]);
+            let mut row = Row { sound_from: 5, ..row(id, Runs::new(), [(Cut::FIRST, (38, runs))].into()) };
+            Arc::make_mut(row.stock.as_mut().unwrap()).footing = footing;
+            row
+        };
+        Coverage::new(&Roll { rows: (0..150).map(member).collect(), steady_from, ..roll(150, 0, 38) }).excused.len()
+    };
+    assert_eq!([excused(5, Footing::Refilling), excused(6, Footing::Whole)], [150, 128]);
 }
 
 #[test]
@@ -84,9 +97,7 @@ proptest! {
         let cuts = [(Cut::FIRST, 2), (Cut::by_slot(3), 3)];
         let member = |(id, &([whole, a, b, c, d], state, sound_from)): (usize, &([u8; 5], u8, Wave))| {
             let coded = cuts.into_iter().zip([a | b, c | d]).map(|((cut, k), bits)| (cut, (k, runs(bits))));
-            let mut row = Row { is_up: state > 0, ..row(id, runs(whole & a), coded.collect()) };
-            Arc::make_mut(row.stock.as_mut().unwrap()).sound_from = sound_from * sound_from;
-            row
+            Row { is_up: state > 0, sound_from: sound_from * sound_from, ..row(id, runs(whole & a), coded.collect()) }
         };
         let roll = Roll { rows: members.iter().enumerate().map(member).collect(), ..roll(members.len(), 0, 2) };
         let excused = Coverage::new(&roll).excused;
