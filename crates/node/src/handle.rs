@@ -174,10 +174,15 @@ impl Handle {
     }
 
     /// Gives the wave from which the graph is in force, and the dates of the edit that led to it.
-    pub fn apply(&self, apply: Apply) -> Answer<(Wave, Option<wavefront_graph::Settlement>)> {
+    pub fn apply(&self, apply: Apply, holder: Option<String>) -> Answer<(Wave, Option<wavefront_graph::Settlement>)> {
         let outcome =
             |reply| if let Reply::Applied(wave, settlement) = reply { Some((wave, settlement)) } else { None };
-        self.ask(Request::Apply(apply), outcome)
+        self.ask(Request::Apply(apply, holder), outcome)
+    }
+
+    pub(crate) async fn change_log(&self) -> Result<wavefront_core::ChangeLog, Refusal> {
+        let log = |reply| if let Reply::ChangeLog(log) = reply { Some(log) } else { None };
+        in_time(self.ask(Request::ChangeLog, log)).await
     }
 
     pub fn raise(&self, version: wavefront_core::Version) -> Answer<()> {

@@ -45,7 +45,7 @@ mod workers;
 
 pub use disk::{may_hold_a_member, was_anchored_in_a_cluster};
 pub use handle::{Answer, Handle};
-pub use http::{ChangeReport, ErrorBody, NodeReport};
+pub use http::{ChangeList, ChangeReport, ErrorBody, NodeReport};
 pub use past::{Time, WaveOrTime};
 pub use peers::LinkDelay;
 pub use process::{raise_open_file_limit, resident_bytes};

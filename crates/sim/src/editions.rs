@@ -30,6 +30,9 @@ pub(crate) enum Editor {
     Any,
 }
 
+/// The holder of the token that changes are made with.
+pub(crate) const OPERATOR: &str = "operator";
+
 pub(crate) struct Editions {
     /// Each with its id, from the first on.
     pub graphs: Vec<(Arc<Graph>, u64)>,

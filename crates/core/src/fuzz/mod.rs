@@ -171,6 +171,7 @@ fn rows(bytes: &[u8]) -> Option<()> {
 fn checkpoint(bytes: &[u8]) -> Option<()> {
     let checkpoint = Checkpoint::decode(bytes)?;
     DedupTable::decode(&checkpoint.dedup_table).ok()?;
+    checkpoint.changes.entries().ok()?;
     let program = checkpoint.program.unpack(&KINDS).ok()?;
     let mut inline = checkpoint.cells.iter().filter(|cell| !cell.is_stored());
     inline.try_for_each(|cell| state(program.graph(), &cell.open(&Default::default()).ok()?.root))

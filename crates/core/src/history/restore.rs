@@ -40,7 +40,7 @@ impl<R: Read> Archive<R> {
                 |signal| states.get(program.graph(), signal).cloned(),
             )
         });
-        let past = Some(Past { end, dedup_table: dedup_table.encode() });
+        let past = Some(Past { end, dedup_table: dedup_table.encode(), changes: checkpoint.changes });
         Ok(Genesis { past, ..genesis.map_err(|error| error.to_string())? })
     }
 }

@@ -345,6 +345,7 @@ impl Node {
             let refusal = if is_write && self.lacks_disks() { Refusal::OutOfDisk } else { refusal };
             return self.cx.reply(id, Reply::Refused(refusal));
         }
+        let has_change_log = self.cx.bus.version() >= crate::types::Version::SIX;
         match request {
             Request::Write(_) | Request::WriteMany(_) if let Some(refusal) = self.refusal_of_writes() => {
                 self.cx.reply(id, Reply::Refused(refusal))
@@ -357,7 +358,14 @@ impl Node {
                 self.ask(id, Question::Command(command, AsOf::Node(self.follower.marks.saved)))
             }
             Request::CommandAsOf(command, wave) => self.ask(id, Question::Command(command, AsOf::Client(wave))),
-            Request::Apply(apply) => self.ask(id, Question::Apply(apply)),
+            Request::Apply(apply, Some(holder)) if has_change_log => self.ask(id, Question::ApplyBy(apply, holder)),
+            Request::Apply(apply, _) => self.ask(id, Question::Apply(apply)),
+            Request::ChangeLog if has_change_log => self.ask(id, Question::ChangeLog),
+            Request::ChangeLog => {
+                let cause =
+                    "the log of changes needs version 6: upgrade every node, and run `wavefront upgrade finish`";
+                self.cx.reply(id, Reply::Refused(Refusal::Invalid(cause.into())))
+            }
             Request::Raise(version) => self.ask(id, Question::Raise(version)),
             Request::Inquire(inquiry) => self.serve(|_, inquiries, around| inquiries.open(around, id, inquiry)),
         }

@@ -62,6 +62,7 @@ impl Format2 {
             catalog: Default::default(),
             carry: carry.map(|(renumbering, old, inherited)| Carry { renumbering, states: states(old), inherited }),
             parting,
+            changes: Default::default(),
         }
     }
 }
@@ -113,6 +114,7 @@ impl Format1 {
             catalog: Default::default(),
             carry: None,
             parting: vec![],
+            changes: Default::default(),
         };
         away.into_iter().try_for_each(|(cell, root)| checkpoint.set_state(cell, CellState::of_root_in(root)))?;
         Some(checkpoint)

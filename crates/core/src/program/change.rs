@@ -4,6 +4,7 @@ use super::batch::{self, Batch, Entry};
 use super::moves::Moves;
 use super::plan::CellId;
 use super::{PackedProgram, Program};
+use crate::protocol::change_log::ChangeLog;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use wavefront_graph::{Doubted, GraphError, Part, SignalId, Update};
@@ -26,6 +27,8 @@ pub struct Bridge {
     pub(super) doubted: Doubted,
     /// The bills that its hold asks for their former prices. With any, it is only for that.
     pub relinked: Vec<SignalId>,
+    /// The changes so far and this one, if it is an edit.
+    pub log: Option<ChangeLog>,
 }
 
 /// The heirs of old signals: for each run of them, its first old and first new number, and its length.
@@ -108,6 +111,7 @@ impl Bridge {
             started,
             doubted,
             relinked: vec![],
+            log: None,
         };
         Self { moves: Moves::of(&bridge), ..bridge }
     }

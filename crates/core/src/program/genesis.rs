@@ -2,6 +2,7 @@
 
 use super::starts::Start;
 use super::{Part, Program, cell_state, plan};
+use crate::protocol::change_log::ChangeLog;
 use crate::types::{Moment, Wave};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -85,6 +86,7 @@ pub struct Past {
     pub end: Moment,
     /// Encoded, with all shards' writers.
     pub(crate) dedup_table: Bytes,
+    pub(crate) changes: ChangeLog,
 }
 
 impl Past {

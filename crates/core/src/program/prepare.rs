@@ -4,9 +4,11 @@ use super::cell_state::Sizes;
 use super::change::Bridge;
 use super::plan::{self, CellId, Kept};
 use super::{Apply, Program};
+use crate::protocol::change_log::{ChangeLog, LoggedChange};
+use crate::types::Version;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use wavefront_graph::{Doubted, Edited, PatternSet, Recollections, SignalId};
+use wavefront_graph::{Doubted, Edited, Graph, PatternSet, Recollections, SignalId};
 
 /// An edit that adds and removes more than this part of the signals would leave the cells uneven.
 const LARGE_EDIT_PART: usize = 4;
@@ -27,7 +29,12 @@ pub struct Prepare {
 }
 
 pub enum Goal {
-    Edit(Apply),
+    Edit {
+        apply: Apply,
+        holder: Option<String>,
+        /// The changes so far.
+        log: ChangeLog,
+    },
     /// The same graph and cells, under the next rule set. No earlier release made a wave after this time.
     NewestRules {
         stopped_ms: u64,
@@ -49,7 +56,7 @@ impl Prepare {
         let (old, mut graph, mut relinked) = (&self.old, self.old.graph.clone(), vec![]);
         let namesakes = || Vec::from_iter(old.graph.ids().map(Some));
         let (kept, nodes) = match &self.goal {
-            Goal::Edit(apply) => return self.edit(apply),
+            Goal::Edit { apply, holder, log } => return logged(self.edit(apply)?, apply, holder.clone(), log),
             &Goal::NewestRules { stopped_ms, edited_ms, ref recollections } => {
                 if !recollections.is_empty() || graph.to_recollect().is_empty() {
                     let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
@@ -140,6 +147,18 @@ impl Prepare {
         };
         Ok(Bridge::new(old.clone(), new, origins, &namesakes, &plan.migrated, doubted))
     }
+}
+
+/// Version 5 has no place for the log.
+fn logged(mut bridge: Bridge, apply: &Apply, holder: Option<String>, log: &ChangeLog) -> Result<Bridge, String> {
+    let Bridge { old, new, .. } = &bridge;
+    if Version::of(&old.graph) >= Version::SIX {
+        let (edit, from_ms, _) = Graph::unpack_edit(&apply.edit).map_err(|error| error.to_string())?;
+        let (edit, undo) = LoggedChange::edits(&edit, &old.graph.undo_of(&edit, &new.graph));
+        let (id, base) = (new.edition(), old.edition());
+        bridge.log = Some(log.with(LoggedChange { id, base, wave: 0, time_ms: 0, holder, from_ms, edit, undo })?);
+    }
+    Ok(bridge)
 }
 
 fn check_drops(dropped: &[String], allowed: &[String]) -> Result<(), String> {

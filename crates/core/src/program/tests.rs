@@ -14,6 +14,10 @@ fn update(source: SignalId) -> Update {
     Update::new(source, 0, Value::Int(source.0.into()))
 }
 
+pub fn edit_goal(apply: Apply) -> Goal {
+    Goal::Edit { apply, holder: None, log: Default::default() }
+}
+
 #[test]
 fn every_source_is_routed_to_its_home_and_its_readers() {
     for shape in [Shape::Halvard, Shape::Scrambled] {
@@ -92,8 +96,7 @@ fn a_stored_program_keeps_its_rules_until_a_change_raises_them() {
     let (kinds, stored) = (Kinds::standard(), include_bytes!("../../tests/data/folded-program"));
     let old = postcard::from_bytes::<PackedProgram>(stored).unwrap().unpack(&kinds).unwrap();
     let edit = serde_json::from_str(r#"{"sources": [{"name": "added"}]}"#).unwrap();
-    let edited =
-        prepare(&old, Goal::Edit(Apply::new(old.graph_id(), &edit, &old.graph.edited(&edit).unwrap(), vec![])));
+    let edited = prepare(&old, edit_goal(Apply::new(old.graph_id(), &edit, &old.graph.edited(&edit).unwrap(), vec![])));
     let raised = prepare(&edited.new, Goal::NewestRules { recollections: [].into(), stopped_ms: 0, edited_ms: None });
     assert_eq!(raised.new.graph.rule_set(), RuleSet::Three, "it takes one step at a time");
     let raised = prepare(&raised.new, Goal::NewestRules { recollections: [].into(), stopped_ms: 0, edited_ms: None });
@@ -112,7 +115,7 @@ fn of_two_edits_that_differ_only_in_their_dates_one_is_in_force() {
             .unwrap();
     let [made, other] = [None, Some(0)]
         .map(|from_ms| Apply::new(old.graph_id(), &edit, &old.graph.edited_from(&edit, from_ms).unwrap(), vec![]));
-    let new = prepare(&old, Goal::Edit(made.clone())).packed.unpack(&Kinds::standard()).unwrap();
+    let new = prepare(&old, edit_goal(made.clone())).packed.unpack(&Kinds::standard()).unwrap();
     assert_eq!((made.is_in_force(&new), other.is_in_force(&new)), (true, false));
     assert_eq!(["use", "more"].map(|name| new.graph.born_in(new.graph.find(name).unwrap())), [0, 1]);
 }
@@ -140,7 +143,7 @@ fn an_edit_leaves_other_signals_in_their_cells() {
     let edit = serde_json::from_value(edit).unwrap();
     let apply = Apply::new(old.graph_id(), &edit, &old.graph.edited(&edit).unwrap(), vec![]);
     assert!(apply.edit.len() < 4000);
-    let bridge = prepare(&old, Goal::Edit(apply));
+    let bridge = prepare(&old, edit_goal(apply));
     assert!(bridge.moves.transfers.is_empty(), "no state moves");
     let new = bridge.new;
     let cell_of = |name| new.cell_of(new.graph.find(name).unwrap());

@@ -74,7 +74,7 @@ pub fn change(old: &Arc<Program>, goal: Goal, nodes: usize, may_cut_anew: bool) 
 pub fn editing(old: &Program, edit: Json, from_ms: Option<u64>) -> Option<Goal> {
     let edit: Edit = serde_json::from_value(edit).unwrap();
     let edited = old.graph.edited_from(&edit, from_ms).ok().filter(|edited| !edited.plan.is_empty())?;
-    Some(Goal::Edit(Apply::new(old.graph_id(), &edit, &edited, vec!["*".into()])))
+    Some(super::tests::edit_goal(Apply::new(old.graph_id(), &edit, &edited, vec!["*".into()])))
 }
 
 /// Every cell gets all that it uses, from the log or from upstream.

@@ -4,6 +4,7 @@ use super::block::{Block, TermLineage};
 use super::bookmark::Bookmark;
 use super::carry::{Carry, StoredCell};
 use super::catalog::Catalog;
+use super::change_log::ChangeLog;
 use super::dedup_table::DedupTable;
 use super::state::{CellState, Found};
 use crate::program::moves::Parting;
@@ -41,6 +42,9 @@ pub struct Checkpoint {
     /// The same. It is stored after all else, if there is any.
     #[serde(skip)]
     pub parting: Vec<Parting>,
+    /// Since version 6. It is stored after that, unless it is empty.
+    #[serde(skip)]
+    pub changes: ChangeLog,
 }
 
 impl Checkpoint {
@@ -89,14 +93,22 @@ impl Checkpoint {
 
     pub fn encode(&self) -> Bytes {
         let bytes = crate::types::encode_onto(&(FORMAT_4, self), Vec::with_capacity(self.log_bytes() + 4096));
-        if self.parting.is_empty() { bytes } else { crate::types::encode_onto(&self.parting, bytes) }.into()
+        match (self.parting.is_empty(), self.changes.is_empty()) {
+            (true, true) => bytes,
+            (false, true) => crate::types::encode_onto(&self.parting, bytes),
+            (_, false) => crate::types::encode_onto(&(&self.parting, &self.changes), bytes),
+        }
+        .into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         match postcard::take_from_bytes(bytes).ok()? {
             (FORMAT_4, rest) => match postcard::take_from_bytes(rest).ok()? {
                 (checkpoint, []) => Some(checkpoint),
-                (checkpoint, rest) => Some(Self { parting: postcard::from_bytes(rest).ok()?, ..checkpoint }),
+                (checkpoint, rest) => match postcard::take_from_bytes(rest).ok()? {
+                    (parting, []) => Some(Self { parting, ..checkpoint }),
+                    (parting, rest) => Some(Self { parting, changes: postcard::from_bytes(rest).ok()?, ..checkpoint }),
+                },
             },
             _ => crate::past::checkpoint(bytes),
         }
@@ -123,6 +135,7 @@ impl Checkpoint {
             catalog,
             carry,
             parting,
+            changes: ChangeLog::default(),
         }
     }
 
@@ -172,7 +185,8 @@ impl Checkpoint {
 
     /// How much of it is in the log itself.
     pub fn log_bytes(&self) -> usize {
-        self.dedup_table.len() + self.catalog.log_bytes() + self.states().map(CellState::top_bytes).sum::<usize>()
+        let tops: usize = self.states().map(CellState::top_bytes).sum();
+        self.dedup_table.len() + self.catalog.log_bytes() + self.changes.bytes() + tops
     }
 
     /// The deduplication table with all shards' writers.

@@ -6,6 +6,7 @@ use super::blob::{BlobFragment, BlobMessage, BlobRef};
 use super::block::{NamedReader, Quiet};
 use super::bookmark::{Bookmark, Bracket};
 use super::carry::StoredCell;
+use super::change_log::ChangeLog;
 use super::erasure;
 use super::fingerprints::{Fingerprints, Recorded};
 use super::fragment::Fragment;
@@ -701,6 +702,10 @@ pub enum Question {
     /// Asks for an early checkpoint that is not before this wave, or the present one. If there is none yet, one is
     /// taken, and the answer is `Fresh`, with the wave to ask for again.
     Seal(Option<Wave>),
+    /// With the holder of the token that asked for it. Since version 6.
+    ApplyBy(Apply, String),
+    /// Since version 6.
+    ChangeLog,
 }
 
 impl Question {
@@ -734,6 +739,7 @@ pub enum Answer {
     Refused(Refusal),
     /// The batch has changed nothing, as its writer belongs elsewhere. Since version 6.
     Moved(Owner),
+    ChangeLog(ChangeLog),
 }
 
 /// A wave on its way through a group's root, with a list of who is owed what.

@@ -1,6 +1,7 @@
 //! What clients ask of a node, and its answers.
 
 use super::Selection;
+use super::change_log::ChangeLog;
 use super::findings::{Finding, Inquiry};
 use crate::program::Apply;
 use crate::program::batch::{Batch, Batches};
@@ -22,7 +23,10 @@ pub enum Request {
     /// Gets [`Reply::Found`].
     Inquire(Inquiry),
     /// Gets [`Reply::Applied`] once the graph is in force, be it by this request or an earlier one.
-    Apply(Apply),
+    /// With the holder of the token that asks for it, if there are tokens.
+    Apply(Apply, Option<String>),
+    /// Gets [`Reply::ChangeLog`].
+    ChangeLog,
     /// Gets [`Reply::Done`] once the cluster is at this version or a later one, for good.
     Raise(Version),
 }
@@ -119,6 +123,7 @@ pub enum Reply {
     /// The graph has been in force since this wave.
     /// The wave from which the program is in force, and the dates of the latest edit.
     Applied(Wave, Option<wavefront_graph::Settlement>),
+    ChangeLog(ChangeLog),
     /// Ends the request.
     Refused(Refusal),
 }

@@ -1,5 +1,7 @@
 //! Edits, which name only what differs.
 
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
 use serde_json::{Value as Json, json};
 use wavefront_graph::*;
 
@@ -147,4 +149,57 @@ fn so_is_one_behind_state_or_an_authors_kind_but_only_if_that_zero_brings_it_on(
     }
     assert!(!is_refused("sound", below(207), json!([])));
     assert!(is_refused("sound", below(40), json!([{"name": "sound", "remove": ["load"], "add": ["volts"]}])));
+}
+
+#[test]
+fn an_undo_names_no_more_than_its_edit() {
+    let undo = |edit: Json| {
+        let (old, edit): (_, Edit) = (grid(), serde_json::from_value(edit).unwrap());
+        serde_json::to_value(old.undo_of(&edit, &old.edited(&edit).unwrap().graph)).unwrap()
+    };
+    let retune = |params| json!({"retune": [{"name": "alarm", "params": params}]});
+    assert_eq!(
+        undo(retune(json!({"on_above": 20, "on_delay_ms": 7}))),
+        retune(json!({"on_above": 9, "on_delay_ms": null}))
+    );
+    assert_eq!(
+        undo(
+            json!({"sources": [{"name": "d"}], "remove": ["a"], "rewire": [{"name": "north", "remove": ["a"], "add": ["d"]}]})
+        ),
+        json!({
+            "sources": [{"name": "a", "type": "int", "merge": "last", "initial": 0}],
+            "remove": ["d"],
+            "rewire": [{"name": "north", "remove": ["d"], "add": ["a"]}],
+        })
+    );
+}
+
+#[test]
+fn an_undo_gives_every_place_its_input_back() {
+    let (mut random, mut undone) = (Xoshiro256PlusPlus::seed_from_u64(1), 0);
+    for (kind, first_free) in [("sum", 0), ("bill", 1), ("digest", usize::MAX)].repeat(300) {
+        let (inputs, steps) = (random.random_range(2..5), random.random_range(1..4));
+        let mut name = || format!("s{}", random.random_range(0..6));
+        let spec = json!({
+            "sources": Vec::from_iter((0..6).map(|it| json!({"name": format!("s{it}"), "initial": 1}))),
+            "reactors": [{"name": "r", "kind": kind, "inputs": Vec::from_iter((0..inputs).map(|_| name()))}],
+        });
+        let rewires = (0..steps).map(|step| match (step + inputs) % 3 {
+            0 => json!({"name": "r", "remove": [name()]}),
+            1 => json!({"name": "r", "add": [name()]}),
+            _ => json!({"name": "r", "replace": {name(): name()}}),
+        });
+        let edit: Edit = serde_json::from_value(json!({"rewire": Vec::from_iter(rewires)})).unwrap();
+        let Ok(old) = Graph::new(&serde_json::from_value(spec).unwrap(), &Kinds::standard()) else { continue };
+        let Ok(new) = old.edited(&edit) else { continue };
+        let back = new.graph.edited(&old.undo_of(&edit, &new.graph)).unwrap().graph;
+        let places = |graph: &Graph| {
+            let mut inputs = graph.to_spec().reactors.remove(0).inputs;
+            inputs.get_mut(first_free..).unwrap_or_default().sort();
+            inputs
+        };
+        assert_eq!(places(&back), places(&old), "{edit:?}");
+        undone += usize::from(!new.plan.is_empty());
+    }
+    assert!(undone > 100, "{undone}");
 }

@@ -1,14 +1,15 @@
-//! `GET /v1/graph` and `POST /v1/graph`. `docs/changes.md` describes them.
+//! `GET /v1/graph`, `POST /v1/graph` and `GET /v1/graph/log`. `docs/changes.md` describes them.
 
 use super::{ApiError, ApiResult, json_response, parse_body, read_admins_body, to_json};
 use crate::Handle;
+use crate::access::Caller;
 use crate::selecting::Patterns;
 use crate::serving::aside_if;
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use wavefront_core::{Apply, Program, Refusal, Wave};
+use wavefront_core::{Apply, LoggedChange, Program, Refusal, Wave};
 use wavefront_graph::guard::isolate;
 use wavefront_graph::{ChangePlan, Edit, Graph, GraphError, GraphSpec};
 
@@ -44,6 +45,13 @@ pub struct ChangeReport {
     pub wave: Option<Wave>,
 }
 
+/// The answer to `GET /v1/graph/log`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ChangeList {
+    /// The newest first.
+    pub changes: Vec<LoggedChange>,
+}
+
 /// A change that is no dry run.
 struct Planned {
     apply: Apply,
@@ -63,7 +71,13 @@ pub async fn show(State(handle): State<Handle>) -> ApiResult {
     Ok(json_response(aside_if(true, print).await))
 }
 
-pub async fn change(State(handle): State<Handle>, body: Body) -> ApiResult {
+pub async fn log(State(handle): State<Handle>) -> ApiResult {
+    let log = handle.change_log().await?;
+    let json = aside_if(true, move || log.entries().map(|changes| to_json(&ChangeList { changes }))).await;
+    Ok(json_response(json.map_err(Refusal::Unavailable)?))
+}
+
+pub async fn change(State(handle): State<Handle>, Extension(caller): Extension<Caller>, body: Body) -> ApiResult {
     let body = read_admins_body(body, GRAPH_BYTES_MAX).await?;
     let program = handle.editable_program().await?;
     let base = program.clone();
@@ -71,7 +85,7 @@ pub async fn change(State(handle): State<Handle>, body: Body) -> ApiResult {
     let (mut report, planned) = planned.map_err(|stopped| Refusal::Invalid(stopped.to_string()))??;
     if let Some(Planned { apply, has_base, graph }) = planned {
         // No time limit: the leader has its own.
-        let outcome = handle.apply(apply).await;
+        let outcome = handle.apply(apply, Some(caller.holder.clone()).filter(|holder| !holder.is_empty())).await;
         // Without a base of the client's, the request may suit a graph that has overtaken this node's.
         let (wave, settlement) = if has_base { outcome? } else { handle.stand_by(&program, outcome).await? };
         report.plan.dates = aside_if(true, move || graph.edit_dates(settlement.as_ref())).await;

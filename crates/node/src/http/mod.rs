@@ -27,7 +27,7 @@ mod write_names;
 pub use admin::NodeReport;
 pub use error::{ErrorBody, status_and_code};
 pub use gate::Gate;
-pub use graph::ChangeReport;
+pub use graph::{ChangeList, ChangeReport};
 pub use routes::Routes;
 pub use server::serve;
 
@@ -65,6 +65,7 @@ fn router(handle: Handle) -> Router {
         .route_with_query("/v1/sinks/{name}/commit", Role::ReadSome, post(admin::commit_sink))
         .route("/v1/graph", Role::ReadAll, get(graph::show))
         .route("/v1/graph", Role::Admin, post(graph::change))
+        .route("/v1/graph/log", Role::ReadAll, get(graph::log))
         .route_with_query("/v1/explain", Role::ReadAll, get(history::explain))
         .route_with_query("/v1/set-aside", Role::AnyToken, get(history::set_aside))
         .route_with_query("/v1/export", Role::Admin, get(history::export))

@@ -4,6 +4,7 @@
 //! sequential oracle and compares every value that any client saw.
 
 mod audit;
+pub mod change_log;
 mod changes;
 mod coverage;
 mod determinism;

@@ -7,7 +7,7 @@ use crate::scenario::Scenario;
 use crate::time::{MILLISECOND, Micros, SECOND, from_seconds};
 use crate::world::{ClientEnv, Due};
 use rand::Rng;
-use wavefront_core::{Refusal, Reply, RequestId};
+use wavefront_core::{Refusal, Reply, RequestId, Wave};
 use wavefront_graph::{Update, Value};
 use wavefront_workload::advised_ms;
 
@@ -24,6 +24,10 @@ pub(super) struct Operator {
     is_misfit_refused: bool,
     /// Whether the next change has been rightly refused with and without a date.
     has_given_up: bool,
+    /// The wave that each applied change was answered with.
+    waves: Vec<Wave>,
+    /// How many changes were in force when the log of them was last read.
+    listed: usize,
     /// The open call, and when it was made.
     call: Option<(RequestId, Micros)>,
     /// When a change was last refused as too early, and how many changes were not in force then.
@@ -41,6 +45,8 @@ pub(super) enum Step {
     },
     /// A change that needs what no cluster keeps.
     Misapply,
+    /// Reads the log of changes, once the faults and the changes are over.
+    List,
     /// `since` is the oldest graph that a node which follows the leader could have had.
     Write {
         seq: u64,
@@ -68,11 +74,13 @@ impl Clients<'_> {
         let (now, Operator { applied, call, .. }) = (env.stage.now, &self.operator);
         let is_due = self.scenario.graph.changes.get(*applied).is_some_and(|change| from_seconds(change.at) <= now);
         let pauses = self.is_storm_over(env) && self.operator.put_off.is_some_and(|(at, _)| now < at + PAUSE);
+        let wants_list = self.is_storm_over(env) && self.is_through() && self.operator.listed < *applied;
         match *call {
             Some((id, at)) if now > at + PATIENCE => {
                 self.cancel(env, id);
-                self.apply(env);
+                if wants_list { self.list(env) } else { self.apply(env) }
             }
+            None if wants_list => self.list(env),
             None if is_due && !pauses && !self.operator.has_given_up => self.apply(env),
             _ => {}
         }
@@ -103,6 +111,16 @@ impl Clients<'_> {
         self.operator.call = Some((id, env.stage.now));
     }
 
+    fn is_through(&self) -> bool {
+        self.operator.has_given_up || self.operator.applied == self.scenario.graph.changes.len()
+    }
+
+    fn list(&mut self, env: &mut ClientEnv) {
+        let node = self.serving_node(env);
+        let id = self.call(env, VISITOR, node, Call::ChangeLog, Purpose::Change(Step::List));
+        self.operator.call = Some((id, env.stage.now));
+    }
+
     fn any_node(&mut self, env: &ClientEnv) -> usize {
         let any = self.random.random_range(0..env.health.node_count());
         if self.random.random() { any } else { self.serving_node(env) }
@@ -127,7 +145,7 @@ impl Clients<'_> {
 
     pub(super) fn on_step_answered(&mut self, env: &mut ClientEnv, step: Step, node: usize, response: Response) {
         let (operator, editions) = (&mut self.operator, &self.setup.editions);
-        operator.call.take_if(|_| matches!(step, Step::Apply { .. } | Step::Misapply));
+        operator.call.take_if(|_| !matches!(step, Step::Write { .. }));
         let reply = match &response {
             Response::Lost
             | Response::Reply(Reply::Refused(
@@ -141,6 +159,7 @@ impl Clients<'_> {
         match (step, reply) {
             (Step::Apply { may_drop: true }, &Reply::Applied(wave, _)) => {
                 operator.applied += 1;
+                operator.waves.push(wave);
                 env.stage.counters.add("change_applied");
                 if editions.adds_an_invoice(operator.applied) {
                     env.stage.counters.add("invoice_added");
@@ -179,6 +198,15 @@ impl Clients<'_> {
             (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause))) if is_too_early(cause, self.scenario) => {
                 env.stage.counters.add("change_put_off");
                 operator.put_off = Some((env.stage.now, self.scenario.graph.changes.len() - operator.applied));
+            }
+            (Step::List, reply) => {
+                operator.listed = operator.applied;
+                env.stage.counters.add("changes_listed");
+                if let Err(fault) =
+                    crate::check::change_log::judge(reply, editions, &operator.waves, &env.ledger.advised_ms)
+                {
+                    env.stage.violate(Promise::ExactlyOnce, format!("n{node}'s log of changes is wrong: {fault}"));
+                }
             }
             (Step::Misapply, Reply::Refused(Refusal::Invalid(_))) => {
                 env.stage.counters.add("dated_change_refused");
@@ -221,9 +249,10 @@ impl Clients<'_> {
     }
 
     pub(super) fn unfinished_change(&self) -> Option<String> {
-        let Operator { applied, made, saved, has_given_up, .. } = self.operator;
+        let Operator { applied, made, saved, has_given_up, listed, .. } = self.operator;
         let last = if has_given_up { applied } else { self.scenario.graph.changes.len() };
         let change = (applied < last).then(|| format!("change {} is not in force", applied + 1));
+        let change = change.or_else(|| (listed < applied).then(|| "the log of changes is not read".into()));
         let is_owed = saved < made && self.setup.editions.has_spare(last);
         change.or_else(|| is_owed.then(|| format!("batch {made} for the spare source is still not acknowledged")))
     }

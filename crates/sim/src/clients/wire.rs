@@ -1,7 +1,7 @@
 //! What passes between a client and a node's driver.
 
 use crate::check::Asked;
-use crate::editions::{Editions, SPARE};
+use crate::editions::{Editions, OPERATOR, SPARE};
 use crate::random::mix;
 use std::fmt;
 use std::rc::Rc;
@@ -33,6 +33,7 @@ pub(crate) enum Call {
     Series(Asked),
     Scan(Arc<[String]>),
     Apply(Apply),
+    ChangeLog,
     #[cfg(feature = "rehearsal")]
     Raise(wavefront_core::Version),
     Cancel,
@@ -62,7 +63,8 @@ impl Call {
             Self::Inquire(inquiry) => Request::Inquire(inquiry),
             Self::Series(asked) => Request::Inquire(Inquiry::Series(program?.clone(), asked.query(program?.graph())?)),
             Self::Scan(names) => Request::Inquire(Inquiry::Values(Selection::lenient(program?.clone(), names))),
-            Self::Apply(apply) => Request::Apply(apply),
+            Self::Apply(apply) => Request::Apply(apply, Some(OPERATOR.into())),
+            Self::ChangeLog => Request::ChangeLog,
             #[cfg(feature = "rehearsal")]
             Self::Raise(version) => Request::Raise(version),
             Self::Cancel => return Some((Some(Input::Cancel(id)), Some(HubInput::Cancel(id)))),
@@ -91,6 +93,7 @@ impl fmt::Display for Call {
             Self::Series(asked) => write!(f, "series: {asked:?}"),
             Self::Scan(names) => write!(f, "scan: {names:?}"),
             Self::Apply(apply) => write!(f, "apply: graph {}", apply.graph_id()),
+            Self::ChangeLog => write!(f, "log of changes"),
             #[cfg(feature = "rehearsal")]
             Self::Raise(version) => write!(f, "raise: version {version}"),
             Self::Cancel => write!(f, "cancel"),
@@ -138,6 +141,7 @@ impl fmt::Display for Response {
             }
             Self::Reply(Reply::Written(outcomes)) => write!(f, "written: {outcomes:?}"),
             Self::Reply(Reply::Applied(wave, _)) => write!(f, "applied: wave {wave}"),
+            Self::Reply(Reply::ChangeLog(_)) => write!(f, "log of changes"),
             Self::Reply(Reply::Found(finding)) => write!(f, "found: {finding}"),
             Self::Reply(Reply::Done) => write!(f, "done"),
             Self::Reply(Reply::Refused(refusal)) => write!(f, "refused: {refusal:?}"),

@@ -13,6 +13,7 @@ mod edit;
 mod explain;
 mod gaps;
 mod generate;
+mod graph;
 mod import;
 mod key_names;
 mod keys;
@@ -72,6 +73,8 @@ enum Command {
     Apply(apply::Args),
     /// Add, remove, rewire or retune a few signals of a running cluster's graph, in one wave
     Edit(edit::Args),
+    /// List the changes of a running cluster's graph, or take one back
+    Graph(graph::Args),
     /// Make and change a cluster's certificates and tokens
     Keys(keys::Args),
     /// Show why a signal changed, down to the updates and their writers
@@ -123,6 +126,7 @@ impl Cli {
             Command::Connect(args) => connect::run(args, app),
             Command::Apply(args) => apply::run(args, app),
             Command::Edit(args) => edit::run(args),
+            Command::Graph(args) => graph::run(args),
             Command::Keys(args) => keys::run(args),
             Command::Explain(args) => with_run_stack(|| explain::run(args, app)),
             Command::SetAside(args) => aside::run(args),

@@ -8,6 +8,7 @@ mod backup;
 #[cfg(feature = "bench")]
 mod bench;
 mod billing_guide;
+mod change_log;
 mod changes;
 mod client;
 mod cold;

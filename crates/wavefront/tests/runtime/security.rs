@@ -191,6 +191,7 @@ fn over_http_each_route_needs_its_role() {
         ("POST /v1/sinks/s/commit", &[&writer]),
         ("DELETE /v1/sinks/s", &[&writer]),
         ("GET /v1/graph", &neither),
+        ("GET /v1/graph/log", &neither),
         ("GET /v1/explain?signal=in/a", &neither),
         ("GET /v1/pulse", &neither),
         ("GET /v1/alarms", &neither),
@@ -401,6 +402,9 @@ fn the_commands_work_over_tls() {
     assert!(shell.ok("read open --token-file keys/reader.token").contains("true"));
     shell.fails("read open --token-file keys/writer.token", "lacks the read role");
     shell.fails("drain n2 --token-file keys/reader.token", "lacks the admin role");
+    std::fs::write(shell.0.join("anna.token"), closed.token("anna --admin")).unwrap();
+    shell.ok("edit --source spare --token-file anna.token");
+    assert!(shell.ok("graph log --token-file keys/reader.token").contains("  by anna\n"));
 
     let status = |token: &str, ca: Option<&Path>| {
         let mut command = Command::new(WAVEFRONT);

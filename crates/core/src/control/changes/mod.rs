@@ -31,7 +31,7 @@ use crate::protocol::sharding::Sharding;
 use crate::protocol::state::{CellState, Found, Reach};
 use crate::store::StateFetch;
 use crate::types::timeout::{BEHIND, MEMORY_US, OPERATION_US, PROMISE};
-use crate::types::{Micros, NodeId, Refusal, Version, Wave};
+use crate::types::{Micros, Moment, NodeId, Refusal, Version, Wave};
 use editors::Editors;
 use hold::Hold;
 use jobs::{Carried, Refused};
@@ -168,7 +168,13 @@ impl Leader {
     }
 
     /// A node asks again and again until it has the outcome. Those whose changes must wait take turns.
-    pub(in crate::control) fn on_apply(&mut self, cx: &mut Context, from: NodeId, ticket: u64, apply: Apply) {
+    pub(in crate::control) fn on_apply(
+        &mut self,
+        cx: &mut Context,
+        (from, ticket): (NodeId, u64),
+        apply: Apply,
+        holder: Option<String>,
+    ) {
         self.send(cx, from, LeaderMessage::Working { ticket });
         let is_busy = !matches!(self.changes.stage, Stage::Idle) || !self.has_newest_rules();
         let (changes, is_in_force) = (&mut self.changes, apply.is_in_force(&self.program));
@@ -194,7 +200,7 @@ impl Leader {
             changes.begun.truncate(EDITS_REMEMBERED);
             changes.begun.push_front((apply.base, apply.edition()));
             changes.apply = Some(apply.clone());
-            self.prepare(cx, Goal::Edit(apply));
+            self.prepare(cx, Goal::Edit { apply, holder, log: self.checkpoints.latest.changes.clone() });
         }
     }
 
@@ -498,6 +504,9 @@ impl Leader {
             let settlement = program.graph().settlement_in(wave, time, judgement);
             checkpoint.program = checkpoint.program.settled(&settlement);
             program.graph().settle(settlement);
+        }
+        if let Some(log) = bridge.log.clone() {
+            checkpoint.changes = log.made_in(Moment { wave, time_ms: time.time_ms });
         }
         if checkpoint.carry.as_ref().is_some_and(|carry| carry.inherited.iter().any(|states| states.len() > 1)) {
             cx.debug("transfer_in_blobs", String::new());

@@ -313,6 +313,7 @@ impl Checkpoints {
             catalog: self.latest.catalog.clone(),
             carry: None,
             parting: vec![],
+            changes: self.latest.changes.clone(),
         });
         let dedup_table = if crate::types::planted!(cx, ReceiptsNotCheckpointed) {
             dedup_table.clone().without_writers()

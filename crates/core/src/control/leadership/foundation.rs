@@ -92,6 +92,7 @@ impl Foundation {
             catalog: Arc::default(),
             carry: None,
             parting: vec![],
+            changes: past.as_ref().map(|past| past.changes.clone()).unwrap_or_default(),
             dedup_table: dedup_table.encode(),
             cells: cells.into_iter().map(&mut store).collect(),
             deduplicators: deduplicators.into_iter().map(store).collect(),

@@ -80,14 +80,20 @@ impl Graph {
     /// Takes what [`pack_edit`](Self::pack_edit) gave.
     #[doc(hidden)]
     pub fn edited_as_packed(&self, bytes: &[u8]) -> Result<Edited, GraphError> {
-        let unpacked = postcard::take_from_bytes::<(&str, _)>(bytes).ok();
-        let unpacked =
-            unpacked.and_then(|((text, from_ms), rest)| Some((serde_json::from_str(text).ok()?, from_ms, rest)));
-        let (edit, from_ms, rest) = unpacked.ok_or_else(|| GraphError::new("the edit is damaged"))?;
+        let (edit, from_ms, rest) = Self::unpack_edit(bytes)?;
         let atlas = Atlas::pinned(self.kinds.zones(), Extras::read(rest)?.zones);
         let mut edited = Draft::of(self, &edit)?.finish(atlas, from_ms)?;
         edited.graph.lineage.made_by = (self.rule_set() >= RuleSet::Five).then(|| xxhash_rust::xxh3::xxh3_64(bytes));
         Ok(edited)
+    }
+
+    /// The edit, its date, and the bytes after those.
+    #[doc(hidden)]
+    pub fn unpack_edit(bytes: &[u8]) -> Result<(Edit, Option<u64>, &[u8]), GraphError> {
+        let unpacked = postcard::take_from_bytes::<(&str, _)>(bytes).ok();
+        let unpacked =
+            unpacked.and_then(|((text, from_ms), rest)| Some((serde_json::from_str(text).ok()?, from_ms, rest)));
+        unpacked.ok_or_else(|| GraphError::new("the edit is damaged"))
     }
 
     /// Whether it is known that another edit than this packed one has led to it.

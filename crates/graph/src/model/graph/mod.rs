@@ -34,6 +34,7 @@ mod setup;
 pub mod sorts;
 pub mod spaces;
 pub(crate) mod tables;
+mod undo;
 pub mod uses;
 mod wirings;
 

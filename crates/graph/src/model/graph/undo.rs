@@ -1,0 +1,89 @@
+//! Works out the edit that takes another back.
+
+use crate::{Edit, Graph, Retune, Rewire, SignalId};
+use serde_json::{Map, Value};
+use std::collections::{BTreeMap, BTreeSet};
+
+impl Graph {
+    /// `new` is what `edit` has made of this graph. The undo names no more than the edit did, so it leaves later changes
+    /// of other inputs and params as they are.
+    pub fn undo_of(&self, edit: &Edit, new: &Graph) -> Edit {
+        let (mut undo, spaces) = (Edit::default(), self.spaces.specs());
+        for name in edit.keys.keys().chain(&edit.remove_keys) {
+            match spaces.get(name) {
+                Some(spec) => _ = undo.keys.insert(name.clone(), *spec),
+                None => undo.remove_keys.push(name.clone()),
+            }
+        }
+        let defined = edit.sources.iter().map(|it| &it.name).chain(edit.reactors.iter().map(|it| &it.name));
+        let whole = BTreeSet::from_iter(defined.chain(&edit.remove));
+        for &name in &whole {
+            match self.find(name) {
+                Some(was) if self.is_source(was) => undo.sources.push(self.source_spec(was)),
+                Some(was) => undo.reactors.push(self.reactor_spec(was)),
+                None => undo.remove.push(name.clone()),
+            }
+        }
+        let mut parts = BTreeMap::<&String, (Vec<&Rewire>, Vec<&String>)>::new();
+        edit.rewire.iter().for_each(|it| parts.entry(&it.name).or_default().0.push(it));
+        edit.retune.iter().for_each(|it| parts.entry(&it.name).or_default().1.extend(it.params.keys()));
+        for (name, (rewires, params)) in parts.into_iter().filter(|(name, _)| !whole.contains(name)) {
+            let (was, id) = self.find(name).zip(new.find(name)).expect("the edit is checked");
+            match self.rewire_back(was, new, id, &rewires) {
+                Ok(rewire) => {
+                    undo.rewire.extend(rewire);
+                    undo.retune.extend(self.retune_back(was, &params));
+                }
+                Err(Tangled) => undo.reactors.push(self.reactor_spec(was)),
+            }
+        }
+        undo
+    }
+
+    fn retune_back(&self, was: SignalId, params: &[&String]) -> Option<Retune> {
+        let former = (!params.is_empty()).then(|| self.reactor_spec(was).params)?;
+        let params =
+            Map::from_iter(params.iter().map(|&it| (it.clone(), former.get(it).cloned().unwrap_or(Value::Null))));
+        Some(Retune { name: self.name(was).to_owned(), params })
+    }
+
+    fn rewire_back(
+        &self,
+        was: SignalId,
+        new: &Graph,
+        id: SignalId,
+        rewires: &[&Rewire],
+    ) -> Result<Option<Rewire>, Tangled> {
+        let before = Vec::from_iter(self.inputs(was).iter().map(|&input| self.name(input)));
+        let after = Vec::from_iter(new.inputs(id).iter().map(|&input| new.name(input)));
+        if before == after {
+            return Ok(None);
+        }
+        let (had, has) = (BTreeSet::from_iter(&before), BTreeSet::from_iter(&after));
+        if had.len() < before.len() || has.len() < after.len() {
+            return Err(Tangled);
+        }
+        let pairs = rewires.iter().flat_map(|it| &it.replace).map(|(old, new)| (new.as_str(), old.as_str()));
+        let replace = BTreeMap::from_iter(pairs.filter(|(new, old)| has.contains(new) && !has.contains(old)));
+        let replaced = Vec::from_iter(after.iter().map(|input| *replace.get(input).unwrap_or(input)));
+        let stays = BTreeSet::from_iter(&replaced);
+        let remove = Vec::from_iter(replaced.iter().copied().filter(|input| !had.contains(input)));
+        let add = Vec::from_iter(before.iter().copied().filter(|input| !stays.contains(input)));
+        // Inputs may come back in another order where all places mean the same.
+        let kind = &self.setup(was).kind;
+        let canonical = |mut inputs: Vec<_>| {
+            let free = kind.free_places(inputs.len());
+            inputs[free].sort_unstable();
+            inputs
+        };
+        if !kind.rewired(&replaced, &remove, &add).is_ok_and(|back| canonical(back) == canonical(before.clone())) {
+            return Err(Tangled);
+        }
+        let owned = |names: Vec<&str>| names.into_iter().map(String::from).collect();
+        let replace = replace.into_iter().map(|(new, old)| (new.to_owned(), old.to_owned())).collect();
+        Ok(Some(Rewire { name: self.name(was).to_owned(), remove: owned(remove), add: owned(add), replace }))
+    }
+}
+
+/// Only the whole list of inputs can say it, as when one of them was listed twice.
+struct Tangled;
