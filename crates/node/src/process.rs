@@ -6,6 +6,19 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread::{Builder, JoinHandle};
 
+/// A hash of the running program's file, even if another has been installed in its place.
+pub fn build() -> std::io::Result<u64> {
+    let path = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
+    let mut hasher = xxhash_rust::xxh3::Xxh3::new();
+    let mut file = std::io::BufReader::with_capacity(1 << 16, std::fs::File::open(path)?);
+    while let read @ [_, ..] = std::io::BufRead::fill_buf(&mut file)? {
+        let length = read.len();
+        hasher.update(read);
+        std::io::BufRead::consume(&mut file, length);
+    }
+    Ok(hasher.digest())
+}
+
 /// The kernel's table of open files starts with room for this many, at 8 bytes each.
 const FILES_EXPECTED: usize = 8192;
 

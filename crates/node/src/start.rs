@@ -86,6 +86,7 @@ pub fn run(options: Options, kinds: Kinds, genesis: Option<Genesis>) -> Result<(
     let seed = getrandom::u64().map_err(|cause| Error::System(io::Error::other(cause.to_string())))?;
     let config = Config { cluster, profile, join, seed, settings };
     let clock = Clock::start();
+    let build = kinds.has_own().then(process::build).transpose().map_err(Error::System)?;
     let node = Node::new(config.clone(), kinds, stored, genesis, clock.now())?;
 
     let tls = gate.keys().map(|keys| keys.tls.clone());
@@ -95,6 +96,9 @@ pub fn run(options: Options, kinds: Kinds, genesis: Option<Genesis>) -> Result<(
     http::serve(client_listener, driver.handle(), gate, threads_max).map_err(Error::System)?;
     let Profile { name, address, http, zone } = &config.profile;
     tracing::info!(name, %address, http, zone, dir = %dir.display(), "started");
+    build
+        .into_iter()
+        .for_each(|build| driver.mailbox().send(crate::mailbox::Message::Input(wavefront_core::Input::Build(build))));
     stop.get_or_init(|| driver.mailbox());
     driver.run()
 }

@@ -2,9 +2,11 @@
 
 mod common;
 
+use common::shell::Shell;
 use common::{Cluster, eventually};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use wavefront::{App, Error, Input, Reactor, Result, View, Wave};
@@ -25,14 +27,34 @@ impl<const UNIT: i64, const RELEASE: u32> Reactor for Bill<UNIT, RELEASE> {
     }
 }
 
-/// Which of three programs a node is, a file beside its data folder says.
+/// Shows only whether it has had updates, so `UNIT` is in its state alone.
+#[derive(Default, Serialize, Deserialize)]
+struct Tally<const UNIT: i64> {
+    units: i64,
+}
+
+impl<const UNIT: i64> Reactor for Tally<UNIT> {
+    type Inputs = Input<i64>;
+    type Output = bool;
+    type Params = ();
+
+    fn react(&mut self, meter: View<Self::Inputs>, _: &mut Wave) -> Result<bool> {
+        self.units += meter.updates().sum::<i64>() * UNIT;
+        Ok(self.units > 0)
+    }
+}
+
+/// Which of these programs a node is, a file beside its data folder says.
 fn program() -> App {
     let dir = PathBuf::from(std::env::args().skip_while(|argument| argument != "--dir").nth(1).unwrap());
     let in_cents = |old: Bill<1>| if old.0 < 0 { Err(Error::new("a credit")) } else { Ok(Bill(old.0 * 100)) };
     match std::fs::read_to_string(dir.with_extension("program")).as_deref() {
         Ok("new") => App::new().kind::<Bill<1>>("bill").kind::<Bill<100>>("cents").migration::<_, Bill<100>>(in_cents),
         Ok("rival") => App::new().kind::<Bill<1, 2>>("bill"),
-        _ => App::new().kind::<Bill<1>>("bill"),
+        Ok("altered") => App::new().kind::<Bill<2>>("bill").kind::<Tally<1>>("tally"),
+        Ok("altered in state") => App::new().kind::<Bill<1>>("bill").kind::<Tally<2>>("tally"),
+        Ok("fixed") => App::new().kind::<Bill<1>>("bill").kind::<Bill<2>>("bill_v2").kind::<Tally<1>>("tally"),
+        _ => App::new().kind::<Bill<1>>("bill").kind::<Tally<1>>("tally"),
     }
 }
 
@@ -58,6 +80,81 @@ fn main() -> ExitCode {
     if std::env::args().nth(1).as_deref() == Some("node") {
         return program().main();
     }
+    new_code_takes_over_by_a_migration();
+    a_fix_and_its_rollback_cost_no_state();
+    ExitCode::SUCCESS
+}
+
+/// The same program in a file with other bytes, as another build would be.
+fn rebuilt(cluster: &Cluster, name: &str) -> PathBuf {
+    let path = cluster.dir.path().join(name);
+    std::fs::copy(std::env::current_exe().unwrap(), &path).unwrap();
+    std::fs::File::options().append(true).open(&path).unwrap().write_all(name.as_bytes()).unwrap();
+    path
+}
+
+fn a_fix_and_its_rollback_cost_no_state() {
+    let graph = json!({
+        "keys": {"meter": {"expected": 10, "retain_days": 1}},
+        "sources": [{"name": "kwh", "per": "meter"}],
+        "reactors": [
+            {"name": "owed", "kind": "bill", "per": "meter", "inputs": ["kwh"]},
+            {"name": "used", "kind": "tally", "per": "meter", "inputs": ["kwh"]}],
+    });
+    let original = std::env::current_exe().unwrap();
+    let mut cluster = Cluster::of(original.clone(), 3, Some(&graph), &[]);
+    let (first, shell, mut written) = (cluster.node(0), Shell::of(&cluster), 0);
+    let mut write = || {
+        written += 1;
+        let updates = json!([{"source": "kwh", "key": 7, "value": 1}]);
+        eventually("a write", || (first.try_write(written, updates.clone()).0 == 200).then_some(written))
+    };
+    let assert_owed = |owed: u64| {
+        assert_eq!(first.values("owed&keys=7"), json!({"owed": {"keys": {"7": owed}}}));
+        assert_eq!(first.get("/v1/status")["quarantined"], json!([]));
+    };
+    for (program, cause) in [("altered", "differs in the output"), ("altered in state", "differs in the state")] {
+        let path = rebuilt(&cluster, program);
+        cluster.set_program(2, &path);
+        restart_as(&mut cluster, 2, program);
+        std::thread::scope(|scope| {
+            let waiting = scope.spawn(|| shell.fails("status --wait", cause));
+            eventually("status --wait to end", || (write(), waiting.is_finished().then_some(())).1);
+        });
+        assert_eq!(first.get("/v1/status")["differing"][0][0], "n2");
+        // The other two must carry the cell through checkpoints.
+        let seen = first.get("/v1/status")["saved_wave"].as_u64();
+        eventually("a checkpoint", || {
+            (write(), first.get("/v1/status")["checkpoint_wave"].as_u64()).1.filter(|&it| Some(it) > seen)
+        });
+        assert_owed(write());
+        cluster.set_program(2, &original);
+        restart_as(&mut cluster, 2, "old");
+        shell.ok("status --wait");
+        assert_owed(write());
+    }
+
+    let fixed = rebuilt(&cluster, "fixed");
+    for index in [2, 1, 0] {
+        cluster.set_program(index, &fixed);
+        restart_as(&mut cluster, index, "fixed");
+        write();
+        shell.ok("status --wait");
+    }
+    let (owed, fix) = (write(), "edit --reactor owed bill_v2 kwh --per meter");
+    assert!(shell.ok(&format!("{fix} --dry-run --drop-state owed")).contains("drop the state of 1: owed"));
+    assert!(shell.ok(fix).starts_with("migrate 1: owed"));
+    write();
+    assert_owed(owed + 2);
+    shell.ok(&format!("graph revert {}", first.get("/v1/graph")["id"]));
+    write();
+    assert_owed(owed + 3);
+    assert!(shell.ok(&format!("{fix} --drop-state owed")).starts_with("replace 1: owed"));
+    write();
+    assert_owed(2);
+}
+
+fn new_code_takes_over_by_a_migration() {
     let graph =
         |kind| json!({"sources": [{"name": "kwh"}], "reactors": [{"name": "owed", "kind": kind, "inputs": ["kwh"]}]});
     let mut cluster = Cluster::of(std::env::current_exe().unwrap(), 3, Some(&graph("bill")), &[]);
@@ -96,5 +193,4 @@ fn main() -> ExitCode {
     restart_as(&mut cluster, 2, "old");
     assert_halts(&mut cluster, "lacks the graph's kind cents");
     assert_eq!(first.values("owed"), json!({"owed": 800}));
-    ExitCode::SUCCESS
 }

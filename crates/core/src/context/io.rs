@@ -49,6 +49,8 @@ pub enum Input {
     },
     /// The node has come to have this much memory left.
     Memory(crate::types::Memory),
+    /// A hash of the program's file, if that has a user's kind.
+    Build(u64),
     /// The most bytes of memory that the node may use.
     MemoryLimit(u64),
     /// It has changed, or has not been told for a while.

@@ -54,6 +54,8 @@ pub struct Context {
     pub unreadable_wave: Option<Wave>,
     /// The last wave with which a state's blob was kept that no member has enough of.
     pub lost_wave: Wave,
+    /// The latest wave in which a runner has differed from its twins or the log, and when that showed.
+    pub difference: Option<(crate::protocol::message::Difference, Micros)>,
     /// That of the last heartbeat.
     pub tempo: crate::protocol::message::Tempo,
     /// Until then waits are put down to a change of the leader, and not to overload.
@@ -86,6 +88,7 @@ impl Context {
             outputs: vec![],
             disk_waves: Wave::MAX,
             unreadable_wave: None,
+            difference: None,
             lost_wave: 0,
             tempo: Default::default(),
             holds_until_us: 0,

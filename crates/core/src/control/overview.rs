@@ -3,6 +3,7 @@
 use super::checkpoints::Checkpoints;
 use super::members::membership::Membership;
 use super::members::peers::Peers;
+use super::runners::builds::Builds;
 use super::sequencing::pace::Pace;
 use super::sequencing::replicator::Replicator;
 use crate::program::Program;
@@ -20,6 +21,7 @@ pub struct Overview<'a> {
     pub checkpoints: &'a Checkpoints,
     pub membership: &'a Membership,
     pub peers: &'a Peers,
+    pub builds: &'a Builds,
     /// Each cell's runners.
     pub assignments: &'a [Vec<NodeId>],
 }
@@ -37,6 +39,7 @@ macro_rules! overview {
             checkpoints: &$leader.checkpoints,
             membership: &$leader.membership,
             peers: &$leader.peers,
+            builds: &$leader.builds,
             assignments: &$leader.placement.assignments,
         }
     };

@@ -41,6 +41,9 @@ pub struct Follower {
     pub output: Option<(Wave, Micros, Micros)>,
     pub are_cells_at_work: bool,
     pub are_twins_level: bool,
+    pub build: Option<u64>,
+    /// Each holds for as long as its process runs.
+    pub misfits: Vec<crate::protocol::message::Misfit>,
     /// The latest heartbeat's `sent_us`, and when it came.
     echo: (Micros, Micros),
     /// Heartbeats that come before then may have waited while this node stood still.
@@ -269,6 +272,12 @@ impl Follower {
         let (gap, footing) = (store.gap(self.marks.kept), own_footing(cx, store, self.marks.kept));
         if cx.bus.version() >= Version::SIX {
             self.tell_stock(cx, store.stock(cx, self.marks.kept, footing));
+            let has_own_kinds = self.cluster_state.as_ref().is_some_and(|it| !it.program.own_cells.is_empty());
+            if let Some(build) = self.build.filter(|_| has_own_kinds) {
+                let lately =
+                    cx.difference.as_ref().filter(|(_, at_us)| cx.since(*at_us) < crate::types::timeout::LASTING_US);
+                self.tell_leader(cx, FollowerMessage::Build(cx.incarnation, build, lately.map(|(it, _)| it.clone())));
+            }
         }
         let report = Report {
             incarnation: cx.incarnation,

@@ -337,6 +337,7 @@ impl Node {
                 self.follower.on_program(cx, packed);
                 self.prepare_for_change();
             }
+            LeaderMessage::Misfits(misfits) => self.follower.misfits = misfits,
             LeaderMessage::StillOffered(epoch) => {
                 self.cells.succession.on_still_offered(cx, epoch);
                 self.prepare_for_change();

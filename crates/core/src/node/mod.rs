@@ -155,6 +155,7 @@ impl Node {
             Input::Measured(measure) => self.store.on_measured(&mut self.cx, measure),
             Input::FilesRead { token, contents } => self.cold.on_read(&mut self.cx, token, contents),
             Input::Filed(filed) => self.cold.on_filed(&mut self.cx, filed),
+            Input::Build(build) => self.follower.build = Some(build),
             Input::MemoryLimit(bytes) => {
                 self.follower.symptoms.memory_mib = (bytes >> 20).try_into().unwrap_or(u32::MAX)
             }

@@ -55,6 +55,7 @@ fn flaws(status: &Status) -> impl Iterator<Item = String> {
         nodes("Low on memory", |node| node.memory == Memory::Low),
         nodes("Catching up", |node| node.up && !node.replica && !node.disk_failing),
         listed("Quarantined", status.quarantined.iter().map(|it| &it.reactor)),
+        listed("These nodes' programs compute otherwise than the others", status.differing.iter().map(|it| &it.0)),
         nodes("Wrong clocks", |node| node.clock_wrong),
         time,
         listed(

@@ -175,7 +175,11 @@ impl Node {
         };
         let is_listed = status.own().is_some_and(|me| me.release.as_ref() == Some(&self.cx.release));
         let are_all_back = status.nodes.iter().all(|node| node.up && node.replica);
-        status.settled = status.ready && is_listed && are_all_back && self.follower.are_twins_level;
+        let members = self.follower.misfits.iter().filter_map(|it| Some((self.store.roster()?.member(it.node)?, it)));
+        let running = members.filter(|(member, misfit)| member.incarnation == misfit.process);
+        status.differing = running.map(|(member, it)| (member.profile.name.clone(), it.subject.clone())).collect();
+        status.settled =
+            status.ready && is_listed && are_all_back && self.follower.are_twins_level && status.differing.is_empty();
         self.leader.iter().for_each(|leader| leader.add_gauges(&mut status));
         cluster_state.iter().for_each(|it| super::state_sizes::add(&mut status, &it.program, self.cells.sizes()));
         problems::judge(status, is_in_touch)

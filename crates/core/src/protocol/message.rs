@@ -194,6 +194,8 @@ pub enum LeaderMessage {
     Fingerprints(Course, Wave, Fingerprints),
     /// It takes the place of `Cut` and `Refill` in version 6.
     Repair(Box<RepairOrder>),
+    /// Since version 6.
+    Misfits(Vec<Misfit>),
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -247,6 +249,9 @@ pub enum FollowerMessage {
     LabelledOffer(Offer, Label),
     /// Since version 6.
     Loans(LoanNews),
+    /// The hash of the program's file, and what has lately differed. It goes with each report while the graph has a
+    /// user's kind. Since version 6.
+    Build(Incarnation, u64, Option<Difference>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -713,6 +718,22 @@ impl Question {
     pub fn entries(&self) -> &[u8] {
         if let Self::Writes { entries, .. } = self { entries } else { &[] }
     }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Difference {
+    pub epoch: u64,
+    pub cell: CellId,
+    pub stuck: Stuck,
+}
+
+/// A process that has another program than its twins, and has computed otherwise.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Misfit {
+    pub node: NodeId,
+    pub process: Incarnation,
+    /// What it has differed in. It names a kind, and no signal, since any token may read the status.
+    pub subject: String,
 }
 
 /// A wave that was saved before a command was sent, by the word of its client or else of the node that it came to.

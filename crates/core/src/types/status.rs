@@ -35,6 +35,9 @@ pub struct Status {
     /// Whether the next node may be restarted: every member is a replica, and every cell's runners have caught up.
     #[serde(default)]
     pub settled: bool,
+    /// The nodes that have another program than their twins and compute otherwise, each with what has differed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub differing: Vec<(String, String)>,
     pub saved_wave: Wave,
     /// The newest wave that is saved and that every cell has run, and how long ago that wave was made.
     #[serde(default)]

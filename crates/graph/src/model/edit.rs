@@ -27,6 +27,9 @@ pub struct Edit {
     pub rewire: Vec<Rewire>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub retune: Vec<Retune>,
+    /// These of `reactors` start afresh, though their new kind could take over their state.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub afresh: Vec<String>,
 }
 
 /// Takes inputs out of a reactor's list, and adds others at its end.

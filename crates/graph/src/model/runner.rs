@@ -229,6 +229,11 @@ pub(crate) fn migration<Old: Reactor, New: Reactor>(convert: fn(Old) -> Result<N
     })
 }
 
+/// For a state that the new kind reads as it is.
+pub(crate) fn copy() -> StateMigration {
+    Arc::new(|stored, _| Ok([&postcard::to_stdvec(&stored.form)?, stored.bytes].concat()))
+}
+
 impl<R: Reactor, C: Coding> Body for Typed<R, C> {
     fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome {
         let outcome = self.codec.call(Activity::Run, || {

@@ -421,3 +421,41 @@ fn what_is_optional_beside_a_tag_is_checked() {
         {#[serde(tag = "t", content = "c")] enum T { #[default] A, B(Option<bool>) }}
     ));
 }
+
+/// Adds up its updates, each times `UNIT`, by key and in all.
+#[derive(Default, Serialize, Deserialize)]
+struct Scaled<const UNIT: i64> {
+    by_key: Table<u64, i64>,
+}
+
+impl<const UNIT: i64> Reactor for Scaled<UNIT> {
+    type Inputs = Updates<i64>;
+    type Output = Keyed<i64>;
+    type Params = ();
+    const VERSION: u32 = UNIT as u32;
+
+    fn react(&mut self, meters: View<Self::Inputs>, _: &mut Wave) -> Result<Keyed<i64>> {
+        let add = |Reading { key, value, .. }| (key, self.by_key.update(key, |sum| (*sum += value * UNIT, *sum).1));
+        Ok(meters.readings().map(add).collect())
+    }
+}
+
+#[test]
+fn a_kind_takes_over_a_state_of_its_shape_unless_it_is_to_start_afresh_or_the_cluster_is_at_version_5() {
+    let kinds = kinds().kind::<Scaled<1>>("scaled").kind::<Scaled<2>>("scaled_v2");
+    let to = |kind, afresh: &[&str]| -> Edit {
+        serde_json::from_value(json!({"reactors": [reactor("r", kind, &["meter"], json!({}))], "afresh": afresh}))
+            .unwrap()
+    };
+    let mut rig = Rig::of(metered(&kinds, "scaled"));
+    rig.reading("meter", 7, 5, None).reading("meter", 8, 1, None).wave(1);
+    rig.try_edit(&to("scaled_v2", &[]), None, 2).unwrap().reading("meter", 7, 5, None).wave(2);
+    assert_eq!(snapshot(&rig), json!({"keys": {"7": 15, "8": 1}}));
+    rig.try_edit(&to("scaled", &[]), None, 3).unwrap().reading("meter", 7, 5, None).wave(3);
+    assert_eq!(snapshot(&rig), json!({"keys": {"7": 20, "8": 1}}));
+
+    let drops = |old: &Graph, edit| old.edited(&edit).unwrap().plan.drops_state == ["r"];
+    let old = metered(&kinds, "scaled");
+    assert!(!drops(&old, to("scaled_v2", &[])) && drops(&old, to("scaled_v2", &["r"])) && drops(&old, to("dues", &[])));
+    assert!(drops(&Arc::into_inner(old).unwrap().under(RuleSet::Five), to("scaled_v2", &[])));
+}

@@ -97,7 +97,7 @@ pub async fn change(State(handle): State<Handle>, Extension(caller): Extension<C
 fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<Planned>), ApiError> {
     let ChangeJson { graph, edit, from_ms, dry_run, base, drop_state } = parse_body(body)?;
     Patterns::check_count(drop_state.iter().filter(|pattern| pattern.contains('*')).count())?;
-    let edit = match (graph, edit) {
+    let mut edit = match (graph, edit) {
         (Some(whole), None) => {
             let in_force = program.graph();
             in_force.edit_to(&in_force.successor(&parse_graph(whole)?).map_err(invalid)?)
@@ -105,7 +105,12 @@ fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<Planned>
         (None, Some(edit)) => edit,
         _ => return Err(Refusal::Invalid("give either `graph` or `edit`".into()).into()),
     };
-    let edited = program.graph().edited_from(&edit, from_ms).map_err(invalid)?;
+    let mut edited = program.graph().edited_from(&edit, from_ms).map_err(invalid)?;
+    let dropped = edited.graph.takeovers_among(&drop_state);
+    if !dropped.is_empty() {
+        edit.afresh.extend(dropped);
+        edited = program.graph().edited_from(&edit, from_ms).map_err(invalid)?;
+    }
     // Whatever is applied, it is the plan that is reported.
     let mut apply = Apply::new(program.graph_id(), &edit, &edited, drop_state);
     // A repeat finds nothing left to change, and its base is gone.

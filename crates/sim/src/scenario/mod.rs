@@ -59,6 +59,9 @@ pub struct GraphPlan {
     /// Adds a reactor that gives another value on each node from each of these seconds on.
     pub differing_at: Vec<f64>,
     pub erring: Vec<Erring>,
+    /// The node of this number has another build of the program than the others, which is blamed if it errs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rebuilt: Option<usize>,
     /// Adds a reactor whose state cannot be read back from each of these seconds on.
     pub unsavable_at: Vec<f64>,
     /// Adds reactors that take these multiples of `reactor_timeout_ms` over waves from before their process began.
@@ -296,6 +299,7 @@ impl Default for GraphPlan {
             hanging_keys_at: Vec::new(),
             differing_at: Vec::new(),
             erring: Vec::new(),
+            rebuilt: None,
             unsavable_at: Vec::new(),
             slow_replays: Vec::new(),
             keyed: 0,

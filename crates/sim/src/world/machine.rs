@@ -118,7 +118,7 @@ impl World<'_> {
                 machine.run += 1;
                 machine.dark = false;
                 machine.pages.on_start();
-                machine.process = Some(Process::new(core, self.scenario, self.stage.now));
+                machine.process = Some(Process::new(core, self.scenario, node, self.stage.now));
                 self.health.on_start(node);
                 // Clients that called while the machine was dark now have their connections reset.
                 self.clients.on_node_lost(&mut self.stage, node);

@@ -33,6 +33,15 @@ fn a_copy_that_is_outvoted_costs_no_wave() {
 }
 
 #[test]
+fn nor_any_state_if_it_has_another_program() {
+    let mut scenario = Scenario { seconds: 10.0, ..scenario("one-errs") };
+    scenario.graph.rebuilt = scenario.graph.erring[0].node;
+    let reached = Simulation::new(Kinds::standard()).scenario(scenario).check(0..6).reached;
+    assert_eq!(reached["program_differs"].seeds, 6);
+    assert!(!reached.contains_key("quarantined") && !reached.contains_key("waves_withheld"));
+}
+
+#[test]
 fn nor_does_it_while_its_cell_moves() {
     let reached = simulation("one-errs-in-a-move").check(0..12).reached;
     assert!(reached.contains_key("twins_disagree") && !reached.contains_key("waves_withheld"));

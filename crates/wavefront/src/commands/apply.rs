@@ -48,7 +48,7 @@ pub fn run(Args { file, change }: Args, app: &App) -> Result<ExitCode> {
         None => serde_json::to_value(app.own_graph().context("this program has no graph of its own: name a file")?)?,
     };
     let (from_ms, mut courier) = (change.date_ms()?, change.courier()?);
-    let planned: ChangeReport = courier.ask("graph", &json!({"graph": graph, "from_ms": from_ms, "dry_run": true}))?;
+    let planned: ChangeReport = courier.ask("graph", &change.dry_run_of("graph", &graph, from_ms))?;
     print!("{}", planned.plan);
     if change.dry_run {
         print_outcome(&planned);
@@ -68,6 +68,11 @@ impl Change {
         let parse =
             |text| parse_date(text, self.time_zone.as_ref(), Timestamp::now()).context(format!("--from {text:?}"));
         self.from.as_deref().map(parse).transpose()
+    }
+
+    /// The request for the plan of a `graph` or an `edit`.
+    pub fn dry_run_of(&self, field: &str, change: &impl serde::Serialize, from_ms: Option<u64>) -> Value {
+        json!({field: change, "from_ms": from_ms, "drop_state": self.drop_state, "dry_run": true})
     }
 
     /// With `base`, a copy that comes late does nothing.

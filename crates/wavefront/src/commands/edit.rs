@@ -3,7 +3,7 @@
 use super::apply::{Change, print_outcome};
 use anstream::print;
 use anyhow::{Result, ensure};
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use wavefront_graph::{Edit, Merge, ReactorSpec, Retune, Rewire, SourceSpec};
@@ -78,7 +78,7 @@ pub fn run(
 
 /// Plans again if another change came between, unless this one may have taken effect before that.
 fn make(edit: &Edit, from_ms: Option<u64>, change: &Change) -> Result<ChangeReport> {
-    let (mut courier, dry_run) = (change.courier()?, json!({"edit": edit, "from_ms": from_ms, "dry_run": true}));
+    let (mut courier, dry_run) = (change.courier()?, change.dry_run_of("edit", edit, from_ms));
     let mut planned: ChangeReport = courier.ask("graph", &dry_run)?;
     if change.dry_run {
         return Ok(planned);

@@ -102,8 +102,7 @@ fn revert(id: u64, change: &Change) -> Result<ChangeReport> {
             (node, response) => node.answer(response)?,
         };
         ensure!(repeat.plan.is_empty(), "{}. These parts differ from it:\n{}", stale(), repeat.plan.to_string().trim());
-        let planned: ChangeReport =
-            courier.ask("graph", &json!({"edit": undo, "from_ms": from_ms, "dry_run": true}))?;
+        let planned: ChangeReport = courier.ask("graph", &change.dry_run_of("edit", &undo, from_ms))?;
         match planned.base == repeat.base {
             true if change.dry_run => return Ok(planned),
             true => return change.send(&mut courier, &undo, from_ms, planned.base),

@@ -2,7 +2,7 @@
 
 use super::target::Target;
 use anstream::eprintln;
-use anyhow::Result;
+use anyhow::{Result, bail};
 use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -12,6 +12,8 @@ use wavefront_node::NodeReport;
 /// Up to here, all nodes fit a screen.
 const LISTED_MAX: usize = 16;
 const ASK_EVERY: Duration = Duration::from_millis(100);
+/// What a node has differed in, once it is restarted.
+const FORGOTTEN_WITHIN: Duration = Duration::from_secs(3);
 const TELL_EVERY: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
@@ -24,7 +26,7 @@ pub struct Args {
     /// List every node of a large cluster, not only the leader and those that need attention
     #[arg(long)]
     all: bool,
-    /// First wait until the cluster has settled, so that the next node may be restarted
+    /// First wait until the cluster has settled, so that the next node may be restarted; fail if a node's program computes otherwise
     #[arg(long)]
     wait: bool,
 }
@@ -43,9 +45,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// It has no limit: a node takes as long to catch up as its state and history are large.
 fn once_settled(target: &Target) -> Result<NodeReport> {
-    let (nodes, mut told) = (target.nodes()?, Instant::now());
+    let (nodes, mut told, mut sound) = (target.nodes()?, Instant::now(), Instant::now());
     loop {
-        let cause = match crate::operator::find(&nodes) {
+        let found = crate::operator::find(&nodes);
+        match found.iter().find_map(|(_, report)| report.status.differing.first()) {
+            Some((node, subject)) if sound.elapsed() > FORGOTTEN_WITHIN => bail!(
+                "{node} has another program than its twins, and differs in {subject}. No state is lost so far. Restart no \
+                 other node, and start {node} with the old program. To change what a kind does, add the new one under \
+                 another name, and edit the graph."
+            ),
+            Some(_) => {}
+            None => sound = Instant::now(),
+        }
+        let cause = match found {
             Ok((_, report)) if report.status.settled => return Ok(report),
             Ok((_, report)) => {
                 report.status.problems.into_iter().next().unwrap_or("Some cells lack a twin that has caught up".into())

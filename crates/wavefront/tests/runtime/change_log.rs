@@ -42,7 +42,7 @@ fn each_change_has_one_entry_which_outlives_its_leader_and_a_restore() {
     let answer = edit(&node, &json!({"edit": limit}));
     edit(&cluster.node(1), &json!({"edit": limit}));
     assert_eq!(node.call("POST", "/v1/graph", &json!({"edit": {"remove": ["a"]}}).to_string()).0, 400);
-    let time_ms = &node.get(&format!("/v1/read?signals=a&at={}", answer["wave"]))["time_ms"];
+    let time_ms = &node.get(&format!("/v1/read?signals=a&wave={}", answer["wave"]))["time_ms"];
     let first = json!({
         "id": answer["id"], "base": answer["base"], "wave": answer["wave"], "time_ms": time_ms,
         "holder": null, "from_ms": null, "edit": limit, "undo": retune("alarm", &json!({"on_above": 9})),
@@ -86,7 +86,7 @@ fn a_revert_takes_back_only_its_own_change_and_only_while_that_stands() {
     let added = change("--connect c load");
     assert_eq!(node.values("load,alarm"), json!({"load": 5, "alarm": false}));
 
-    assert_eq!(shell.ok(&format!("graph revert {moved} --dry-run")), "rewire 1: load\n");
+    assert_eq!(shell.ok(&format!("graph revert {moved} --dry-run")), "rewire 1: load\nfrom the edit's wave: load\n");
     assert_eq!(log(&node)[0]["id"], added);
     shell.ok(&format!("graph revert {moved}"));
     shell.fails(&format!("graph revert {moved}"), "no longer in force");
@@ -104,9 +104,9 @@ fn a_revert_takes_back_only_its_own_change_and_only_while_that_stands() {
 
     node.try_write(2, json!([{"source": "p", "key": 3, "value": 4000}]));
     let broken = change("--retune kw value p/0");
-    assert!(shell.ok("read kw --key 3").contains("no finite result"));
+    assert!(shell.ok("read kw --keys 3").contains("no finite result"));
     shell.ok(&format!("graph revert {broken}"));
-    assert!(shell.ok("read kw --key 3").contains("4.0"));
+    assert!(shell.ok("read kw --keys 3").contains("4.0"));
 }
 
 #[test]

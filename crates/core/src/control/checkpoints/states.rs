@@ -42,6 +42,16 @@ impl Leader {
         };
         let may_be_kept = self.checkpoints.collection(wave).is_some() || self.checkpoints.collected() == wave;
         let evidence = evidence.filter(|_| must_states_agree(&self.dedup_table.quarantines, base, wave, may_be_kept));
+        // No checkpoint may take the state of a changed program, or the others would differ from it after a restart.
+        if let Some((hash, _)) = evidence
+            && self.builds.is_odd(from, &self.placement.assignments[cell as usize])
+        {
+            match self.inspector.state_hash(cell, wave) {
+                None => return drop(self.builds.unconfirmed.insert(cell, (from, wave, base, saving))),
+                Some(known) if known == hash => {}
+                Some(_) => return self.builds.blame(cx, from, format!("the state that it saved after wave {wave}")),
+            }
+        }
         if evidence.is_some_and(|(hash, root)| self.inspector.on_state(cx, &self.program, (cell, wave), hash, root)) {
             let twins = &self.placement.assignments[cell as usize];
             twins.iter().for_each(|&twin| self.send(cx, twin, LeaderMessage::WantRoot(cell, wave)));
@@ -69,6 +79,11 @@ impl Leader {
                 }
             }
             _ => {}
+        }
+        if self.builds.unconfirmed.get(&cell).is_some_and(|it| self.inspector.state_hash(cell, it.1).is_some())
+            && let Some((odd, wave, base, saving)) = self.builds.unconfirmed.remove(&cell)
+        {
+            self.on_saving(cx, (odd, cell), wave, base, saving);
         }
     }
 

@@ -220,6 +220,7 @@ impl Leader {
             placement: Placement::new(cx, &program, shards, assignments, keepers),
             seeding: Seeding::new(cx, &program, &blocks),
             inspector: Inspector::new(&program, &blocks),
+            builds: Default::default(),
             backfill,
             stripes,
             resignation: Default::default(),

@@ -1,6 +1,7 @@
 //! Which nodes run each cell, how they start, and when a reactor is stopped.
 
 mod blame;
+pub mod builds;
 mod enrolment;
 pub mod homes;
 mod level;

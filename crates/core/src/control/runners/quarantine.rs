@@ -141,6 +141,15 @@ fn is_overruled(overview: &Overview, seeding: &Seeding, cell: CellId, stuck: &St
     stuck.differs() && Some(stuck.wave) <= seeding.register.last_logged(cell) && others.count() >= AGREEING
 }
 
+/// Whether the other runners have gone on, with no quarantine, past a wave in which one has differed.
+pub(super) fn is_left_alone(overview: &Overview, seeding: &Seeding, cell: CellId, stuck: &Stuck) -> bool {
+    let is_repaired = || overview.checkpoints.saved() >= stuck.wave;
+    overview.dedup_table.quarantines.iter().all(|it| it.logged < stuck.wave)
+        && (is_outvoted(overview, seeding, cell, stuck)
+            || is_overruled(overview, seeding, cell, stuck)
+            || is_repaired())
+}
+
 /// Whether a copy that has given all logged outputs votes on this wave. It votes for no others in spared reactors.
 fn is_borne_out(overview: &Overview, seeding: &Seeding, cell: CellId, wave: Wave) -> bool {
     let jury = seeding.jury(overview, cell).unwrap_or_default();
@@ -257,6 +266,7 @@ impl Inspector {
         // A price comes before the bills that it has made differ.
         let outvoted = || {
             let failures = runners()
+                .filter(|&(node, cell)| !overview.builds.is_alone(node, &overview.assignments[cell as usize]))
                 .filter_map(|(node, cell)| Some((self.reported_failure(overview, seeding, node, cell)?, cell)));
             let outvoted = failures.filter(|&(stuck, cell)| is_outvoted(overview, seeding, cell, stuck));
             let blames = outvoted
@@ -270,6 +280,11 @@ impl Inspector {
             Some(still_running(reactor, cell)?.whole_reactor(DISAGREED))
         });
         Some(blame?.dated(wave, wave, false))
+    }
+
+    /// The hash of the cell's state after this wave, once a runner has told it.
+    pub fn state_hash(&self, cell: CellId, wave: Wave) -> Option<u128> {
+        self.states.get(cell as usize).filter(|known| known.wave == wave).map(|known| known.hash)
     }
 
     /// Whether a coming wave will quarantine a reactor of the cell.

@@ -17,7 +17,7 @@ pub struct ChangePlan {
     pub removed: Vec<String>,
     /// Their kind, type or merge differs, so they start afresh.
     pub replaced: Vec<String>,
-    /// Their kind or type differs, and a [migration](crate::Kinds::migration) converts their state.
+    /// Their kind or type differs, and their state has the same shape or a [migration](crate::Kinds::migration).
     pub migrated: Vec<String>,
     /// Their inputs differ. They keep their state.
     pub rewired: Vec<String>,
@@ -100,7 +100,8 @@ impl Graph {
             || match self.is_source(id) {
                 true => old.is_source(namesake) && self.converts(id, old, namesake),
                 false => {
-                    self.setup(id).migration_from(old.shape(namesake)).is_some()
+                    (self.setup(id).migration_from(old.shape(namesake)))
+                        .is_some_and(|migration| !migration.is_copy || self.takeovers.contains(&id))
                         && (self.rule_set() >= RuleSet::Five || !self.widens(id, old, namesake))
                 }
             }

@@ -9,6 +9,7 @@ use super::packed::{NameReader, read_inputs};
 use super::remembering::Remembering;
 use super::section::{FoldedSection, SECTION_LEN, Section, add_run, each_setup};
 use super::spaces::Spaces;
+use super::takeovers::Takeovers;
 use super::{Merging, Setup, Signals, SourceSetup};
 use crate::RuleSet;
 use crate::past::graph::{Traces, former_prices::FormerPrices, formers::Former, tenures::Tenure, untraced::Untraced};
@@ -53,6 +54,7 @@ pub struct Extras {
     remembering: Remembering,
     births: Births,
     departed: Departed,
+    takeovers: Takeovers,
     annals: Arc<Annals>,
     settlement: Option<Settlement>,
     past: Traces,
@@ -91,6 +93,7 @@ enum Extra {
     FormerLevels(FormerLevels),
     Departed(Departed),
     JoinsFloatsEarly,
+    Takeovers(Takeovers),
 }
 
 impl Default for Extras {
@@ -108,6 +111,7 @@ impl Extras {
             remembering: Vec::new(),
             births: Vec::new(),
             departed: Departed::new(),
+            takeovers: Takeovers::new(),
             annals: Arc::default(),
             settlement: None,
             past: Traces::default(),
@@ -156,6 +160,7 @@ impl Extras {
             remembering,
             (!self.births.is_empty()).then(|| Extra::Births(self.births.clone())),
             (!self.departed.is_empty()).then(|| Extra::Departed(self.departed.clone())),
+            (!self.takeovers.is_empty()).then(|| Extra::Takeovers(self.takeovers.clone())),
             untraced,
             stopped,
             upgraded,
@@ -193,6 +198,7 @@ impl Extras {
                 Extra::UpgradedTo(rule_set) => extras.lineage.upgraded_to = Some(rule_set),
                 Extra::Births(births) => extras.births = births,
                 Extra::Departed(departed) => extras.departed = departed,
+                Extra::Takeovers(takeovers) => extras.takeovers = takeovers,
                 Extra::JoinsFloatsEarly => extras.lineage.joins_floats_early = true,
                 Extra::MadeBy(hash) => extras.lineage.made_by = Some(hash),
                 Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),
@@ -220,6 +226,7 @@ impl FoldedGraph {
             remembering: self.extras.remembering,
             births: self.extras.births,
             departed: self.extras.departed,
+            takeovers: self.extras.takeovers,
             spaces: self.extras.spaces,
             past: self.extras.past,
             ..graph
@@ -276,6 +283,7 @@ impl Graph {
                 remembering: self.remembering.clone(),
                 births: self.births.clone(),
                 departed: self.departed.clone(),
+                takeovers: self.takeovers.clone(),
                 past: self.past.clone(),
                 typed_by_amounts: self.typed_by_amounts(),
             },
@@ -352,9 +360,15 @@ impl Graph {
             return Err(damaged());
         }
         let (remembering, dates) = (extras.remembering, Dates::new(extras.annals, extras.settlement));
-        let graph =
-            Graph { remembering, births: extras.births, departed: extras.departed, dates, ..assembly.finish()? }
-                .with_lineage(extras.lineage);
+        let graph = Graph {
+            remembering,
+            births: extras.births,
+            departed: extras.departed,
+            takeovers: extras.takeovers,
+            dates,
+            ..assembly.finish()?
+        }
+        .with_lineage(extras.lineage);
         let fits = graph.spaces == extras.spaces && graph.dates.annals.fits(&graph);
         if fits { Ok(graph.with_traces(extras.past)) } else { Err(damaged()) }
     }

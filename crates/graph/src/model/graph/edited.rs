@@ -351,7 +351,7 @@ impl<'a> Draft<'a> {
             }
         })?;
         let unset = std::mem::take(&mut assembly.unset);
-        let graph = assembly.finish()?.with_lineage(old.lineage);
+        let graph = assembly.finish()?.with_lineage(old.lineage).with_takeovers_after(old, self.edit);
         graph.check_kinds_are_in_force()?;
         graph.check_names_are_in_force()?;
         alarms::check(&graph, &unset)?;

@@ -34,6 +34,7 @@ mod setup;
 pub mod sorts;
 pub mod spaces;
 pub(crate) mod tables;
+mod takeovers;
 mod undo;
 pub mod uses;
 mod wirings;
@@ -70,6 +71,7 @@ pub struct Graph {
     remembering: remembering::Remembering,
     births: births::Births,
     departed: departed::Departed,
+    takeovers: takeovers::Takeovers,
     spaces: Spaces,
     source_setups: Vec<SourceSetup>,
     has_only_int_sources: bool,
@@ -136,6 +138,7 @@ impl Graph {
             remembering: Vec::new(),
             births: Vec::new(),
             departed: Default::default(),
+            takeovers: Default::default(),
             spaces: Spaces::default(),
             has_names: source_setups.iter().any(|setup| setup.role == KeyRole::Names),
             source_setups,

@@ -26,6 +26,12 @@ impl Kinds {
         self.0.built_in.contains(name)
     }
 
+    /// Whether any kind is a user's.
+    #[doc(hidden)]
+    pub fn has_own(&self) -> bool {
+        self.names().any(|name| !self.is_standard(name))
+    }
+
     pub(crate) fn is_standard(&self, kind: &str) -> bool {
         self.is_built_in(&kind_entry(kind))
     }

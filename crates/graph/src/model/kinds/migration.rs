@@ -1,7 +1,7 @@
 //! All that must be converted when a reactor gets another kind.
 
 use super::{Conversion, Kind, Kinds};
-use crate::model::runner::StateMigration;
+use crate::model::runner::{self, StateMigration};
 use crate::{Data, Error, Value, ValueType};
 use std::sync::Arc;
 
@@ -10,6 +10,8 @@ pub(crate) struct Migration {
     /// The hash of the kind that it converts from.
     pub from: u32,
     pub state: StateMigration,
+    /// Nobody has registered it, but the two states have the same shape.
+    pub is_copy: bool,
     /// For the values of a keyed output, if their type changes.
     pub keys: Option<Conversion>,
     /// For the `Custom` values in a [`History`](crate::History), if the type of a `Timeline` changes.
@@ -17,19 +19,22 @@ pub(crate) struct Migration {
 }
 
 impl Kinds {
+    /// Those that are registered come first.
     pub(crate) fn migrations_to(&self, new: &Kind) -> Vec<Migration> {
+        let migration = |old: &Kind, state: StateMigration, is_copy| {
+            let keys = old.output.of_keys().zip(new.output.of_keys()).filter(|(old, new)| old != new);
+            let keys = keys.map(|(old, new)| self.conversion_or_refusal(old, new));
+            Migration { from: old.hash(), state, is_copy, keys, timelines: self.timelines(old, new) }
+        };
         let mut found = Vec::new();
         for (from, _, state) in self.0.migrations.iter().filter(|(_, to, _)| *to == new.rust_type) {
-            for old in self.all().filter(|old| old.rust_type == *from && old.hash() != new.hash()) {
-                let keys = old.output.of_keys().zip(new.output.of_keys()).filter(|(old, new)| old != new);
-                let keys = keys.map(|(old, new)| self.conversion_or_refusal(old, new));
-                found.push(Migration {
-                    from: old.hash(),
-                    state: state.clone(),
-                    keys,
-                    timelines: self.timelines(old, new),
-                });
-            }
+            let olds = self.all().filter(|old| old.rust_type == *from && old.hash() != new.hash());
+            found.extend(olds.map(|old| migration(old, state.clone(), false)));
+        }
+        if new.codec.has_data() || (new.codec.is_authors() && new.output.is_keyed()) {
+            let is_alike = |old: &&Arc<Kind>| old.codec.shape() == new.codec.shape() && old.output == new.output;
+            let olds = self.all().filter(is_alike).filter(|old| old.hash() != new.hash());
+            found.extend(olds.map(|old| migration(old, runner::copy(), true)));
         }
         found
     }

@@ -30,6 +30,7 @@ pub(super) fn that_err_on_one_node(draw: &mut Draw, scenario: &mut Scenario) {
         let at = onset(draw, scenario, 0.2);
         let node = draw.some_nodes(scenario, 1).pop();
         scenario.graph.erring.push(Erring { at, node, late_ms: None, within_ms: None });
+        scenario.graph.rebuilt = node.filter(|node| node % 2 == 1);
     }
 }
 
