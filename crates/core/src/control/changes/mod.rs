@@ -537,7 +537,7 @@ impl Leader {
         let placement = Placement::new(cx, &program, shards, assignments, take(&mut self.placement.keepers));
         self.placement = placement.weighed_like(&self.placement, &bridge);
         self.inspector = Inspector::new(&program, &[]);
-        self.builds.unconfirmed.clear();
+        self.builds.on_change();
         self.seeding = self.seeding.for_change(cx, &program, self.sequencer.last);
         self.pace.restart(cells + shards, self.sequencer.last);
         self.turns.restart(cx);

@@ -48,7 +48,7 @@ impl Leader {
         {
             match self.inspector.state_hash(cell, wave) {
                 None => return drop(self.builds.unconfirmed.insert(cell, (from, wave, base, saving))),
-                Some(known) if known == hash => {}
+                Some(known) if known == hash => _ = self.builds.confirmed.insert((from, cell)),
                 Some(_) => return self.builds.blame(cx, from, format!("the state that it saved after wave {wave}")),
             }
         }

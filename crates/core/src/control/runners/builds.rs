@@ -8,8 +8,9 @@ use crate::control::overview::overview;
 use crate::program::plan::CellId;
 use crate::protocol::message::{Difference, Failure, LeaderMessage, Misfit, Saving};
 use crate::types::roster::Incarnation;
+use crate::types::timeout::PROMISE;
 use crate::types::{NodeId, Wave};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Builds {
@@ -18,6 +19,8 @@ pub struct Builds {
     misfits: BTreeMap<NodeId, Misfit>,
     /// What an odd runner has said of its state after a wave, from which checkpoint, until another runner has spoken.
     pub unconfirmed: BTreeMap<CellId, (NodeId, Wave, Wave, Saving)>,
+    /// The odd runners whose state has been found the same as their twins'.
+    pub confirmed: BTreeSet<(NodeId, CellId)>,
 }
 
 impl Builds {
@@ -31,6 +34,16 @@ impl Builds {
     pub fn is_odd(&self, node: NodeId, runners: &[NodeId]) -> bool {
         let is_shared = |&other: &NodeId| self.of(other).is_some() && !self.is_alone(other, runners);
         self.is_alone(node, runners) && runners.iter().any(is_shared)
+    }
+
+    /// Whether it is odd, and may yet prove to differ in its state alone.
+    pub fn is_untried(&self, node: NodeId, cell: CellId, runners: &[NodeId]) -> bool {
+        self.is_odd(node, runners) && !self.confirmed.contains(&(node, cell)) && !self.misfits.contains_key(&node)
+    }
+
+    /// The cells have other numbers in the next program.
+    pub fn on_change(&mut self) {
+        (self.unconfirmed, self.confirmed) = Default::default();
     }
 
     fn of(&self, node: NodeId) -> Option<u64> {
@@ -58,7 +71,15 @@ impl Leader {
         (process, build): (Incarnation, u64),
         difference: Option<Difference>,
     ) {
-        self.builds.told.insert(from, (process, build));
+        if self.builds.told.insert(from, (process, build)) != Some((process, build)) {
+            self.builds.confirmed.retain(|&(node, _)| node != from);
+        }
+        let mut runners = self.peers.get(from).into_iter().flat_map(|peer| &peer.runners).filter(|it| it.is_paired);
+        if runners.any(|it| self.builds.is_untried(from, it.cell, &self.placement.assignments[it.cell as usize]))
+            && self.checkpoints.age_us(cx) > PROMISE.base_us
+        {
+            self.checkpoints.seal(self.sequencer.last);
+        }
         self.builds.misfits.retain(|&node, misfit| node != from || misfit.process == process);
         if let Some(Difference { cell, stuck, .. }) = difference.filter(|it| it.epoch == self.program.epoch())
             && self.builds.is_alone(from, &self.placement.assignments[cell as usize])

@@ -18,12 +18,15 @@ impl Overview<'_> {
                 let lags_us = || runners().map(|runner| self.pace.lag_us(cx, runner.wave));
                 let limit_us = lags_us().min().unwrap_or(0) + BEHIND_US_MAX;
                 // Paired runners wait for each other, so every one counts.
-                let needed = if runners().any(|runner| runner.is_paired) { jurors.max(nodes.len()) } else { wanted };
+                let is_compared = runners().any(|runner| runner.is_paired);
+                let needed = if is_compared { jurors.max(nodes.len()) } else { wanted };
                 // One that has given up, or has yet to be compared, may prove to differ.
                 let is_sound = |runner: &RunnerReport| {
                     runner.stuck.is_none() && (!runner.is_paired || self.pace.lag_us(cx, runner.released) <= limit_us)
                 };
-                lags_us().filter(|&lag_us| lag_us <= limit_us).count() >= needed && runners().all(is_sound)
+                lags_us().filter(|&lag_us| lag_us <= limit_us).count() >= needed
+                    && runners().all(is_sound)
+                    && !(is_compared && nodes.iter().any(|&node| self.builds.is_untried(node, cell, nodes)))
             })
     }
 }
