@@ -85,7 +85,7 @@ paths:
   /v1/series:
     get:
       operationId: series
-      summary: A source's readings, a running total's growth, or the statements of a close or an invoice
+      summary: A source's readings, a running total's growth, a level's values, or the statements of a close or an invoice
       x-role: ReadSome
       parameters:
         - {name: signal, in: query, required: true, schema: {type: string}, example: tx/17}
@@ -97,7 +97,7 @@ paths:
         - {name: to_ms, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 4102444800000}
         - name: step_ms
           in: query
-          description: For a running total, which may have 100,000 steps.
+          description: For a running total, or a level, which needs it. There may be 100,000 steps.
           schema: {$ref: "#/components/schemas/Count"}
       responses:
         "200":
@@ -969,7 +969,7 @@ components:
       type: array
       items:
         oneOf:
-          - description: A reading's time and value, or a step's start and growth.
+          - description: A reading's time and value, or a step's start and a total's growth or a level's value.
             type: array
             prefixItems: [{$ref: "#/components/schemas/Count"}, {$ref: "#/components/schemas/Value"}]
           - description: A statement. That of an `invoice` also has `difference` and `lines`, and with a `meter` `complete`, `missing_ms` and `estimated_ms`.
@@ -1198,7 +1198,7 @@ components:
       properties:
         keyed: {type: boolean}
         per: {type: [string, "null"], description: Its key space.}
-        series: {enum: [readings, growth, statements, null], description: What the rows of its series are.}
+        series: {enum: [readings, growth, values, statements, null], description: What the rows of its series are.}
         name: {type: string}
         kind: {type: string}
         cell: {$ref: "#/components/schemas/Count"}

@@ -6,7 +6,7 @@ from collections.abc import Callable
 import pytest
 from conftest import LocalCluster
 
-from wavefront import Invalid, Keyed, Series, SignalError, Statement, Update
+from wavefront import Gap, Invalid, Keyed, Series, SignalError, Statement, Update
 
 GRAPH = {
     "sources": [{"name": "meters"}],
@@ -102,3 +102,23 @@ def test_an_exchange_is_one_series(start: Callable[..., LocalCluster]) -> None:
         writer.write([Series("dial", [1500, -1, 893_000], first_ms + hour - 2, 1, 7)])
         for name, value in [("used", 1250), ("load", 250)]:
             assert Keyed().apply(client.read(name).values[name]).values == {7: value}
+
+
+def test_a_level_has_a_series_and_its_source_gaps(start: Callable[..., LocalCluster]) -> None:
+    hour, first_ms = 3_600_000, int(time.time() * 1000) - 86_400_000
+    graph = {
+        "keys": {"meter": {"expected": 10, "retain_days": 9}},
+        "sources": [{"name": "p", "per": "meter"}],
+        "reactors": [
+            {"name": "now", "kind": "fresh_sum", "per": "meter", "inputs": ["p"], "params": {"ms": hour}},
+            {"name": "load", "kind": "group_sum", "inputs": ["now"]},
+        ],
+    }
+    with start(1, graph=graph).connect() as client:
+        client.writer().write([Series("p", [1, None, 3], first_ms, hour, 7), Series("p", [5, 6, 7], first_ms, hour, 8)])
+        times = first_ms, first_ms + 3 * hour
+        assert client.series("load", *times, step_ms=hour).rows == [(first_ms, 6), (first_ms + 2 * hour, 10)]
+        assert client.series("now", *times, step_ms=2 * hour).keys[8] == [(first_ms, 5), (first_ms + 2 * hour, 7)]
+        missing = Gap(first_ms + hour, first_ms + 2 * hour, "missing")
+        assert client.gaps("p", *times, every_ms=hour).keys == {7: [missing]}
+        assert client.gaps("p", *times, key=7, every_ms=hour).rows == [missing]

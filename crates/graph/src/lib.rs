@@ -43,7 +43,7 @@ pub use engine::metering::prices::{BarMark, BarredKeys, PriceBar};
 pub use engine::plain::{Blueprint, Forerunner};
 pub use engine::plain::{Crossing, Engine, Outputs, Passed, Rise, SignalState, Slot, Unsaved};
 #[doc(hidden)]
-pub use engine::rows::{Extract, GapQuery, Gathering, Holders, PagePlace, RowPage, SeriesQuery};
+pub use engine::rows::{Extract, GapQuery, Gathering, Holders, LevelRows, PagePlace, RowPage, SeriesQuery};
 pub use engine::rows::{Gap, GapCause, SeriesRow};
 pub use model::author::builder::{Feeds, GraphBuilder, Signal, Space, WiresTo};
 pub use model::author::data::{Custom, Data, ValueType};

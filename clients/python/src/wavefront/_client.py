@@ -109,9 +109,10 @@ class Client:
     def series(
         self, signal: str, from_ms: int, to_ms: int, *, key: Key | None = None, step_ms: int | None = None
     ) -> Rows:
-        """A source's readings, a running total's growth or a `close`'s statements, as fresh as a read.
+        """A source's readings, a total's growth, a level's values or a `close`'s statements, as fresh as a read.
 
-        The rows begin from `from_ms` up to, but not including, `to_ms`. Steps of 0 are left out.
+        The rows begin from `from_ms` up to, but not including, `to_ms`. A level needs `step_ms`.
+        A total's steps of 0 are left out, and so are the times at which a level had no value.
         """
         request = get("/v1/series", signal=signal, key=key, from_ms=from_ms, to_ms=to_ms, step_ms=step_ms)
         return Rows.from_json(self._cluster.call(request))

@@ -35,7 +35,8 @@ pub struct Rows {
 }
 
 impl Client {
-    /// A source's readings, a running total's growth or a `close`'s statements, as far as they begin in these Unix times.
+    /// A source's readings, a running total's growth, a level's values or a `close`'s statements, as far as they
+    /// begin in these Unix times.
     pub fn series(&self, signal: &str, times_ms: Range<u64>) -> SeriesRead<'_> {
         let Range { start: from_ms, end: to_ms } = times_ms;
         SeriesRead {
@@ -52,6 +53,7 @@ impl SeriesRead<'_> {
     }
 
     /// Asks for a running total's growth in steps of this length. Those of 0 are left out.
+    /// A level needs it, and has a row for the start of each step at which it had a value.
     pub fn step_ms(mut self, step_ms: impl Into<Option<u64>>) -> Self {
         self.request.step_ms = step_ms.into();
         self

@@ -13,9 +13,7 @@ use crate::types::{Progress, Wave};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use wavefront_graph::{
-    Engine, Extract, Graph, KeyMap, Passed, SeriesQuery, SetAside, SignalId, SignalState, Slot, Table, Value,
-};
+use wavefront_graph::{Engine, Graph, KeyMap, Passed, SetAside, SignalId, SignalState, Slot, Table, Value};
 
 const WORK_NS_PER_WAVE: u64 = 200;
 const WORK_NS_PER_BYTE: u64 = 4;
@@ -223,8 +221,8 @@ impl Evaluator {
         self.engine.all_set_aside(signal)
     }
 
-    pub fn extract(&self, query: &SeriesQuery) -> Extract {
-        self.engine.extract(query)
+    pub fn engine(&self) -> &Engine {
+        &self.engine
     }
 
     pub fn kept_out(&self, signal: SignalId) -> Option<&SetAside> {

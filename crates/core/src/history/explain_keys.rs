@@ -134,7 +134,7 @@ impl<'a> ByKey<'a> {
         mut each: impl FnMut(u64, &[SeriesRow]),
     ) -> u64 {
         let Ok(query) = SeriesQuery::new(self.graph, mapping, key, 0..u64::MAX, None) else { return u64::MAX };
-        let (mut extract, mut next, mut known_ms) = (evaluator.extract(&query), Some((0, 0)), 0);
+        let (mut extract, mut next, mut known_ms) = (evaluator.engine().extract(&query), Some((0, 0)), 0);
         while let Some(place) = next {
             let Ok((page, after)) = extract.page(place) else { return u64::MAX };
             page.keys.iter().for_each(|(key, rows)| each(*key, rows));

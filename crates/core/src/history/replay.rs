@@ -196,6 +196,7 @@ impl Replay {
         }
         let is_hungry = match &mut **subject {
             Subject::Export(pager) => pager.is_hungry(),
+            Subject::Series(tabulator) => tabulator.is_hungry(),
             other => other.playback().is_none_or(|playback| playback.is_hungry()),
         };
         let haul = if is_hungry { self.log_reader.poll(cx, cluster_state)? } else { None };

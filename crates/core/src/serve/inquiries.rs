@@ -496,13 +496,7 @@ impl Case {
                 self.pursue(around, goal)
             }
             (Answer::Located(bookmark), &mut Goal::Series { ref program, ref query, wave: Some(wave) }) => {
-                let scope = Scope::Upstream(program.graph().name(query.signal).into(), None);
-                let tabulator = Tabulator {
-                    playback: playback(bookmark, scope),
-                    graph_id: program.graph_id(),
-                    query: query.clone(),
-                    wave,
-                };
+                let tabulator = Tabulator::new(program, query.clone(), wave, |scope| playback(bookmark, scope));
                 self.replay(Subject::Series(tabulator), bookmark.wave, wave.max(bookmark.end))
             }
             (Answer::Fresh { wave, .. }, Goal::Seal { to, .. }) => {

@@ -114,7 +114,8 @@ impl Source {
 
 /// Whether working it out runs a user's price.
 pub fn is_doubted(program: &Program, query: &SeriesQuery) -> bool {
-    !program.own_cells.is_empty() && query.step_ms.is_some() && program.graph().runs_own_price(query.signal)
+    let (graph, signal) = (program.graph(), query.signal);
+    !program.own_cells.is_empty() && query.step_ms.is_some() && graph.is_total(signal) && graph.runs_own_price(signal)
 }
 
 fn unavailable(cause: &str) -> Refusal {

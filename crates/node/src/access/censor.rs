@@ -62,7 +62,10 @@ impl Censor {
 
     /// What to say in its place, if it would name signals beyond the token.
     pub fn refusal_of_series(&self, graph: &Graph, signal: SignalId) -> Option<GraphError> {
-        let is_shown = graph.rounding_problem(signal)?.names.iter().all(|name| self.0.may_read(name));
+        let is_shown = match graph.is_computed_level(signal) {
+            true => self.0.may_read(graph.name(graph.obstacle_to_series(signal)?.0)),
+            false => graph.rounding_problem(signal)?.names.iter().all(|name| self.0.may_read(name)),
+        };
         (!is_shown).then(|| GraphError::new(format!("{:?} has no series: {WITHHELD}", graph.name(signal))))
     }
 

@@ -25,7 +25,11 @@ impl Clients<'_> {
 
     pub(super) fn draw_series(&mut self, env: &ClientEnv) -> Option<(Call, Visit)> {
         let graph = &self.setup.graph;
-        let has_series = |&id: &SignalId| graph.is_source(id) || graph.is_total(id) || graph.kind(id) == "close";
+        let is_level = self.scenario.clients.levels > 0.0 && self.random.random_bool(self.scenario.clients.levels);
+        let has_series = |&id: &SignalId| match is_level {
+            true => graph.is_computed_level(id) && graph.obstacle_to_series(id).is_none(),
+            false => graph.is_source(id) || graph.is_total(id) || graph.kind(id) == "close",
+        };
         let id = graph.ids().filter(|&id| graph.rests_on_keys(id)).filter(has_series).choose(&mut self.random)?;
         let (signal, is_total) = (graph.name(id).into(), graph.is_total(id));
         let (key, random) = (self.draw_key(id), &mut self.random);
@@ -34,9 +38,9 @@ impl Clients<'_> {
             signal,
             key: key.filter(|_| random.random()),
             times: from_ms..from_ms + random.random_range(1..300) * HOUR_MS,
-            step_ms: *[None, Some(HOUR_MS), Some(24 * HOUR_MS), Some(5_000_000)]
+            step_ms: *[None, Some(HOUR_MS), Some(24 * HOUR_MS), Some(5_000_000)][usize::from(is_level)..]
                 .choose(random)
-                .filter(|_| is_total)
+                .filter(|_| is_total || is_level)
                 .unwrap_or(&None),
         };
         let tabled = Tabled { at: 0, node: 0, asked: asked.clone(), wave: env.ledger.heard, pages: vec![] };
@@ -65,6 +69,10 @@ impl Clients<'_> {
                 let tabled = Tabled { at: env.stage.now, node, wave: scanned.wave, ..tabled };
                 let Some(scan) = scanned.more else {
                     env.stage.counters.add("series_read");
+                    let graph = &self.setup.graph;
+                    if graph.find(&tabled.asked.signal).is_some_and(|id| graph.is_computed_level(id)) {
+                        env.stage.counters.add("level_read");
+                    }
                     return env.ledger.series.push(tabled);
                 };
                 let purpose = Purpose::Visit(Visit::Series(Box::new(tabled)));

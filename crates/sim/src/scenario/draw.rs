@@ -106,6 +106,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("latches", 25, billing::with_latches),
     ("exchanges", 30, billing::with_exchanges),
     ("scans", 50, keys::with_scans),
+    ("series of levels", 50, keys::with_levels),
     ("keys that hang", 20, keys::that_hang),
     ("changes that are refused", 25, changes::that_are_refused),
     ("reactors that differ beside drains", 15, reactors::that_differ_beside_drains),

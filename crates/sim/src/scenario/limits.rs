@@ -79,6 +79,7 @@ impl Scenario {
             ("clients.crowd", clients.crowd as f64, 0.0, 1e4),
             ("clients.visits_per_s", clients.visits_per_s, 0.0, 1e4),
             ("clients.scans", clients.scans, 0.0, 1.0),
+            ("clients.levels", clients.levels, 0.0, 1.0),
             ("clients.pipelined", clients.pipelined, 0.0, 1.0),
             ("clients.at_leader", clients.at_leader, 0.0, 1.0),
             ("clients.delay_ms", clients.delay_ms, 0.0, DELAY_MS_MAX),

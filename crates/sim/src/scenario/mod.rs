@@ -191,6 +191,8 @@ pub struct Clients {
     pub visits_per_s: f64,
     /// The share of those that come with a scan of all keys, in a graph with key spaces.
     pub scans: f64,
+    /// The share of their series that are of a level.
+    pub levels: f64,
     /// The share of writers that have many batches in flight. The others have one, as over HTTP.
     pub pipelined: f64,
     /// The share of clients that start at the leader.
@@ -345,6 +347,7 @@ impl Default for Clients {
             crowd: 0,
             visits_per_s: 1.0,
             scans: 0.0,
+            levels: 0.0,
             pipelined: 1.0,
             at_leader: 0.5,
             delay_ms: 0.1,

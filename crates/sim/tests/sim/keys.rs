@@ -121,3 +121,16 @@ fn invoices_latches_exchanges_and_scans_stay_right_beside_a_key_that_hangs() {
     assert!(seen.iter().all(|it| it.load(Ordering::Relaxed)));
     assert!(["keys_scanned", "quarantined"].iter().all(|event| sweep.reached.contains_key(*event)));
 }
+
+#[test]
+fn the_series_of_levels_are_right_beside_edits_and_a_lost_leader() {
+    let scenario = r#"
+        nodes = 3
+        seconds = 8
+        graph = { shape = "keyed", reactors = 60, changes = [{ at = 4 }] }
+        traffic = { updates_per_s = 30, batch = 3, keys = 3, dated = 1, intervals = 0.5, estimates = 0.2 }
+        clients = { visits_per_s = 12, levels = 1 }
+        fault = [{ at = 6, do = "kill", nodes = "leader", for = 1 }]"#;
+    let sweep = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap()).check(0..3);
+    assert!(sweep.reached.contains_key("level_read"));
+}

@@ -32,6 +32,7 @@ mod lagging_node;
 mod large_state;
 mod latches;
 mod late_copies;
+mod levels;
 mod loans;
 mod losing_nodes;
 mod machines;

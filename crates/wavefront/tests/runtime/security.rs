@@ -519,3 +519,24 @@ fn names_are_for_tokens_that_may_use_their_keys() {
     assert_eq!(values(&feeders, "feeder/used&keys=F-12"), json!({"feeder/used": {"keys": {"F-12": 5}}}));
     assert!(!values(&closed.first_token("admin"), "meter/name").to_string().contains("stranger"));
 }
+
+#[test]
+fn a_levels_series_names_no_signal_beyond_a_narrow_token() {
+    let closed = Closed::start(1);
+    let (admin, narrow) = (closed.first_token("admin"), closed.token("room --read open/*"));
+    let sum = |name, input| json!({"name": name, "kind": "max", "inputs": [input]});
+    let sources = json!([{"name": "hidden", "merge": "sum_by_key"}, {"name": "secret", "merge": "sum"}]);
+    let edit = json!({"sources": sources, "reactors": [sum("open/load", "hidden"), sum("open/none", "secret")]});
+    std::fs::write(closed.cluster.dir.path().join("edit.json"), edit.to_string()).unwrap();
+    let shell = Shell::of(&closed.cluster);
+    shell.ok("edit edit.json");
+    shell.ok("write hidden 5");
+    let told = |token, signal| {
+        closed.call(token, &format!("GET /v1/series?signal={signal}&from_ms=5&to_ms=6&step_ms=1"), "").1.to_string()
+    };
+    for (signal, name) in [("open/load", "hidden"), ("open/none", "secret")] {
+        assert!(told(&admin, signal).contains(name), "{signal}");
+        let censored = told(&narrow, signal);
+        assert!(!censored.contains(name) && censored.contains("this token may not read"), "{censored}");
+    }
+}

@@ -4,11 +4,13 @@ use super::circuit::{KeyedSignal, Role};
 use super::growth::Tabulator;
 use super::part::{Body, HeldPart};
 use super::{KeyedCircuit, KeyedWave};
-use crate::Part;
 use crate::engine::metering::prices::barring;
 use crate::engine::plain::Facts;
-use crate::engine::rows::Sheet;
-use crate::storage::store::Lost;
+use crate::engine::rows::{KeyPast, Sheet, SourcePast};
+use crate::model::source::dates::time_of;
+use crate::storage::store::{Lost, Sample, Series};
+use crate::types::piece::Arrival;
+use crate::{Graph, Part, SignalId};
 use itertools::Itertools;
 
 impl HeldPart {
@@ -33,6 +35,32 @@ impl KeyedCircuit {
             Body::Source(source) => Some(source.series().skew_ms()),
             _ => part.ledger.as_ref().map(|ledger| ledger.skew_ms()),
         })
+    }
+
+    /// Of a source with `per`, as far as its parts are held.
+    pub fn source_past<'a>(&'a self, graph: &'a Graph, id: SignalId) -> SourcePast<'a> {
+        let parts = KeyedSignal::place(&self.signals, id, false).map_or(&[][..], |place| &self.signals[place].parts);
+        let source = |index: usize| match &parts.get(index)?.as_deref()?.body {
+            Body::Source(source) => Some(&**source),
+            _ => None,
+        };
+        let keys = move || {
+            let held = (0..parts.len()).filter_map(source);
+            held.map(|it| it.series().keys().merge(it.last_undated().keys())).kmerge().dedup().collect()
+        };
+        let (space, has_ends) = (graph.space(id).expect("it has keys"), !graph.is_mapping(id));
+        let of_key = move |key| {
+            let source = source(space.part_of(key) as usize);
+            let last_undated = source.and_then(|source| {
+                let (stamp, value) = source.last_undated().get(key)?;
+                let arrival = Arrival { wave: 1, time_ms: time_of(*stamp), behind_ms: 0 };
+                source.unkept()?.contains(&arrival.time_ms).then(|| Sample::undated(key, value.clone(), arrival))
+            });
+            let unkept_until_ms = last_undated.as_ref().map_or(0, |last| last.time_ms);
+            let series = source.map_or(Series::empty(), |source| source.series());
+            KeyPast { series, key, last_undated, unkept_until_ms, has_ends }
+        };
+        SourcePast::Keyed { keys: Box::new(keys), of_key: Box::new(of_key) }
     }
 
     /// Writes an owned part's keys from this one on. Gives the first for which the sheet has no room.

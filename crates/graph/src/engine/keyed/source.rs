@@ -206,6 +206,11 @@ impl SourcePart {
         Some(0..self.unkept_until_ms).filter(|times| !times.is_empty())
     }
 
+    /// Each key's last undated update, with its stamp.
+    pub(super) fn last_undated(&self) -> &KeyMap<(u64, Value)> {
+        &self.undated
+    }
+
     pub(super) fn aside(&self) -> Option<&SetAside> {
         Some(&self.book.unusual.as_ref()?.aside)
     }

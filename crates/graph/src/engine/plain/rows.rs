@@ -4,10 +4,10 @@ use super::circuit::Circuit;
 use super::facts::Facts;
 use super::taps::Supply;
 use crate::engine::metering::prices::{Price, barring, priced};
-use crate::engine::rows::{FORGOTTEN, RowPage, SeriesQuery, Sheet, UNPRICED};
-use crate::storage::store::Lost;
+use crate::engine::rows::{FORGOTTEN, RowPage, SeriesQuery, Sheet, SourcePast, UNPRICED};
+use crate::storage::store::{Lost, Sample};
 use crate::types::amounts::Amounts;
-use crate::types::piece::Piece;
+use crate::types::piece::{Arrival, Piece};
 use crate::{Data, Result, SignalId, WaveTime};
 use itertools::Itertools;
 use std::cell::RefCell;
@@ -29,6 +29,30 @@ impl Circuit {
     /// False only for another engine's part.
     pub fn has_part_or_plain(&self, holder: SignalId) -> bool {
         self.held.graph.part(holder).is_none_or(|part| self.keyed.owns(part))
+    }
+
+    /// Of a source that it owns, or of the parts that it holds of one.
+    pub fn source_past(&self, id: SignalId) -> SourcePast<'_> {
+        let (graph, facts) = (&self.held.graph, Facts::of(&self.held, &self.board));
+        if graph.space(id).is_some() {
+            return self.keyed.source_past(graph, id);
+        }
+        let slot = self.held.slot(id).expect("its owner is asked");
+        let (series, newest) = (self.held.sources.series(slot), facts.tracks(id).and_then(|tracks| tracks.newest()));
+        // Of equal times, the one that gives the source its value came last.
+        let sample = |(key, (time_ms, value))| Sample::undated(key, value, Arrival { wave: 0, time_ms, behind_ms: 0 });
+        let heard = newest.into_iter().flat_map(|newest| newest.undated()).map(sample);
+        let standing = self.held.sources.standing_undated(slot).into_iter().filter(|_| !series.has_undated());
+        let last_undated = BTreeMap::from_iter(heard.chain(standing).map(|sample| (sample.key, sample)));
+        let Lost { dated, undated } = facts.with_unkept(slot, series.lost());
+        // The newest update that is gone is still known.
+        let mut unkept = Vec::from_iter(dated.into_iter().chain(undated).map(|times| times.start..times.end - 1));
+        if series.gap_ms() > 0 && newest.is_some() {
+            let unknown = last_undated.values().filter(|last| series.undated_floor_ms(last.key).is_none());
+            let first_ms = |last: &Sample| series.since(last.key, 0).next().map_or(last.time_ms, |first| first.time_ms);
+            unkept.extend(unknown.map(|last| 0..first_ms(last)));
+        }
+        SourcePast::Plain { series, last_undated, unkept }
     }
 
     /// One page of a plain signal or a part, from this key on. Also gives the key with which the next begins.

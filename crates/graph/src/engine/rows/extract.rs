@@ -30,7 +30,7 @@ struct Saved {
     restored: Option<(SignalId, Engine)>,
 }
 
-fn past_rules() -> Error {
+pub(super) fn past_rules() -> Error {
     Error::new("the rules of an earlier release keep no series")
 }
 
@@ -47,6 +47,7 @@ fn aligned(graph: &Graph, query: &SeriesQuery, wanted: &BTreeSet<SignalId>) -> B
 
 impl Engine {
     /// Between two waves, sets aside this engine's share of the answer. It must be among the [`Holders`].
+    /// A level has [`LevelRows`](super::LevelRows) instead.
     #[doc(hidden)]
     pub fn extract(&self, query: &SeriesQuery) -> Extract {
         let (ByRules::Present(circuit), graph) = (&self.0, self.graph()) else {

@@ -8,13 +8,14 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 const STEPS_MAX: u64 = 100_000;
+const FINISH: &str = "version 6: upgrade every node, and run `wavefront upgrade finish`";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SeriesQuery {
     pub signal: SignalId,
     pub key: Option<u64>,
     pub times: Range<u64>,
-    /// Only for growth.
+    /// Only for growth and levels.
     pub step_ms: Option<u64>,
     /// It asks a gathering kind's input, since that kind's own sums are too coarse. A [`Gathering`](super::Gathering) adds up its pages.
     pub is_scattered: bool,
@@ -60,17 +61,18 @@ impl SeriesQuery {
             return Err(GraphError::new(format!("from_ms {} is after to_ms {}", times.start, times.end)));
         }
         let length_ms = times.end - times.start;
-        if !is_source && !is_total && !graph.closes_periods(signal) {
-            return refuse("is a level, which has no series: ask for a source, a running total or a close");
+        let is_level = graph.is_computed_level(signal);
+        if is_level && let Some(problem) = level_problem(graph, signal, step_ms) {
+            return refuse(&problem);
         }
-        if let Some(problem) = graph.rounding_problem(signal) {
+        if let Some(problem) = graph.rounding_problem(signal).filter(|_| !is_level) {
             return refuse(&format!("has no series, since {problem}"));
         }
         if key.is_some() && !is_source && !graph.is_keyed(signal) {
             return refuse("has no keys: leave the key out");
         }
         match step_ms {
-            Some(_) if !is_total => refuse("is no running total, so it has no steps: leave step_ms out"),
+            Some(_) if !is_total && !is_level => refuse("is no running total, so it has no steps: leave step_ms out"),
             Some(0) => Err(GraphError::new("step_ms must be at least 1")),
             Some(step_ms) if length_ms.div_ceil(step_ms) > STEPS_MAX => Err(GraphError::new(format!(
                 "a series may have {STEPS_MAX} steps, not {}: ask for longer steps or a shorter time",
@@ -80,7 +82,7 @@ impl SeriesQuery {
                 let step_ms = step_ms.or((is_total && !is_source).then_some(length_ms.max(1)));
                 let query = Self { signal, key, times, step_ms, is_scattered: false, gaps: None };
                 Ok(Self {
-                    is_scattered: graph.gathers(signal) && !has_own_sums(graph, signal, &query.ruler()),
+                    is_scattered: !is_level && graph.gathers(signal) && !has_own_sums(graph, signal, &query.ruler()),
                     ..query
                 })
             }
@@ -97,9 +99,7 @@ impl SeriesQuery {
         let is_metered = graph.is_source(signal) && graph.per(signal).is_some() && graph.merge(signal) == Merge::Last;
         let problem = match every_ms {
             _ if !is_metered => format!("{:?} is no source with `per` and merge `last`", excerpt(graph.name(signal))),
-            _ if graph.rule_set() < RuleSet::Six => {
-                "gaps need version 6: upgrade every node, and run `wavefront upgrade finish`".into()
-            }
+            _ if graph.rule_set() < RuleSet::Six => format!("gaps need {FINISH}"),
             Some(0) => "every_ms must be at least 1".into(),
             _ => return Ok(Self { gaps: Some(GapQuery { every_ms }), ..Self::new(graph, signal, key, times, None)? }),
         };
@@ -121,6 +121,7 @@ impl SeriesQuery {
 
     pub fn holders(&self, graph: &Graph) -> Holders {
         Holders::Owners(match self.key {
+            _ if graph.is_computed_level(self.signal) => return Holders::Upstream,
             _ if self.is_scattered => graph.parts_of(self.signal, true).collect(),
             _ if self.step_ms.is_some() && !graph.is_source(self.signal) && !graph.has_parts(self.signal) => {
                 return Holders::Upstream;
@@ -129,6 +130,15 @@ impl SeriesQuery {
             None => graph.holders_of(self.signal).collect(),
         })
     }
+}
+
+fn level_problem(graph: &Graph, level: SignalId, step_ms: Option<u64>) -> Option<String> {
+    Some(match graph.obstacle_to_series(level) {
+        Some((id, problem)) if id == level => format!("is a level that has no series, since it {problem}"),
+        Some((id, problem)) => format!("is a level that has no series, since {:?} {problem}", excerpt(graph.name(id))),
+        None if graph.rule_set() < RuleSet::Six => format!("is a level, whose series needs {FINISH}"),
+        None => step_ms.is_none().then_some("is a level, whose series needs step_ms")?.into(),
+    })
 }
 
 impl Graph {

@@ -19,7 +19,7 @@ pub(crate) const UNPRICED: &str = "an amount of this time has no price";
 /// Of one key, and of all groups together.
 const ROWS_MAX: usize = 2_000_000;
 /// A page ends with the key that brings it to so many rows, or to so many amounts that were added up.
-const PAGE_ROWS: usize = 8192;
+pub(super) const PAGE_ROWS: usize = 8192;
 const PAGE_AMOUNTS: usize = 2_000_000;
 /// What a key counts as, beside those.
 const KEY_AMOUNTS: usize = 256;
@@ -96,7 +96,7 @@ impl RowPage {
     }
 
     /// For rows that must be in memory together.
-    fn check_count(rows: usize) -> Result<()> {
+    pub(super) fn check_count(rows: usize) -> Result<()> {
         let cause =
             || format!("the series has more than {ROWS_MAX} rows: ask for one key, longer steps or a shorter time");
         if rows > ROWS_MAX { Err(Error::new(cause())) } else { Ok(()) }

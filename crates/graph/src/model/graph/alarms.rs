@@ -183,7 +183,7 @@ fn refuse(blamed: Vec<(SignalId, GraphError)>) -> Result<(), GraphError> {
     blamed.into_iter().next().map_or(Ok(()), |(_, refusal)| Err(refusal))
 }
 
-fn upstream(graph: &Graph, alarms: impl Iterator<Item = SignalId>) -> BTreeSet<SignalId> {
+pub(super) fn upstream(graph: &Graph, alarms: impl Iterator<Item = SignalId>) -> BTreeSet<SignalId> {
     let (mut upstream, mut stack) = (BTreeSet::new(), Vec::from_iter(alarms));
     while let Some(id) = stack.pop() {
         if upstream.insert(id) {

@@ -375,6 +375,11 @@ impl Graph {
         self.setups.iter().map(|setup| setup.kind.name.as_str()).filter(|kind| !self.kinds.is_standard(kind)).collect()
     }
 
+    /// The signal and all that it reads, directly or not.
+    pub(crate) fn upstream_of(&self, id: SignalId) -> std::collections::BTreeSet<SignalId> {
+        alarms::upstream(self, [id].into_iter())
+    }
+
     /// A spec from which [`Graph::new`] makes this graph again, with the same ids.
     pub fn to_spec(&self) -> GraphSpec {
         let sources = self.ids().take(self.source_count()).map(|id| self.source_spec(id)).collect();
@@ -382,7 +387,7 @@ impl Graph {
         GraphSpec { keys: self.spaces.specs(), sources, reactors, ..GraphSpec::default() }
     }
 
-    fn source_spec(&self, id: SignalId) -> SourceSpec {
+    pub(crate) fn source_spec(&self, id: SignalId) -> SourceSpec {
         let SourceSetup { value_type, merge, initial, options, role } = self.source_setup(id);
         let initial = serde_json::to_value(initial.as_json()).expect("an admitted value is JSON");
         let mut source = SourceSpec::new(self.name(id), value_type.name(), *merge, initial);
@@ -390,7 +395,7 @@ impl Graph {
         SourceSpec { per: self.per(id).map(str::to_owned), maps_to: role.maps_to().map(str::to_owned), ..source }
     }
 
-    fn reactor_spec(&self, id: SignalId) -> ReactorSpec {
+    pub(crate) fn reactor_spec(&self, id: SignalId) -> ReactorSpec {
         let inputs = self.inputs(id).iter().map(|&input| self.name(input).to_owned()).collect();
         let (per, params) = (self.per(id).map(str::to_owned), self.setup(id).params_json());
         ReactorSpec { name: self.name(id).to_owned(), kind: self.kind(id).to_owned(), per, inputs, params }

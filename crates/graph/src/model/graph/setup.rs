@@ -196,7 +196,7 @@ impl Setup {
         self.kind.ports.iter().any(|port| port.value_type == f64::TYPE)
     }
 
-    pub(super) fn params_json(&self) -> serde_json::Value {
+    pub(crate) fn params_json(&self) -> serde_json::Value {
         serde_json::from_str(&self.params).expect("params were written as JSON")
     }
 

@@ -158,6 +158,11 @@ impl Series {
         self.start(key).1
     }
 
+    /// The time of the newest of the key's undated samples that have expired.
+    pub fn undated_floor_ms(&self, key: u64) -> Option<u64> {
+        self.undated().floor(key).map(|floor| floor.time_ms)
+    }
+
     /// Every sample from this time on is in the key's sequence.
     pub fn whole_from_ms(&self, key: u64) -> u64 {
         self.start(key).0

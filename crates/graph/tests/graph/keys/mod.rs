@@ -14,6 +14,7 @@ mod kinds;
 mod lapsed;
 mod late;
 mod lengthened;
+mod levels;
 mod names;
 mod regrouped;
 mod regular;

@@ -57,7 +57,8 @@ fn describe(frame: &Frame, signal: SignalId, labels: &mut Labels) -> serde_json:
     let series = match signal {
         _ if graph.is_total(signal) => Some("growth"),
         _ if graph.is_source(signal) => Some("readings"),
-        _ => graph.closes_periods(signal).then_some("statements"),
+        _ if graph.closes_periods(signal) => Some("statements"),
+        _ => graph.own_obstacle_to_series(signal).is_none().then_some("values"),
     };
     let value = place.map(|place| labels.value(&graph.naming(signal), &frame.values[place].1));
     serde_json::json!({

@@ -55,6 +55,12 @@ pub(super) fn with_scans(draw: &mut Draw, scenario: &mut Scenario) {
     }
 }
 
+pub(super) fn with_levels(draw: &mut Draw, scenario: &mut Scenario) {
+    if scenario.graph.shape == Shape::Keyed {
+        scenario.clients.levels = draw.pick(&[0.2, 0.5]);
+    }
+}
+
 pub(super) fn that_hang(draw: &mut Draw, scenario: &mut Scenario) {
     if scenario.graph.shape == Shape::Keyed {
         let at = reactors::onset(draw, scenario, 1.0);

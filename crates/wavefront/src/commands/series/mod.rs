@@ -20,7 +20,7 @@ use wavefront_node::Time;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The name of a source, a running total, a close or an invoice
+    /// The name of a source, a running total, a level, a close or an invoice
     signal: String,
     /// Print the rows from this time on: 2027-01-05T13:02:11Z, "90m ago" or Unix milliseconds
     #[arg(long, value_name = "TIME")]
@@ -31,7 +31,7 @@ pub struct Args {
     /// Print only this key [default: all]
     #[arg(long)]
     key: Option<AnyKey>,
-    /// Print a running total's growth in steps of this length, such as 15m or 24h
+    /// Print a running total's growth, or a level's values, in steps of this length, such as 15m or 24h
     #[arg(long, value_name = "LENGTH")]
     step: Option<SignedDuration>,
     /// Print a line of JSON for each key, in place of CSV

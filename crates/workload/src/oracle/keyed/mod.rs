@@ -5,12 +5,13 @@
 //! | `retention` | which readings may be set aside as too old |
 //! | `amounts`, `quotes` | one key's growth, and its prices and mappings |
 //! | `sums` | that growth by periods, kept until a fact behind it changes |
-//! | `values`, `statements`, `series` | what a key may show |
+//! | `values`, `statements`, `series`, `levels` | what a key may show |
 //! | `twins` | the same for other kinds, by a plain engine for each key |
 //!
 //! The values themselves are the witness's, so the first that is not allowed is the oracle's [`fault`](super::Oracle::fault).
 
 mod amounts;
+mod levels;
 mod quotes;
 mod retention;
 mod series;

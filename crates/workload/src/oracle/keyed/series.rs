@@ -28,6 +28,9 @@ impl KeyJudge {
             let rows = Vec::from_iter(told.iter().filter(|(own, _)| *own == key).flat_map(|(_, rows)| rows));
             let checked = match query.step_ms {
                 _ if !rows.is_sorted_by_key(|row| row.at_ms) => Err("they are out of order".into()),
+                Some(step_ms) if !scene.graph.is_total(query.signal) => {
+                    self.check_level(scene, query, step_ms, key, &rows)
+                }
                 Some(step_ms) => self.check_steps(&walk, query, step_ms, key, &rows),
                 None if scene.graph.is_source(query.signal) => self.check_readings(scene, query, key, &rows),
                 None => self.check_statements(&walk, query, key, &rows),

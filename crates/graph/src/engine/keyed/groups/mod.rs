@@ -16,7 +16,7 @@ mod top;
 
 pub(crate) use bounds::KeptBounds;
 pub(crate) use lookup::KeyedLookup;
-pub(crate) use partial::PartialSum;
+pub(crate) use partial::{PartialSum, group_of};
 pub(crate) use report::{deal_report, have_moved_keys};
 pub(crate) use routing::Routing;
 pub(crate) use sums::{GroupSums, Groups};

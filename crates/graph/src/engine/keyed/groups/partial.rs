@@ -68,10 +68,15 @@ impl<'a> Inputs<'a> {
         let Some(id) = self.mapping else { return 0 };
         let graph = self.part.wave.graph();
         let initial = || Some(graph.initial(id)).filter(|_| !graph.options(id).starts_empty);
-        match if is_before { self.previous(id, key) } else { self.part.values(id).get(key) }.or_else(initial) {
-            Some(&Value::Int(group)) if group >= 0 => group as u64,
-            _ => NO_GROUP,
-        }
+        group_of(if is_before { self.previous(id, key) } else { self.part.values(id).get(key) }.or_else(initial))
+    }
+}
+
+/// That of a key whose mapping shows this.
+pub(crate) fn group_of(mapped: Option<&Value>) -> u64 {
+    match mapped {
+        Some(&Value::Int(group)) if group >= 0 => group as u64,
+        _ => NO_GROUP,
     }
 }
 

@@ -106,6 +106,11 @@ impl Newest {
         self.by_key.iter().map(|(key, _)| key)
     }
 
+    /// Each key's last undated update, with its time.
+    pub fn undated(&self) -> impl Iterator<Item = (u64, (u64, Value))> {
+        self.by_key.iter().filter_map(|(key, heard)| Some((key, heard.undated?)))
+    }
+
     pub fn heard_ms(&self, key: u64) -> Option<u64> {
         let Heard { dated_ms, undated, .. } = self.by_key.get(key)?;
         dated_ms.max(undated.map(|(time_ms, _)| time_ms))

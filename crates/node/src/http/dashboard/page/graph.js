@@ -73,7 +73,8 @@ export function watchGraph(onSignal) {
         h("span.quiet", {}, signal.kind, place),
         valueOf(signal),
         sparkline(trail),
-        h("button", { "data-explain": name, disabled: signal.per !== null && key === null }, "Why did it change?")),
+        h("button", { "data-explain": name, disabled: signal.per !== null && key === null }, "Why did it change?"),
+        !signal.keyed && signal.series === "values" && h("button", { "data-plot": name }, "Plot its past")),
       wires(readers.signals, false),
       h("div.column", { id: "readers" }, readers.signals.map((reader) => neighbour(reader, "readers", space))));
     onSignal(signal, time_ms);

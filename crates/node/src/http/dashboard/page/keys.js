@@ -1,7 +1,7 @@
 // The panels for a signal with keys: its top keys, and one key's values, series and statements.
 
 import { LONG_TIMEOUT_MS, causeOf, getAnew, poll } from "./api.js";
-import { asKey, brief, byId, count, h, linkTo, linkedKey, number, show, valueOf } from "./dom.js";
+import { asKey, brief, byId, count, h, linkTo, linkedKey, number, on, show, valueOf } from "./dom.js";
 import { watchSeries } from "./series.js";
 import { loadStatements, tables } from "./statements.js";
 
@@ -46,6 +46,8 @@ function drawTop({ wave, keys, failed, top, error }, { name, series }, rows) {
 /** Returns a function that takes the signal in the middle of the graph, and the cluster's time. */
 export function watchKeys() {
   let [signal, timeMs, lastKey, ofKey] = [undefined, 0, null, { signals: [] }];
+  /** The plain level whose plot was asked for. Its sources may be all the graph's. */
+  let chosen = null;
   const showSeries = watchSeries(follow, update);
   const showStatements = follow("statements", { everyMs: 2000, load: loadStatements, draw: (answers, _, rows) => show(rows, tables(answers)) });
   const showTop = follow("ranking", {
@@ -73,16 +75,21 @@ export function watchKeys() {
     const others = ofKey.signals.filter((other) => key !== null && ofKey.per === per && other.name !== name);
     const all = signal && (!keyed || key !== null) ? [signal, ...others] : [];
     const having = (sort) => all.filter((other) => other.series === sort);
-    const [plotted] = series === "readings" ? all : [...having("growth"), ...having("readings")];
+    const [plotted] = ["readings", "values"].includes(series) ? all : [...having("growth"), ...having("readings")];
     const names = having("statements").slice(0, CLOSES_MAX).map((other) => other.name);
     showTop(keyed && { name, series, order: byId("order").value });
     showKey(keyed && { name, per, key });
-    showSeries(key !== null && plotted && { name: plotted.name, series: plotted.series, key }, timeMs);
+    showSeries((key !== null || name === chosen) && plotted && { name: plotted.name, series: plotted.series, key }, timeMs);
     showStatements(names.length > 0 && { names, key });
     if (key !== null && key !== lastKey) byId("one-key").scrollIntoView({ block: "nearest" });
     lastKey = key ?? lastKey;
   }
 
+  on(byId("around"), "click", "plot", (name) => {
+    chosen = name;
+    update();
+    byId("series").scrollIntoView({ block: "nearest" });
+  });
   const input = byId("key");
   function showLinkedKey() {
     input.value = linkedKey() ?? "";

@@ -1,0 +1,173 @@
+//! What a level would have shown at each step, had every reading arrived when it was due.
+//!
+//! A scratch engine runs the level's [`upstream`] with one wave for each step. Nothing in it has state, so each stretch
+//! of steps gets a new one.
+
+mod keys;
+mod past;
+mod upstream;
+
+pub(crate) use past::{KeyPast, SourcePast};
+
+use super::sheet::{PAGE_ROWS, RowPage, SeriesRow};
+use super::{SeriesQuery, extract::past_rules};
+use crate::engine::plain::ByRules;
+use crate::{Engine, Error, Merge, Result, SignalId, Value};
+use keys::Keys;
+use past::{Order, Report};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use upstream::{Inlet, Upstream};
+
+/// Of steps times the keys of the sources.
+const WORK_MAX: u64 = 50_000_000;
+/// The same for one stretch.
+const STRETCH_WORK: u64 = 100_000;
+const WORK_NS: u64 = 300;
+const UNKEPT: &str = "the updates of this time are not kept";
+
+/// The rows of a level, made stretch by stretch from an engine that has its sources and stays at one wave.
+pub struct LevelRows {
+    upstream: Upstream,
+    keys: Keys,
+    /// The only one that is asked for.
+    key: Option<u64>,
+    /// The times that are left.
+    times: Range<u64>,
+    step_ms: u64,
+    /// Of all sources.
+    key_count: u64,
+    rows: BTreeMap<u64, Vec<SeriesRow>>,
+    row_count: usize,
+}
+
+/// What one stretch tells the scratch engine of a source's key.
+struct News {
+    inlet: usize,
+    key: u64,
+    report: Report,
+}
+
+impl Engine {
+    fn source_past(&self, source: SignalId) -> Result<SourcePast<'_>> {
+        let ByRules::Present(circuit) = &self.0 else { return Err(past_rules()) };
+        Ok(circuit.source_past(source))
+    }
+}
+
+impl LevelRows {
+    pub fn new(engine: &Engine, query: &SeriesQuery) -> Result<Self> {
+        let ByRules::Present(circuit) = &engine.0 else { return Err(past_rules()) };
+        let times = query.times.start..query.times.end.min(circuit.last_wave().1.clock_ms() + 1);
+        let step_ms = query.step_ms.expect("the query of a level has steps");
+        let upstream = Upstream::of(engine.graph(), query.signal)?;
+        let pasts = upstream.inlets.iter().filter_map(|it| Some((it.shown?, it.source)));
+        let pasts = pasts.chain(upstream.inlets.iter().filter_map(|it| Some((it.heard?, it.source))));
+        let pasts = BTreeMap::from_iter(pasts.map(|(id, source)| (id, circuit.source_past(source))));
+        let keys = Keys::new(&upstream.graph, upstream.level, query.key, &pasts, times.start);
+        let key_count = upstream.inlets.iter().map(|inlet| inlet.keys(&keys).len().max(1) as u64).sum();
+        if times.end.saturating_sub(times.start).div_ceil(step_ms).saturating_mul(key_count) > WORK_MAX {
+            let problem = format!("the steps times the keys of its sources come to more than {WORK_MAX}");
+            return Err(Error::new(format!("{problem}: ask for one key, longer steps or a shorter time")));
+        }
+        Ok(Self { upstream, keys, key: query.key, times, step_ms, key_count, rows: BTreeMap::new(), row_count: 0 })
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.times.is_empty()
+    }
+
+    /// Runs the next stretch, and gives a guess at the time that this takes.
+    pub fn work(&mut self, engine: &Engine) -> Result<u64> {
+        let all = std::iter::successors(Some(self.times.start), |time_ms| time_ms.checked_add(self.step_ms));
+        let steps = all.take_while(|&it| it < self.times.end).take((STRETCH_WORK / self.key_count).max(1) as usize);
+        let steps = Vec::from_iter(steps);
+        self.times.start = steps.last().map_or(self.times.end, |last| last.saturating_add(self.step_ms));
+        let (mut news, mut unkept) = (Vec::from_iter(steps.iter().map(|_| Vec::new())), Vec::new());
+        for (inlet, own) in self.upstream.inlets.iter().enumerate() {
+            let source = engine.source_past(own.source)?;
+            unkept.extend(source.unkept().into_iter().map(|times| (inlet, 0, times)));
+            for &key in own.keys(&self.keys).iter() {
+                let past = source.of_key(key);
+                unkept.extend(past.unkept().map(|times| (inlet, key, times)));
+                past.follow(&steps, |step, report| news[step].push(News { inlet, key, report }));
+            }
+        }
+        unkept.retain(|(.., times)| steps.first().is_some_and(|&first| first < times.end));
+        let graph = self.upstream.graph.clone();
+        let mut scratch = Engine::new(graph.clone(), &Vec::from_iter(graph.units()), &mut |_| None)?;
+        let mut orders = vec![None; self.upstream.inlets.len()];
+        for (wave, (&time_ms, news)) in (1..).zip(steps.iter().zip(news)) {
+            scratch.begin(wave, time_ms);
+            news.into_iter().for_each(|news| self.write(&mut scratch, &mut orders, news));
+            scratch.run(&mut |_, _| {});
+            let unkept = unkept.iter().filter(|(.., times)| times.contains(&time_ms));
+            self.add_rows(&scratch, time_ms, unkept.map(|&(inlet, key, _)| (inlet, key)), engine)?;
+        }
+        Ok(WORK_NS * self.key_count * steps.len() as u64)
+    }
+
+    /// `orders` has that of each plain `last` source's value, which the newest of all its keys gives.
+    fn write(&self, scratch: &mut Engine, orders: &mut [Option<Order>], News { inlet, key, report }: News) {
+        let (graph, Inlet { shown, heard, .. }) = (&self.upstream.graph, self.upstream.inlets[inlet]);
+        let slot = |id| scratch.slot(id).expect("it holds all");
+        let [shown_slot, heard_slot] = [shown, heard].map(|id| id.map(slot));
+        if let Some(slot) = heard_slot {
+            scratch.write(slot, key, report.value.clone(), Some(report.heard_ms), 0);
+        }
+        let Some((id, slot)) = shown.zip(shown_slot) else { return };
+        if graph.space(id).is_none() && graph.merge(id) == Merge::Last {
+            if orders[inlet] > Some(report.order) {
+                return;
+            }
+            orders[inlet] = Some(report.order);
+        }
+        scratch.write(slot, key, report.value, None, 0);
+    }
+
+    /// `unkept` has the inlets and keys of which nobody knows what they showed then.
+    fn add_rows(
+        &mut self,
+        scratch: &Engine,
+        at_ms: u64,
+        unkept: impl Iterator<Item = (usize, u64)>,
+        engine: &Engine,
+    ) -> Result<()> {
+        let Upstream { graph, level, inlets } = &self.upstream;
+        let errors = Vec::from_iter(unkept.flat_map(|(inlet, key)| {
+            let Inlet { source, shown, heard } = inlets[inlet];
+            shown.into_iter().chain(heard).map(move |id| (id, key, source))
+        }));
+        let unknown = self.keys.unknown(scratch, *level, errors);
+        let mut values = BTreeMap::from_iter(match (graph.space(*level), self.key) {
+            (None, _) => Vec::from_iter(scratch.value(*level).map(|value| (0, value.clone()))),
+            (_, Some(key)) => Vec::from_iter(scratch.key_value(*level, key).map(|value| (key, value))),
+            (_, None) => {
+                let all = scratch.key_values(*level).flat_map(|(_, values)| values.unordered());
+                all.map(|(key, value)| (key, value.clone())).collect()
+            }
+        });
+        for (key, source) in unknown.into_iter().filter(|&(key, _)| self.key.is_none_or(|own| own == key)) {
+            values.insert(key, Error::new(UNKEPT).into_value(engine.graph().name(source)));
+        }
+        for (key, value) in values.into_iter().filter(|(_, value): &(_, Value)| !Error::is_missing(value)) {
+            self.rows.entry(key).or_default().push(SeriesRow { at_ms, value, statement: None, details: None });
+            self.row_count += 1;
+        }
+        RowPage::check_count(self.row_count)
+    }
+
+    /// Once it is done. There is at least one.
+    pub fn into_pages(self) -> Vec<RowPage> {
+        let (mut pages, mut count) = (vec![RowPage::default()], 0);
+        for (key, rows) in self.rows {
+            if count >= PAGE_ROWS {
+                pages.push(RowPage::default());
+                count = 0;
+            }
+            count += rows.len();
+            pages.last_mut().expect("it began with one").keys.push((key, rows));
+        }
+        pages
+    }
+}
