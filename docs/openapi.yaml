@@ -1281,6 +1281,7 @@ components:
       required: [name, kind, before, value, causes, steady, updates, left_out]
       properties:
         name: {type: string}
+        key: {$ref: "#/components/schemas/Count", description: "Of a signal with `per`, if its values are those of one key."}
         kind: {type: string}
         before: {$ref: "#/components/schemas/Value"}
         value: {$ref: "#/components/schemas/Value"}

@@ -130,7 +130,11 @@ fn explain(
         inputs.extend(amending.iter().filter(|&&input| is_cause(input)));
         for &input in &inputs {
             if !is_cause(input) {
-                let shown = || Steady { name: graph.name(input).into(), value: values(input, key_of(input)).1 };
+                let shown = || Steady {
+                    name: graph.name(input).into(),
+                    key: key_of(input).and_then(Focus::key),
+                    value: values(input, key_of(input)).1,
+                };
                 steady.extend((steady.len() < STEADY_MAX).then(shown));
             } else if listed.len() < SIGNALS_MAX || listed.contains(&input) {
                 if listed.insert(input) {
@@ -142,6 +146,7 @@ fn explain(
         let (before, value) = values(signal, own_key);
         let account = Account {
             name: graph.name(signal).into(),
+            key: own_key.and_then(Focus::key),
             kind: graph.kind(signal).into(),
             before,
             value,
@@ -175,8 +180,9 @@ fn explain(
     }
     let signals = accounts.into_values().collect();
     let outputs = state.evaluator.outputs(target).filter(|_| key.is_none()).unwrap_or_default();
+    let rise = key.map_or(outputs.rise, |key| state.evaluator.engine().key_rise(target, key));
     let (last_change, alarm) =
-        (Some(outputs.last_change).filter(|&wave| wave > 0), alarm(&graph, target, block.wave, outputs.rise));
+        (Some(outputs.last_change).filter(|&wave| wave > 0), alarm(&graph, target, block.wave, rise));
     Ok(Explanation {
         signal: name.into(),
         key,
@@ -206,7 +212,7 @@ fn show_same_keys(account: &mut Account, before: &Table<u64, Value>, has_changed
 }
 
 fn alarm(graph: &Graph, signal: SignalId, wave: Wave, rise: Option<Box<Rise>>) -> Option<Box<Alarm>> {
-    if graph.is_source(signal) || graph.space(signal).is_some() || graph.value_type(signal).name() != "bool" {
+    if graph.is_source(signal) || graph.value_type(signal).name() != "bool" {
         return None;
     }
     let rose = rise.as_ref().and_then(|rise| rise.rose).map(|(wave, time_ms)| Moment { wave, time_ms });

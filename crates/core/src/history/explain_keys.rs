@@ -30,6 +30,12 @@ pub enum Focus {
     Group(SignalId, u64),
 }
 
+impl Focus {
+    pub fn key(self) -> Option<u64> {
+        if let Self::Key(key) = self { Some(key) } else { None }
+    }
+}
+
 /// The key or the group that a mapping's value names.
 fn target(mapped: Option<&Value>) -> Option<u64> {
     if let Some(&Value::Int(to)) = mapped { to.try_into().ok() } else { None }

@@ -184,6 +184,9 @@ pub struct Crossing {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Account {
     pub name: String,
+    /// Of a signal with `per`, if its values are those of one key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<u64>,
     pub kind: String,
     #[serde(with = "json")]
     pub before: Value,
@@ -202,6 +205,9 @@ pub struct Account {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Steady {
     pub name: String,
+    /// Of a signal with `per`, if its values are those of one key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<u64>,
     #[serde(with = "json")]
     pub value: Value,
 }

@@ -57,7 +57,10 @@ impl Explained {
     ) -> Result<(), Violation> {
         let Explanation { signal, signals, last_change, alarm, .. } = &*self.found;
         if let Some(crossed) = alarm.as_ref().and_then(|alarm| alarm.crossed.as_ref()).filter(|it| it.wave == wave) {
-            self.check_value(oracle, &crossed.input, &crossed.value)?;
+            match self.found.key.zip(oracle.graph().find(&crossed.input)) {
+                Some((key, input)) => self.compare(&crossed.input, oracle.key_value(input, key), &crossed.value)?,
+                None => self.check_value(oracle, &crossed.input, &crossed.value)?,
+            }
         }
         if !(last_change.unwrap_or(self.found.wave)..=self.steady_through.max(self.found.wave)).contains(&wave) {
             return Ok(());
@@ -178,6 +181,7 @@ mod tests {
         let account = |(place, &name): (usize, &&str)| {
             let id = graph.find(name).unwrap();
             Account {
+                key: None,
                 name: name.into(),
                 kind: graph.kind(id).into(),
                 before: oracle.value(id).clone(),

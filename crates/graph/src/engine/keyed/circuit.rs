@@ -614,6 +614,15 @@ impl KeyedCircuit {
         signal.value_in_row(&self.tables, index, key).or_else(|| part.values.get(key).cloned())
     }
 
+    /// Likewise.
+    pub fn rise(&self, id: SignalId, key: u64) -> Option<Box<crate::Rise>> {
+        let signal = self.signal(id)?;
+        match (&signal.role, &signal.parts[signal.space.part_of(key) as usize].as_ref()?.body) {
+            (Role::Reactor(reactor), Body::Reactor(running)) => reactor.operator.rise(&running.state, key),
+            _ => None,
+        }
+    }
+
     /// What each owned part has set aside.
     pub fn set_aside(&self) -> impl Iterator<Item = (SignalId, &SetAside)> {
         self.signals.iter().flat_map(|signal| {

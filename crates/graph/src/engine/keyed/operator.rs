@@ -4,7 +4,7 @@ use super::{Amounts, KeyMap, KeyedWave, Ledger, PartView, SlotPlan};
 use crate::engine::rows::Asked;
 use crate::types::append::append;
 use crate::types::time::BY_CLOCKS;
-use crate::{Change, Error, Graph, Result, SeriesRow, SetAside, SignalId, Value};
+use crate::{Change, Error, Graph, Result, Rise, SeriesRow, SetAside, SignalId, Value};
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -70,6 +70,11 @@ pub(crate) trait Operator: Send + 'static {
     }
 
     fn set_aside(_: &Self::State) -> Option<&SetAside> {
+        None
+    }
+
+    /// Of an alarm's key that is on, or whose delay is running.
+    fn rise(_: &Self::State, _key: u64) -> Option<Box<Rise>> {
         None
     }
 }
@@ -146,6 +151,7 @@ pub(super) trait AnyOperator: Any + Send {
     fn restore(&self, other_kind: Option<u32>, state: &[u8]) -> Result<AnyState>;
     fn save(&self, state: &AnyState, out: &mut Vec<u8>);
     fn set_aside<'a>(&self, state: &'a AnyState) -> Option<&'a SetAside>;
+    fn rise(&self, state: &AnyState, key: u64) -> Option<Box<Rise>>;
 }
 
 const OWN: &str = "an operator gets only its own states";
@@ -202,5 +208,9 @@ impl<O: Operator> AnyOperator for O {
 
     fn set_aside<'a>(&self, state: &'a AnyState) -> Option<&'a SetAside> {
         O::set_aside(state.downcast_ref().expect(OWN))
+    }
+
+    fn rise(&self, state: &AnyState, key: u64) -> Option<Box<Rise>> {
+        O::rise(state.downcast_ref().expect(OWN), key)
     }
 }

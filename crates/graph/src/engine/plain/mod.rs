@@ -265,6 +265,11 @@ impl Engine {
         self.keyed_circuit()?.value(id, key)
     }
 
+    /// What [`Outputs::rise`] is for a plain alarm.
+    pub fn key_rise(&self, id: SignalId, key: u64) -> Option<Box<Rise>> {
+        self.keyed_circuit()?.rise(id, key)
+    }
+
     /// From the next wave on, the slotted plan declines every key, or ceases to. That changes no value and is several
     /// times slower, so it serves only to compare the two plans. See `journal/slots.md`.
     #[doc(hidden)]

@@ -80,7 +80,15 @@ impl Outputs {
 
     /// For an alarm whose value or wake-up has just changed.
     #[inline(never)]
-    pub(crate) fn note_rise(&mut self, AlarmRun { graph, id, wave, time, level, value, wakes_ms }: AlarmRun) {
+    pub(crate) fn note_rise(&mut self, run: AlarmRun) {
+        self.rise = Rise::after(self.rise.take(), self.last_change == run.wave, run);
+    }
+}
+
+impl Rise {
+    /// What the run makes of the one before it.
+    pub(crate) fn after(old: Option<Box<Self>>, has_changed: bool, run: AlarmRun) -> Option<Box<Self>> {
+        let AlarmRun { graph, id, wave, time, level, value, wakes_ms } = run;
         let ([old_wake_ms, wake_ms], now) = (wakes_ms, (wave, time.time_ms));
         let input = level.filter(|value| !matches!(value, Value::Json(_) | Value::Error(_)));
         let cross = |value: &Value| Crossing {
@@ -89,19 +97,19 @@ impl Outputs {
             params: Some(graph.params(id)).filter(|params| params.len() <= PARAMS_BYTES_MAX).map(String::from),
         };
         let begin = || Box::new(Rise { began: now, crossing: input.map(cross), rose: None });
-        let (old, is_delaying) = (self.rise.take(), level.is_some() && wake_ms.is_some());
-        self.rise = match value {
+        let is_delaying = level.is_some() && wake_ms.is_some();
+        match value {
             Value::Bool(false) => is_delaying.then(begin),
             _ if old.as_ref().is_some_and(|rise| rise.rose.is_some()) => old,
             // One that was on before anything was noted only moves its wake-up.
-            Value::Bool(true) if self.last_change == wave => {
+            Value::Bool(true) if has_changed => {
                 let was_woken = old_wake_ms.is_some_and(|wake_ms| time.is_due(wake_ms));
                 let mut rise = old.filter(|_| was_woken).unwrap_or_else(begin);
                 rise.rose = Some(now);
                 Some(rise)
             }
             _ => None,
-        };
+        }
     }
 }
 

@@ -20,6 +20,7 @@ mod regrouped;
 mod regular;
 pub mod replaced;
 pub mod rig;
+mod rises;
 mod rows;
 mod stopped;
 mod twins;

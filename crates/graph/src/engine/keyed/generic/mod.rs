@@ -6,6 +6,7 @@
 
 mod newest;
 mod news;
+mod rises;
 mod stage;
 mod state;
 mod view;
@@ -19,7 +20,7 @@ use crate::engine::plain::{pieces, wiring_hash};
 use crate::model::runner::Runner;
 use crate::storage::chunk::staggered;
 use crate::types::guard::on_key;
-use crate::{Change, Graph, Keying, Result, RuleSet, SetAside, SignalId, Value};
+use crate::{Change, Graph, Keying, Result, Rise, RuleSet, SetAside, SignalId, Value};
 use news::{Item, Topic};
 use stage::Stage;
 use state::{Blank, Keys, Row};
@@ -125,6 +126,10 @@ impl Operator for PerKey {
     fn set_aside(keys: &Keys) -> Option<&SetAside> {
         Some(&keys.aside)
     }
+
+    fn rise(keys: &Keys, key: u64) -> Option<Box<Rise>> {
+        keys.rises.get(key)
+    }
 }
 
 /// Takes one key through the open wave.
@@ -163,6 +168,10 @@ fn visit(stage: &mut Stage, keys: &mut Keys, part: PartView, items: &[Item], is_
         let ran = stage.run(part, Some(key), &mut row, &mut value);
         tell(stage, part, key, &mut row, [&before, &value], ran.passed, out);
         keys.move_wake(key, ran.wakes_ms);
+        if value != before || ran.wakes_ms[0] != ran.wakes_ms[1] {
+            let run = stage.alarm_run(part, &value, ran.wakes_ms);
+            run.into_iter().for_each(|run| keys.rises.note(key, value != before, run));
+        }
         keys.list(key, ran.aside);
     }
     if stored.as_ref() != Some(&row) {

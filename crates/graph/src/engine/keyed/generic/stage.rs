@@ -8,7 +8,7 @@ use super::wiring::{Keying, Signal, Wiring};
 use crate::engine::keyed::metering::Puller;
 use crate::engine::keyed::{KeyedWave, PartView};
 use crate::engine::plain::taps::{Feeding, Form, Supply, taps_of};
-use crate::engine::plain::{Amends, Gatherer, Intake, Supplies, pieces};
+use crate::engine::plain::{Alarm, AlarmRun, Amends, Gatherer, Intake, Supplies, pieces};
 use crate::limits::KEY_ROOM;
 use crate::model::author::reactor::Moment;
 use crate::model::live::{Board, Live, Role, Wires};
@@ -23,6 +23,7 @@ pub(super) struct Stage {
     /// Each key's state passes through it.
     runner: Runner,
     wiring_hash: u32,
+    alarm: Alarm,
     /// By slot: whether it has updates or amounts. For plain signals that holds for all the wave,
     has_amounts: Vec<bool>,
     /// as does this much of the board's log.
@@ -63,7 +64,20 @@ impl Stage {
         let (runner, has_amounts) =
             (Runner::new(graph.setup(wiring.id), wiring_hash), vec![false; wiring.signals.len()]);
         let (puller, plain_log_len, runs_all, reaches_all, changed) = Default::default();
-        Self { wiring, board, puller, runner, wiring_hash, has_amounts, plain_log_len, runs_all, reaches_all, changed }
+        let alarm = if graph.rule_set() >= RuleSet::Six { Alarm::of(graph, wiring.id) } else { Alarm::None };
+        Self {
+            wiring,
+            board,
+            puller,
+            runner,
+            wiring_hash,
+            alarm,
+            has_amounts,
+            plain_log_len,
+            runs_all,
+            reaches_all,
+            changed,
+        }
     }
 
     pub fn wiring(&self) -> &Wiring {
@@ -293,6 +307,19 @@ impl Stage {
             }
         });
         Ran { wakes_ms: [wake_ms, self.dismiss()], passed, aside: aside.unwrap_or_default() }
+    }
+
+    /// How the last run has left its key, if the reactor is an alarm.
+    pub fn alarm_run<'a>(
+        &'a self,
+        part: PartView<'a>,
+        value: &'a Value,
+        wakes_ms: [Option<u64>; 2],
+    ) -> Option<AlarmRun<'a>> {
+        (self.alarm != Alarm::None).then_some(())?;
+        let (facts, graph, id) = (part.wave.facts, part.wave.graph(), self.wiring.id);
+        let level = (self.alarm == Alarm::OnALevel).then(|| &self.board.signals[self.wiring.slots[0] as usize].value);
+        Some(AlarmRun { graph, id, wave: facts.arrival().wave, time: facts.time(), level, value, wakes_ms })
     }
 
     /// A keyed reactor has no track that would tell when it last had an update.

@@ -1,5 +1,6 @@
 //! What one part keeps of its keys' reactors.
 
+use super::rises::Rises;
 use crate::engine::keyed::KeyedWave;
 use crate::engine::plain::pieces;
 use crate::limits::KEY_STATE_BYTES_MAX;
@@ -26,6 +27,8 @@ pub(crate) struct Keys {
     wakes: Table<(u64, u64), ()>,
     pub(super) blank: Blank,
     pub(super) aside: SetAside,
+    #[serde(skip_serializing_if = "Rises::is_empty", deserialize_with = "crate::types::append::take_if_any")]
+    pub(super) rises: Rises,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -57,9 +60,9 @@ pub(super) struct Blank {
 
 impl Default for Keys {
     fn default() -> Self {
-        let (wiring, rows, wakes, aside) = Default::default();
+        let (wiring, rows, wakes, aside, rises) = Default::default();
         let blank = Blank { row: Row::default(), value: Value::Int(0), wake_ms: None, owed: Vec::new() };
-        Self { mark: MARK, wiring, rows, wakes, blank, aside }
+        Self { mark: MARK, wiring, rows, wakes, blank, aside, rises }
     }
 }
 
