@@ -27,6 +27,7 @@ const FILES: &[(&str, &str)] = files![
     "main.js",
     "nodes.js",
     "plots.js",
+    "raised.js",
     "search.js",
     "series.js",
     "statements.js",

@@ -27,6 +27,7 @@ const REFUSALS = {
 
 /** The node's own refusal, as opposed to silence. */
 class Refusal extends Error {}
+export const isRefusal = (error) => error instanceof Refusal;
 
 const askers = new Map();
 
@@ -163,6 +164,6 @@ export function poll({ panel, everyMs, restRatio = 0, lateMs = LATE_MS, load, sh
 }
 
 export function causeOf(error) {
-  if (error instanceof Refusal) return error.message;
+  if (isRefusal(error)) return error.message;
   return document.hidden ? "paused" : needsToken() ? "waiting for a token" : "no answer in time";
 }

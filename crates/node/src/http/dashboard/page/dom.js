@@ -51,10 +51,14 @@ export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "
 
 const linked = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
 export const linkedSignal = () => linked("signal");
-export const linkedKey = () => asKey(linked("key") ?? "");
+export const linkedKey = () => asKey(linked("key") ?? "", true);
 
-/** A key stays text, since it may have 64 bits. */
-export const asKey = (text) => (/^\s*\d+\s*$/.test(text) && BigInt(text) < 2n ** 64n ? `${BigInt(text)}` : null);
+/** A key stays text, since it may have 64 bits. If its space is `named`, the node judges any other text. */
+export const asKey = (text, named) =>
+  (/^\s*\d+\s*$/.test(text) && BigInt(text) < 2n ** 64n ? `${BigInt(text)}` : (named && text.trim()) || null);
+
+/** The one key that was asked for, as the node calls it, and its value. */
+export const onlyKey = (json) => Object.entries(json?.keys ?? {})[0] ?? [];
 
 /** The address of the page with this signal in the middle of the graph, and this key of those that have keys. */
 export const linkTo = (signal, key = linkedKey()) => `#${new URLSearchParams({ signal, ...(key !== null && { key }) })}`;
@@ -62,7 +66,7 @@ export const linkTo = (signal, key = linkedKey()) => `#${new URLSearchParams({ s
 /** Of a keyed signal it is that of one key. A statement shows its amount. */
 export function valueOf({ keyed, per, series, value: json }, key = linkedKey()) {
   if (keyed && key === null) return h("span.value.quiet", {}, `by ${per ?? "key"}`);
-  const own = !keyed ? json : json?.error ? { error: json.error } : json?.keys?.[key];
+  const own = !keyed ? json : json?.error ? { error: json.error } : onlyKey(json)[1];
   return own === undefined ? h("span.value.quiet", {}, "no value") : brief(series, own);
 }
 

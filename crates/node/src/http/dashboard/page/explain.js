@@ -33,7 +33,8 @@ export async function explain(signal, query) {
 byId("dismiss").addEventListener("click", () => (byId("explanation").hidden = true));
 on(byId("causes"), "click", "through", (through) => explain(subject.signal, { key: subject.key, through }));
 addEventListener("hashchange", () => {
-  if (subject.key !== undefined && ![null, subject.key].includes(linkedKey())) byId("explanation").hidden = true;
+  const isOwnLink = [...byId("causes").querySelectorAll("a")].some(({ hash }) => hash === location.hash);
+  if (subject.key !== undefined && !isOwnLink && ![null, subject.key].includes(linkedKey())) byId("explanation").hidden = true;
 });
 
 const moment = ({ wave, time_ms }) => `in wave ${number(wave)}, at ${when(time_ms)}`;
@@ -44,7 +45,7 @@ function limits(title, params) {
 }
 
 function story(explanation) {
-  const { signal, wave, changed, last_change, unsearched, alarm } = explanation;
+  const { signal, key, wave, changed, last_change, unsearched, alarm } = explanation;
   const { params, params_wave, present_params, rose, crossed } = alarm ?? {};
   const further = unsearched && [`It has not changed since wave ${number(unsearched)}. `, h("button", { "data-through": unsearched }, "Look further back")];
   const unchanged = last_change === null
@@ -55,7 +56,7 @@ function story(explanation) {
     params && limits(`Its limits in wave ${number(params_wave)}: `, params),
     present_params && limits("Its limits now: ", present_params),
     rose && rose.wave !== wave && h("p", {}, `It rose ${moment(rose)}.`),
-    crossed && h("p", {}, link(crossed.input), " crossed the limit with ", value(crossed.value), ` ${moment(crossed)}.`),
+    crossed && h("p", {}, link({ name: crossed.input, key }), " crossed the limit with ", value(crossed.value), ` ${moment(crossed)}.`),
     tree(explanation, signal),
     crossed?.why && h("p.quiet", {}, `In wave ${number(crossed.wave)}:`),
     crossed?.why && tree(crossed.why, crossed.input),
@@ -70,7 +71,7 @@ function tree({ signals }, root) {
   function branch(step, depth) {
     const [before, after] = [step.before, step.value].map((json) => (json === null ? h("span.quiet", {}, "no value") : value(json)));
     const change = h("span.change", {}, before.isEqualNode(after) ? "stays " : [before, " → "], after);
-    const details = h("details", {}, h("summary", {}, link(step.name), h("span.quiet", {}, step.kind), change));
+    const details = h("details", {}, h("summary", {}, link(step), h("span.quiet", {}, step.kind, step.key !== undefined && `, key ${step.key}`), change));
     const build = () => {
       if (details.children.length > 1) return;
       details.append(h("div", {}, step.causes.map((name) => branch(steps.get(name), depth + 1)), remarks(step)));
@@ -93,12 +94,12 @@ function shorten(step) {
   return { ...step, causes, updates, left_out: step.left_out + dropped };
 }
 
-const link = (name) => h("a", { href: linkTo(name, null) }, name);
+const link = ({ name, key }) => h("a", { href: linkTo(name, key === undefined ? null : `${key}`) }, name);
 
 function remarks({ kind, before, value: after, causes, steady, updates, left_out }) {
   const written = updates.map(({ writer, seq, key, value: json }) =>
     h("p.written", {}, "Writer ", h("b", {}, writer), " wrote ", value(json), ` to key ${key}, in its batch ${number(seq)}`));
-  const others = steady.flatMap(({ name, value: json }, place) => [place ? ", " : "Unchanged: ", link(name), " = ", value(json)]);
+  const others = steady.flatMap((input, place) => [place ? ", " : "Unchanged: ", link(input), " = ", value(input.value)]);
   const isWoken = kind !== "source" && causes.length === 0 && left_out === 0 && !value(before).isEqualNode(value(after));
   return [
     ...written,

@@ -1,7 +1,7 @@
 // One signal between a page of its inputs and a page of its readers.
 
-import { causeOf, get, getAnew, poll } from "./api.js";
-import { byId, count, h, linkTo, linkedKey, linkedSignal, number, on, show, valueOf } from "./dom.js";
+import { causeOf, get, getAnew, isRefusal, poll } from "./api.js";
+import { asKey, byId, count, h, linkTo, linkedKey, linkedSignal, number, on, onlyKey, show, valueOf } from "./dom.js";
 import { explain } from "./explain.js";
 
 const PAGE = 8;
@@ -45,22 +45,31 @@ function sparkline(trail) {
   return h("svg", { viewBox: "0 -.1 1 1.2", preserveAspectRatio: "none" }, trail.length > 1 && h("path", { d: `M${points.join("L")}` }));
 }
 
-/** `onSignal` gets the one in the middle and the time of its wave, or nothing if there is none. */
+/** `onSignal` gets the one in the middle, with its only input as `watched`, and the time of its wave, or nothing if there is none. */
 export function watchGraph(onSignal) {
   let [name, key, from, trail] = [null, null, { inputs: 0, readers: 0 }, []];
 
   async function load() {
     const [search, wanted] = [byId("narrow").value, name ?? (await chosenName())];
+    const ask = (own) => getAnew("signal", { name: wanted, key: own, search, limit: PAGE, inputs_from: from.inputs, readers_from: from.readers });
     // Any key keeps the answer small.
-    return getAnew("signal", { name: wanted, key: linkedKey() ?? 0, search, limit: PAGE, inputs_from: from.inputs, readers_from: from.readers });
+    const linked = linkedKey() ?? "0";
+    if (asKey(linked) !== null) return ask(linked);
+    return ask(linked).catch(async (error) => {
+      // A name means nothing to a signal whose keys have none.
+      if (isRefusal(error) && !(await ask(0)).signal.named) location.replace(linkTo(wanted, null));
+      throw error;
+    });
   }
 
   function draw({ wave, time_ms, signal, inputs, readers }) {
     name = signal.name;
     key = signal.keyed ? linkedKey() : null;
+    const [label = key, own] = signal.keyed ? onlyKey(signal.value) : [key, signal.value];
+    if (key !== null && label !== key) return location.replace(linkTo(name, label));
     const space = signal.keyed ? signal.per : undefined;
     const place = !signal.keyed ? `, in cell ${signal.cell}` : key !== null && `, key ${key}`;
-    trail = [...trail.slice(1 - TRAIL_MAX), Number(signal.keyed ? signal.value?.keys?.[key] : signal.value)].filter(Number.isFinite);
+    trail = [...trail.slice(1 - TRAIL_MAX), Number(signal.keyed && key === null ? NaN : own)].filter(Number.isFinite);
     show(byId("graph-note"), `in wave ${number(wave)}`);
     byId("narrow").hidden = Math.max(signal.inputs, signal.readers) <= PAGE;
     show(byId("around"),
@@ -77,7 +86,7 @@ export function watchGraph(onSignal) {
         !signal.keyed && signal.series === "values" && h("button", { "data-plot": name }, "Plot its past")),
       wires(readers.signals, false),
       h("div.column", { id: "readers" }, readers.signals.map((reader) => neighbour(reader, "readers", space))));
-    onSignal(signal, time_ms);
+    onSignal({ ...signal, watched: signal.inputs === 1 && inputs.signals.find((input) => input.per === signal.per) }, time_ms);
   }
 
   function fail(error) {

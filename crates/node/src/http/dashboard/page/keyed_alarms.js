@@ -6,7 +6,7 @@ const RETRY_MS = 500;
 
 /** By signal: its keys that are `active` and `failed`, and the most that were active in its last alarm, with its end. */
 const signals = new Map();
-let [followed, stop, isLive] = [null, null, false];
+let [followed, stop, isLive, lastWave] = [null, null, false, 0];
 
 export const areKeysLive = () => isLive;
 
@@ -17,6 +17,9 @@ export function keysOf(name) {
   const { active, failed, isBroken, most, endedMs } = signal;
   return { active: active.size, failed: failed.size + isBroken, most, endedMs };
 }
+
+/** The keys themselves, as of a `wave`. */
+export const raisedKeys = (name) => (signals.has(name) ? { ...signals.get(name), wave: lastWave } : null);
 
 function take(name, value, replaced) {
   if (!signals.has(name)) signals.set(name, { active: new Set(), failed: new Set(), isBroken: false, most: 0, endedMs: -Infinity });
@@ -41,7 +44,8 @@ async function follow(names, signal, onChange) {
   while (!signal.aborted) {
     // The signals whose keys the frame under way has begun to replace.
     const replaced = new Set();
-    const onFrame = ({ values, more }) => {
+    const onFrame = ({ wave, values, more }) => {
+      lastWave = wave;
       for (const [name, value] of Object.entries(values)) take(name, value, replaced);
       if (more) return;
       replaced.clear();
@@ -60,6 +64,8 @@ async function follow(names, signal, onChange) {
 export function followKeys(names, onChange) {
   if (followed === names.join()) return;
   stop?.abort();
+  // A page that is hidden follows none, and keeps its last counts.
+  for (const name of signals.keys()) if (!document.hidden && !names.includes(name)) signals.delete(name);
   [followed, stop, isLive] = [names.join(), new AbortController(), names.length === 0];
   if (names.length > 0) follow(names, stop.signal, onChange);
 }

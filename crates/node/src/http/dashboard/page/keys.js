@@ -1,7 +1,8 @@
 // The panels for a signal with keys: its top keys, and one key's values, series and statements.
 
 import { LONG_TIMEOUT_MS, causeOf, getAnew, poll } from "./api.js";
-import { asKey, brief, byId, count, h, linkTo, linkedKey, number, on, show, valueOf } from "./dom.js";
+import { asKey, brief, byId, count, h, linkTo, linkedKey, number, on, onlyKey, show, valueOf } from "./dom.js";
+import { watchRaised } from "./raised.js";
 import { watchSeries } from "./series.js";
 import { loadStatements, tables } from "./statements.js";
 
@@ -49,6 +50,7 @@ export function watchKeys() {
   /** The plain level whose plot was asked for. Its sources may be all the graph's. */
   let chosen = null;
   const showSeries = watchSeries(follow, update);
+  const showRaised = watchRaised(follow);
   const showStatements = follow("statements", { everyMs: 2000, load: loadStatements, draw: (answers, _, rows) => show(rows, tables(answers)) });
   const showTop = follow("ranking", {
     everyMs: 2000,
@@ -64,24 +66,27 @@ export function watchKeys() {
       update();
       if (key === null) return "Type a key, or choose one of the top keys.";
       if (per === null) return false;
-      if (signals.every((other) => other.value?.keys?.[key] === undefined)) return `No signal of ${per} has this key.`;
+      if (signals.every((other) => onlyKey(other.value).length === 0)) return `No signal of ${per} has this key.`;
       return `${matching > signals.length ? `${signals.length} of ${count(matching, "signal")}, ` : ""}${per} ${key} in wave ${number(wave)}`;
     },
   });
 
   function update() {
-    const { name, keyed, per, series } = signal ?? {};
+    const { name, keyed, named, per, series, watched } = signal ?? {};
     const key = keyed ? linkedKey() : null;
     const others = ofKey.signals.filter((other) => key !== null && ofKey.per === per && other.name !== name);
     const all = signal && (!keyed || key !== null) ? [signal, ...others] : [];
     const having = (sort) => all.filter((other) => other.series === sort);
-    const [plotted] = ["readings", "values"].includes(series) ? all : [...having("growth"), ...having("readings")];
+    const own = [signal, watched].filter((it) => all.length > 0 && ["readings", "growth", "values"].includes(it?.series));
+    const [plotted] = [...own, ...having("growth"), ...having("readings")];
     const names = having("statements").slice(0, CLOSES_MAX).map((other) => other.name);
+    showRaised(name);
+    Object.assign(input, named ? { inputMode: "text", placeholder: "Its name or number" } : { inputMode: "numeric", placeholder: "Its number" });
     showTop(keyed && { name, series, order: byId("order").value });
     showKey(keyed && { name, per, key });
     showSeries((key !== null || name === chosen) && plotted && { name: plotted.name, series: plotted.series, key }, timeMs);
     showStatements(names.length > 0 && { names, key });
-    if (key !== null && key !== lastKey) byId("one-key").scrollIntoView({ block: "nearest" });
+    if (key !== null && key !== lastKey && byId("explanation").hidden) byId("one-key").scrollIntoView({ block: "nearest" });
     lastKey = key ?? lastKey;
   }
 
@@ -100,7 +105,7 @@ export function watchKeys() {
   byId("order").addEventListener("change", update);
   input.addEventListener("input", () => input.setCustomValidity(""));
   input.addEventListener("change", () => {
-    const key = asKey(input.value);
+    const key = asKey(input.value, signal.named);
     input.setCustomValidity(key === null && input.value.trim() ? "A key is a whole number from 0 to 2^64 − 1." : "");
     if (input.reportValidity()) location.hash = linkTo(signal.name, key);
   });

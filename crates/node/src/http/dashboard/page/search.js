@@ -1,4 +1,4 @@
-// Finds a signal by words of its name, or a key by its number.
+// Finds a signal by words of its name, or a key by its number or name.
 
 import { causeOf, get } from "./api.js";
 import { asKey, byId, h, linkTo, number, show } from "./dom.js";
@@ -58,10 +58,14 @@ export function offerSearch() {
 const remark = (text) => h("span.quiet", {}, text);
 
 function rowsOf({ matching, signals, spaces }, text) {
-  const [, space, digits] = /^(.*?)(\d*)\s*$/s.exec(text.toLowerCase());
-  const [key, named] = [asKey(digits), spaces.filter(({ name }) => space.trim() === "" || `${name.toLowerCase()} ` === space.trimStart())];
-  const keys = key === null ? [] : named.map(({ name, signal }) => [`${name} ${key}`, "key", linkTo(signal, key)]);
-  const rows = [...keys, ...signals.map(({ name, kind }) => [name, kind, linkTo(name, null)])].map(([name, kind, href], place) =>
+  const keys = spaces.flatMap(({ name, signal, named }) => {
+    const isMeant = text.trimStart().toLowerCase().startsWith(`${name.toLowerCase()} `);
+    const key = asKey(isMeant ? text.trimStart().slice(name.length) : text, named);
+    return key === null ? [] : [{ isLikely: isMeant || asKey(key) !== null, row: [`${name} ${key}`, "key", linkTo(signal, key)] }];
+  });
+  // Any word may be a key's name, so the signals that it matches come first.
+  const [first, last] = [true, false].map((wanted) => keys.filter(({ isLikely }) => isLikely === wanted).map(({ row }) => row));
+  const rows = [...first, ...signals.map(({ name, kind }) => [name, kind, linkTo(name, null)]), ...last].map(([name, kind, href], place) =>
     h("a", { id: `found-${place}`, role: "option", tabindex: -1, href, title: name }, h("b", {}, name), remark(kind)));
   const rest = matching > signals.length && remark(`and ${number(matching - signals.length)} more`);
   return rows.length ? [...rows, rest] : remark("No signal matches");
