@@ -135,6 +135,8 @@ pub enum Stored {
     Exact,
     /// Decimals of this many bytes, which is over 16.
     WideDecimal(usize),
+    /// Ints of 128 bits, and whether they have a sign.
+    WideInt(bool),
     Float,
     Uuid,
     /// Times with a zone, and whether that is UTC.
@@ -148,7 +150,7 @@ pub enum Stored {
 impl Stored {
     /// Whether its numbers are spelled as the file's author chose.
     pub fn is_spelled(self) -> bool {
-        !matches!(self, Self::Exact | Self::Index | Self::WideDecimal(_) | Self::Float)
+        !matches!(self, Self::Exact | Self::Index | Self::WideDecimal(_) | Self::WideInt(_) | Self::Float)
     }
 
     fn is_readable(self) -> bool {

@@ -25,7 +25,7 @@ pub fn printers<'a>(array: &'a dyn Array, columns: &mut dyn Iterator<Item = &Sto
             let parts: Result<Vec<_>> = parts.columns().iter().map(|part| printers(part.as_ref(), columns)).collect();
             parts?.into_iter().flatten().collect()
         }
-        None => vec![printer(array, columns.next() == Some(&Stored::Uuid))?],
+        None => vec![printer(array, columns.next().copied())?],
     };
     let Some(nulls) = array.nulls() else { return Ok(all) };
     let unless_null = all.into_iter().map(|print| -> Printer {
@@ -38,14 +38,20 @@ pub fn printers<'a>(array: &'a dyn Array, columns: &mut dyn Iterator<Item = &Sto
     Ok(unless_null.collect())
 }
 
-fn printer(array: &dyn Array, has_uuids: bool) -> Result<Printer<'_>> {
+fn printer(array: &dyn Array, stored: Option<Stored>) -> Result<Printer<'_>> {
     let print_bytes = |bytes, cell: &mut String| cell.push_str(&text_of_bytes(bytes));
     Ok(match array.data_type() {
         DataType::Null => Box::new(|_, _| {}),
         DataType::Boolean => each(array.as_boolean(), show),
         DataType::Utf8 => each(array.as_string::<i32>(), |text, cell| cell.push_str(text)),
         DataType::Binary => each(array.as_binary::<i32>(), print_bytes),
-        DataType::FixedSizeBinary(16) if has_uuids => each(array.as_fixed_size_binary(), print_uuid),
+        DataType::FixedSizeBinary(16) if stored == Some(Stored::Uuid) => each(array.as_fixed_size_binary(), print_uuid),
+        DataType::FixedSizeBinary(16) if let Some(Stored::WideInt(is_signed)) = stored => {
+            each(array.as_fixed_size_binary(), move |bytes, cell| {
+                let int = u128::from_le_bytes(bytes.try_into().expect("they are 16"));
+                if is_signed { show(int.cast_signed(), cell) } else { show(int, cell) }
+            })
+        }
         DataType::FixedSizeBinary(_) => each(array.as_fixed_size_binary(), print_bytes),
         DataType::Float32 => floats(array.as_primitive::<Float32Type>(), f32::MANTISSA_DIGITS),
         DataType::Float64 => floats(array.as_primitive::<Float64Type>(), f64::MANTISSA_DIGITS),

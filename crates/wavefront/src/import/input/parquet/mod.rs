@@ -5,6 +5,7 @@
 mod cells;
 mod pages;
 mod pandas;
+mod polars;
 #[cfg(test)]
 mod tests;
 
@@ -24,6 +25,7 @@ use parquet::basic::{ConvertedType, LogicalType, Type};
 use parquet::file::metadata::FileMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, Type as Node, TypePtr};
+use polars::WideInts;
 use std::fs::File;
 
 pub const MAGIC: &[u8] = b"PAR1";
@@ -59,18 +61,16 @@ impl Table {
         ensure!(!content.contains(starts.max().unwrap_or(0), &MAGIC.repeat(2))?, JOINED);
         let (about, mut types) = (file.metadata().file_metadata(), Vec::new());
         let schema = about.schema_descr();
-        // Polars names its ints of 128 bits in Arrow's schema, which has no such type.
-        let of_arrow = parquet_to_arrow_schema(schema, about.key_value_metadata());
-        let has_wide_ints = of_arrow.is_err() && schema.columns().iter().any(|column| may_be_wide_ints(column));
-        let fields =
-            if has_wide_ints { parquet_to_arrow_schema(schema, None) } else { of_arrow }.context(DAMAGED)?.fields;
+        let wide = WideInts::of(about);
+        let metadata = wide.as_ref().map(|wide| &wide.metadata).or(about.key_value_metadata());
+        let fields = parquet_to_arrow_schema(schema, metadata).context(DAMAGED)?.fields;
+        let is_signed = |column: &ColumnDescriptor| wide.as_ref()?.are_signed.get(column.path().parts()).copied();
         let hints = hints(&fields, schema.root_schema().get_fields(), about, &mut types);
         let mut types = types.iter();
         let columns = schema.columns().iter().map(|column| match column.max_rep_level() {
-            0 if has_wide_ints && may_be_wide_ints(column) => {
-                types.next().and(Some(Stored::Unreadable("ints of 128 bits")))
-            }
-            0 => types.next().map(|field| stored(column, field, about)),
+            0 => types
+                .next()
+                .map(|field| is_signed(column).map_or_else(|| stored(column, field, about), Stored::WideInt)),
             _ => Some(Stored::Unreadable("lists")),
         });
         let mut columns: Vec<_> = columns.collect::<Option<_>>().context(DAMAGED)?;
@@ -188,10 +188,6 @@ fn stored(column: &ColumnDescriptor, field: &Field, about: &FileMetaData) -> Sto
         _ if data_type.is_numeric() => Stored::Exact,
         _ => Stored::Text,
     }
-}
-
-fn may_be_wide_ints(column: &ColumnDescriptor) -> bool {
-    column.type_length() == 16 && column.logical_type_ref().is_none()
 }
 
 fn stores_utc(about: &FileMetaData) -> bool {

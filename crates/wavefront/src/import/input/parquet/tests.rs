@@ -311,13 +311,12 @@ fn an_end_without_a_zone_takes_that_of_its_start() {
     }
 }
 
+/// Polars 2.2 has written it. Its key is a `UInt128`, its value an `Int128`, and it has a column of durations.
 #[test]
-fn a_type_that_arrow_lacks_spoils_only_its_column() {
-    let wide = FixedSizeBinaryArray::try_from_iter([[0_u8; 16]].into_iter()).unwrap();
-    let unreadable = Some(vec![KeyValue::new(ARROW_SCHEMA_META_KEY.into(), "////".to_owned())]);
-    let properties = WriterProperties::builder().set_key_value_metadata(unreadable).build();
-    let options = ArrowWriterOptions::new().with_skip_arrow_metadata(true).with_properties(properties);
-    let file = written(&[column("id", wide), column("value", Int8Array::from(vec![5]))], options);
-    is_refused(&file, "--source live", "has ints of 128 bits");
-    assert_eq!(understood(&file, "--source live --ignore id").unwrap(), ["live 0 5"]);
+fn polars_ints_of_128_bits_are_read_and_leave_the_other_columns_their_types() {
+    let file = include_bytes!("polars.parquet");
+    is_refused(file, "--source live --ignore wide", "has durations");
+    is_refused(file, "--source live --ignore took --ignore value --column wide=value", "1180591620717411303424");
+    let rows = understood(file, "--source live --ignore took --ignore wide").unwrap();
+    assert_eq!(rows, ["live 7 5", "live 18446744073709551615 -2"]);
 }
