@@ -690,7 +690,7 @@ paths:
                   spaces:
                     description: The key spaces, each with a signal of it.
                     type: array
-                    items: {type: object, properties: {name: {type: string}, signal: {type: string}}}
+                    items: {type: object, properties: {name: {type: string}, signal: {type: string}, named: {type: boolean}}}
                   signals:
                     type: array
                     items:
@@ -1198,6 +1198,7 @@ components:
       properties:
         keyed: {type: boolean}
         per: {type: [string, "null"], description: Its key space.}
+        named: {type: boolean, description: Whether its keys may have names.}
         series: {enum: [readings, growth, values, statements, null], description: What the rows of its series are.}
         name: {type: string}
         kind: {type: string}

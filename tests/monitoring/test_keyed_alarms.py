@@ -2,12 +2,13 @@
 
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from playwright.sync_api import Page, expect
 
 from cluster import Node, cluster, eventually
-from test_keys import HOUR_MS, by_meter, reading, screenshot, send
+from test_keys import HOUR_MS, MARKUP, by_meter, reading, screenshot, send
 
 __all__ = ["screenshot"]
 
@@ -108,3 +109,46 @@ def test_names_and_amounts_fit_a_narrow_window(page: Page, node: Node) -> None:
     parts = page.locator(":is(#graph, #alarms, #raised, #ranking, #one-key, #series, #explanation) :is(b, .value)")
     assert parts.or_(page.locator("#statements :is(b, td:nth-child(3))")).evaluate_all(are_cut) == []
     assert page.evaluate("document.documentElement.scrollWidth") == 360
+
+
+def test_keys_go_by_their_names(page: Page, tmp_path: Path) -> None:
+    names = ["LV1.101 Load 1", MARKUP, "__proto__"]
+    graph = {
+        "keys": GRAPH["keys"],
+        "sources": [
+            *({"name": f"{space}/name", "per": space, "type": "name"} for space in ["meter", "feeder"]),
+            {"name": "feeder_of", "per": "meter", "maps_to": "feeder"},
+            {"name": "load", "per": "meter"},
+        ],
+        "reactors": [
+            by_meter("high", "threshold", "load", **LIMITS),
+            {"name": "feeder/load", "kind": "group_sum", "per": "feeder", "inputs": ["feeder_of", "load"]},
+        ],
+    }
+    at_ms = int(time.time() * 1000) - 3 * HOUR_MS
+    with cluster(tmp_path, 1, graph) as [node]:
+        values = {"feeder_of": "F-12", "load": 50}
+        updates = [reading(0, 0, at_ms, it) | {"key": name, "value": values[it]} for name in names for it in values]
+        send(node, "meters", updates)
+        page.goto(f"{node.url}/#signal=high")
+        expect(page.locator("#raised .row b")).to_have_text(sorted(names))
+        for name in names:
+            page.locator("#raised .row", has_text=name).click()
+            expect(page.locator("#causes")).to_contain_text(f"wrote 50 to key {name}")
+            expect(page.locator("#one-key .row", has_text="feeder_of")).to_contain_text("F-12")
+            page.locator("#causes").get_by_role("link", name="load").first.click()
+            expect(page.locator("#focus")).to_contain_text(f"loadsource, key {name}50")
+            page.go_back()
+        expect(page.locator("main img")).to_have_count(0)
+
+        page.get_by_label("Find a signal or a key").fill("feeder F-12")
+        page.keyboard.press("Enter")
+        expect(page.locator("#series-title")).to_contain_text("feeder/load of key F-12")
+        expect(page.locator("#series .note")).to_contain_text(": 3 steps with a value.")
+        for typed, note in [("F-13", "No signal of feeder has"), ("1798161028137145", "feeder F-12 in wave")]:
+            page.get_by_label("Key to show").fill(typed)
+            page.keyboard.press("Enter")
+            expect(page.locator("#one-key .note")).to_contain_text(note)
+        page.get_by_label("Key to show").fill("a,b")
+        page.keyboard.press("Enter")
+        expect(page.locator("#graph-note")).to_contain_text("a name has no commas")

@@ -56,7 +56,7 @@ fn describe(frame: &Frame, signal: SignalId, labels: &mut Labels) -> serde_json:
     let place = frame.values.binary_search_by_key(&signal, |&(id, _)| id).ok();
     let series = match signal {
         _ if graph.is_total(signal) => Some("growth"),
-        _ if graph.is_source(signal) => Some("readings"),
+        _ if graph.is_source(signal) => Some("readings").filter(|_| !graph.keeps_names(signal)),
         _ if graph.closes_periods(signal) => Some("statements"),
         _ => graph.own_obstacle_to_series(signal).is_none().then_some("values"),
     };
@@ -66,6 +66,7 @@ fn describe(frame: &Frame, signal: SignalId, labels: &mut Labels) -> serde_json:
         "kind": graph.kind(signal),
         "keyed": graph.is_keyed(signal),
         "per": graph.space(signal).map(|space| &space.name),
+        "named": graph.per(signal).is_some_and(|space| graph.name_source(space).is_ok()),
         "series": series,
         "cell": frame.program.cell_of(signal),
         "inputs": graph.inputs(signal).len(),

@@ -50,9 +50,9 @@ pub async fn list(State(handle): State<Handle>, query: Result<Query<SignalsQuery
         }
         let listed = found.iter().take(limit).map(|&id| json!({"name": graph.name(id), "kind": graph.kind(id)}));
         let spaces = graph.spaces().iter().filter_map(|space| {
-            let own = || graph.ids().filter(|&id| graph.space(id).is_some_and(|it| it.name == space.name));
+            let own = || graph.ids().filter(|&id| graph.per(id) == Some(&space.name) && !graph.keeps_names(id));
             let signal = own().find(|&id| graph.is_total(id)).or_else(|| own().next())?;
-            Some(json!({"name": space.name, "signal": graph.name(signal)}))
+            Some(json!({"name": space.name, "signal": graph.name(signal), "named": graph.name_source(&space.name).is_ok()}))
         });
         to_json(&json!({"matching": found.len(), "signals": Vec::from_iter(listed), "spaces": Vec::from_iter(spaces.take(limit))}))
     })

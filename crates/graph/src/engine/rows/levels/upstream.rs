@@ -86,11 +86,12 @@ impl Upstream {
             }
             spec.reactors.push(reactor);
         }
-        spec.sources.extend(shown.iter().map(|&id| real.source_spec(id)));
+        spec.sources.extend(shown.iter().map(|&id| SourceSpec { maps_to: None, ..real.source_spec(id) }));
         spec.sources.extend(heard.iter().map(|(&id, name)| SourceSpec {
             name: name.clone(),
             merge: Merge::Last,
             remember: None,
+            maps_to: None,
             ..real.source_spec(id)
         }));
         let one_part = |expected| KeySpaceSpec { expected, retain_days: RETAIN_DAYS_MAX, parts: Some(1) };
