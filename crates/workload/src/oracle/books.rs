@@ -271,14 +271,10 @@ impl Books {
         for part in &definition.price_parts {
             facts.updates_of_part(part).each_meter(Scope::News, |_, meter| {
                 let mut note = |changed_ms: u64| {
-                    // Earlier amounts may have waited for this price.
-                    let before = Moment::dated(changed_ms.max(1) - 1);
-                    let before = [before, Moment { wave: u64::MAX, ..before }];
-                    let had_none = before.iter().any(|&at| facts.price(id, at, Scope::Old).is_none());
                     // It holds until the key's next.
                     let next =
                         |scope| meter.next(scope, |at| at.time_ms <= changed_ms).map_or(NEVER, |at| at.time_ms + 1);
-                    repriced.push(if had_none { 0 } else { changed_ms }..next(Scope::Old).max(next(Scope::All)));
+                    repriced.push(facts.waited_from_ms(id, changed_ms)..next(Scope::Old).max(next(Scope::All)));
                 };
                 meter.entries.each(Scope::News, |_| false, |entry, _| note(entry.at.time_ms));
             });

@@ -49,6 +49,7 @@ pub fn says(value: &Value, words: &str) -> bool {
 }
 
 const FORGOTTEN: &str = "since something dated";
+const FAILED: &str = "has a price whose formula fails";
 const UNANSWERABLE: &str = "it has no right value";
 
 pub fn is_forgotten(value: &Value) -> bool {
@@ -87,8 +88,16 @@ impl View<'_> {
         self.input_error(values_needed).map_or(Verdict::Comes(result), Verdict::Is)
     }
 
-    fn may_lack_a_price(&self) -> bool {
-        matches!(self.memory, Memory::Facts(books) if books.facts.definitions[self.id.index()].may_lack_a_price())
+    /// A bill is unknown just while it has amounts whose price fails. Floats that cancel may leave a rounding.
+    fn for_failed_prices(&self) -> Option<Verdict> {
+        let sums = self.books().facts.failed_amounts(self.id);
+        let is_shown = self.witnessed.is_some_and(|shown| says(shown, FAILED));
+        let needs_a_price =
+            |sum: &Number| !sum.agrees_with(Number::ZERO) || (is_shown && matches!(sum, Number::Float { .. }));
+        sums.iter().any(needs_a_price).then(|| match self.witnessed.is_some_and(is_unknown) {
+            true => Verdict::Fails,
+            false => Verdict::Is(self.input_error(1).unwrap_or_else(|| self.error(FAILED))),
+        })
     }
 
     /// Whether some input that it has had is unknown, and says just this.
@@ -103,7 +112,7 @@ impl View<'_> {
     pub fn settle(&self, verdict: Verdict) -> Value {
         let allowed = self.witnessed.filter(|&shown| match &verdict {
             _ if self.graph.rests_on_keys(self.id) => true,
-            _ if is_forgotten(shown) && (self.doubt.may_be_unknown || self.may_lack_a_price()) => true,
+            _ if is_forgotten(shown) && self.doubt.may_be_unknown && !says(shown, FAILED) => true,
             _ if self.doubt.is_circular && self.doubt.has_dates && says(shown, UNANSWERABLE) => true,
             _ if self.doubt.was_circular && says(shown, UNANSWERABLE) => true,
             _ if self.is_error_of_former(shown) => true,
@@ -251,7 +260,9 @@ impl Model {
                 }
                 match view.doubt.prices_own_reading && has_dated && !books.is_afresh {
                     true => Verdict::Fails,
-                    false => view.unless_failed(definition.price.iter().len(), **total),
+                    false => view
+                        .for_failed_prices()
+                        .unwrap_or_else(|| view.unless_failed(definition.price.iter().len(), **total)),
                 }
             }
             (Self::Tariff(tariff), _) => {

@@ -81,6 +81,11 @@ impl<N: Number> Pile<N> {
         is_exact
     }
 
+    /// For an amount that is taken back once its price is mended. Sums cancel however it is cut by then, and need no room.
+    pub fn add_failed(&mut self, piece: &Piece) {
+        self.add_coarsely(piece, quarter_hour_of);
+    }
+
     fn enter(&mut self, piece: Piece) {
         if !piece.is_point() {
             return self.spans.push(piece.to_ms, bare(piece));

@@ -139,16 +139,55 @@ fn a_price_that_fails_at_one_rate_makes_the_bill_unknown_until_that_is_mended() 
         let mut rig = failing_for_an_hour("spot / rate", first_spot);
         rig.reading("spot", 0, 8, Some(START)).wave(START + 4 * HOUR);
         rig.reading("spot", 0, 6, Some(START + 2 * HOUR)).wave(START + 5 * HOUR);
-        let cause = "bill: unknown, since something dated 2027-01-15T09:00:00Z has a price whose formula fails";
+        let cause = "bill: unknown, since something dated 2027-01-15T09:00:00Z or up to 15 minutes later has a price whose formula fails";
         assert!(rig.error("bill").starts_with(cause), "{}", rig.get("bill"));
         let mended = edit(json!({"retune": [{"name": "price", "params": {"value": "spot / max(rate, 1)"}}]}));
         rig.try_edit(&mended, Some(START), START + 6 * HOUR).unwrap().wave(START + 6 * HOUR);
-        // A bill keeps only the span of the dates that have waited, so it cannot tell that it has found them all.
-        if first_spot.is_none() {
-            let unused = edit(json!({"retune": [{"name": "bill", "params": {"fallback_price": 1_000_000}}]}));
-            rig.try_edit(&unused, None, START + 7 * HOUR).unwrap().wave(START + 7 * HOUR);
-        }
         assert_eq!(rig.get("bill"), 804);
+    }
+}
+
+/// The price fails from 09:00 to 10:00 of each day, unless `spot` is over 5.
+fn failing_daily(space: Option<&str>) -> KeyedRig {
+    let rates = json!({"zone": "UTC", "price": 2, "rates": [{"from": "09:00", "to": "10:00", "price": 0}]});
+    let price =
+        with(formula("price", &["rate", "spot"], "if(rate > 0 || spot > 5, spot, 1 / 0)"), json!({"type": "int"}));
+    let mut own = [source("kwh", "sum"), reactor("bill", "bill", &["price", "kwh"], Json::Null)];
+    own.iter_mut().for_each(|signal| signal["per"] = json!(space));
+    let shared = [json!({"name": "spot", "initial": 3}), reactor("rate", "tariff", &[], rates), price];
+    KeyedRig::new(&[&shared[..], &own].concat())
+}
+
+fn bill(rig: &KeyedRig) -> Json {
+    let bill = rig.json("bill");
+    bill.get("0").unwrap_or(&bill).clone()
+}
+
+fn lacks_a_price(rig: &KeyedRig, space: Option<&str>) -> bool {
+    bill(rig).to_string().contains(space.map_or("has a price whose formula fails", |_| "an amount has no price"))
+}
+
+#[test]
+fn an_interval_whose_failing_price_is_mended_in_parts_leaves_no_trace() {
+    for space in [None, Some("meter")] {
+        let mut rig = failing_daily(space);
+        rig.write("kwh", 0, 180, Some(START)).until(START + 3 * HOUR).wave(START + 4 * HOUR);
+        for (minutes, spot) in [(100, 6), (70, 7), (65, 1), (0, 8)] {
+            rig.write("spot", 0, spot, Some(START + minutes * HOUR / 60)).wave(START + 4 * HOUR + 1);
+            assert!(lacks_a_price(&rig, space), "{}", bill(&rig));
+        }
+        rig.write("spot", 0, 9, Some(START + 65 * HOUR / 60)).wave(START + 5 * HOUR);
+        assert_eq!(bill(&rig), 65 * 8 + 5 * 9 + 30 * 7 + 80 * 6, "{space:?}");
+    }
+}
+
+#[test]
+fn any_number_of_amounts_outlast_a_failing_price() {
+    for space in [None, Some("meter")] {
+        let mut rig = failing_daily(space);
+        (0..4_200).for_each(|nth| _ = rig.write("kwh", 0, 1, Some(START + HOUR + nth * 800)));
+        assert!(lacks_a_price(rig.wave(START + 3 * HOUR), space));
+        assert_eq!(bill(rig.write("spot", 0, 6, Some(START)).wave(START + 4 * HOUR)), 4_200 * 6, "{space:?}");
     }
 }
 

@@ -18,6 +18,8 @@ pub fn target(value: Option<&Value>) -> Option<u64> {
 enum Lack {
     Reading,
     Target,
+    /// It fails, and no `if_missing` replaces that.
+    Result,
 }
 
 impl Walk<'_> {
@@ -67,17 +69,27 @@ impl Walk<'_> {
             edited_ms = edited_ms.min(self.scene.facts.definitions[plan.index()].form.next_step(at.time_ms));
             (plan, key) = self.looked_up(inputs, key, at)?;
         }
+        self.next_good(plan, key, at, edited_ms)
+    }
+
+    /// `edited_ms` is when another plan may take this one's place.
+    fn next_good(&self, plan: SignalId, key: u64, at: Moment, edited_ms: u64) -> Option<Number> {
         let mut later = at;
         loop {
             match self.quote(plan, key, later) {
                 Ok(price) => return Some(price),
                 Err(Lack::Target) if later == at => return None,
+                Err(_)
+                    if !self.scene.graph.rests_on_keys(plan)
+                        && self.scene.facts.is_final_error(plan, later, Scope::All) =>
+                {
+                    return None;
+                }
                 Err(_) => {}
             }
             let next = self.next_change(plan, key, later, &|update| later.sees(update), false);
             // Nothing says which price an amount waits for if its plan is another by then.
             let is_mixed = self.scene.graph.rests_on_keys(plan) && !self.scene.graph.is_source(plan);
-            let is_mixed = is_mixed || self.scene.facts.is_formula_over_a_tariff(plan, later);
             self.is_open.update(|is_open| is_open || is_mixed || edited_ms < next.map_or(NEVER, |it| it.time_ms + 1));
             let date_ms = next?.time_ms.wrapping_add(at.date_ms).wrapping_sub(at.time_ms);
             later = Moment { date_ms, is_before_waves: next?.is_dated(), ..next? };
@@ -90,16 +102,16 @@ impl Walk<'_> {
             _ if self.is_removed(id) || definition.is_replacement => None,
             _ if !self.scene.graph.rests_on_keys(id) => {
                 let is_formula = facts.is_formula(id, at, &mut Vec::new());
-                is_formula.then(|| facts.as_of(id, at, Scope::All).ok()).flatten()
+                is_formula.then(|| facts.as_of(id, at, Scope::All)).transpose().map_err(|()| Lack::Result)?
             }
             (Rule::Source { .. }, _) => Some(self.reading(id, key, at).and_then(Number::of)),
             (Rule::Lookup, inputs) => {
                 let (plan, key) = self.looked_up(inputs, key, at).ok_or(Lack::Target)?;
-                Some(Some(self.quote(plan, key, at)?))
+                Some(Some(self.next_good(plan, key, at, definition.form.next_step(at.time_ms)).ok_or(Lack::Target)?))
             }
             (Rule::Stateless(kind), inputs) if !definition.is_total => {
                 let quotes = Vec::from_iter(inputs.iter().map(|&input| self.quote(input, key, at)));
-                quotes.contains(&Err(Lack::Target)).then_some(Lack::Target).map_or(Ok(()), Err)?;
+                [Lack::Target, Lack::Result].into_iter().find(|&it| quotes.contains(&Err(it))).map_or(Ok(()), Err)?;
                 Some(kind.of(quotes.into_iter().map(Result::ok))).filter(|it| !it.is_some_and(Number::is_none))
             }
             _ => None,

@@ -154,6 +154,10 @@ impl Tariff {
         self.rates.iter().find(holds).map_or(self.price, |rate| rate.price)
     }
 
+    pub fn has_steps(&self) -> bool {
+        !self.rates.is_empty()
+    }
+
     /// The next time at which the price may be another.
     pub fn next_change(&self, after_ms: u64) -> u64 {
         let minute = (after_ms / MINUTE_MS + 1..).find(|minute| self.may_change[(minute % 15) as usize]);

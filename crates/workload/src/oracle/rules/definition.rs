@@ -8,7 +8,7 @@ use crate::oracle::number::Number;
 use serde_json::Value as Json;
 use std::borrow::Cow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
 use wavefront_graph::{Merge, SignalId, Value};
 
 #[derive(Clone, Default)]
@@ -41,7 +41,7 @@ pub struct Definition {
     pub price: Option<Steps<SignalId>>,
     /// Every signal whose changes have ever been changes of that price.
     pub price_parts: Vec<PricePart>,
-    /// An amount of it has met an error of a `formula` over a tariff, for which no later price need stand in.
+    /// An amount of it has once met an error for which no later price stands in. That only spares other bills a search.
     pub has_met_a_failure: Arc<AtomicBool>,
 }
 
@@ -131,10 +131,6 @@ impl Form {
 }
 
 impl Definition {
-    pub fn may_lack_a_price(&self) -> bool {
-        self.has_met_a_failure.load(Relaxed)
-    }
-
     pub fn is_source(&self) -> bool {
         matches!(self.role, Role::Source(_))
     }

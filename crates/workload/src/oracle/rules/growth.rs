@@ -1,13 +1,15 @@
 //! The growth of each running total, from the updates of the sources behind it.
 
 use super::Facts;
+use super::calendar::QUARTER_MS;
 use super::definition::{Listing, Role};
 use super::readings::{Entry, Updates};
 use super::time::{Moment, NEVER};
 use super::tracks::{Metering, Quantity};
 use crate::oracle::number::Number;
 use crate::oracle::revised::Scope;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use wavefront_graph::SignalId;
 
 /// What an amount has between two cuts.
@@ -132,13 +134,27 @@ impl Facts {
         } else if definition.price.is_some() {
             let cuts = |ms| cuts(ms).min(self.next_price_change(id, ms, stretch.scope));
             self.weighted_inputs(id, stretch, &cuts, &mut |part| {
-                each(part.times(self.good_price(id, part.at, stretch.scope)));
+                each(part.times(self.good_price(id, part.at, stretch.scope).unwrap_or(Number::ZERO)));
             });
         } else if definition.divides() {
             self.quotient(id, stretch, cuts, each);
         } else {
             self.weighted_inputs(id, stretch, cuts, each);
         }
+    }
+
+    /// For each quarter hour in which a bill has amounts whose price has failed, their sum.
+    pub fn failed_amounts(&self, bill: SignalId) -> Vec<Number> {
+        let mut sums = BTreeMap::<u64, Number>::new();
+        if self.definitions[bill.index()].has_met_a_failure.load(Relaxed) {
+            let cuts = |ms| self.next_price_change(bill, ms, Scope::All).min((ms / QUARTER_MS + 1) * QUARTER_MS);
+            self.weighted_inputs(bill, Stretch::ALL, &cuts, &mut |part| {
+                if !part.value.is_zero() && self.good_price(bill, part.at, Scope::All).is_none() {
+                    *sums.entry(part.at.date_ms / QUARTER_MS).or_default() += part.value;
+                }
+            });
+        }
+        sums.into_values().collect()
     }
 
     /// Each part counts by the wiring and the params of its own date.

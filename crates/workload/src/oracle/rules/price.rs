@@ -3,6 +3,7 @@
 use super::Facts;
 use super::definition::{PricePart, Role, Rule};
 use super::readings::Updates;
+use super::stateless::Stateless;
 use super::time::{Moment, NEVER, Steps};
 use crate::oracle::number::Number;
 use crate::oracle::revised::Scope;
@@ -10,34 +11,84 @@ use std::sync::atomic::Ordering::Relaxed;
 use wavefront_graph::limits::FORMULA_SIGNALS_MAX;
 use wavefront_graph::{Merge, SignalId};
 
+fn is_expression(rule: &Rule) -> bool {
+    matches!(rule, Rule::Stateless(Stateless::Formula(_)))
+}
+
 impl Facts {
     fn price_signals(&self, bill: SignalId) -> &Steps<SignalId> {
         self.definitions[bill.index()].price.as_ref().expect("it is a bill")
     }
 
     /// The price of this moment, or else the next good one. Until there is one, an amount costs nothing.
-    pub fn good_price(&self, bill: SignalId, mut at: Moment, scope: Scope) -> Number {
+    /// `None` if it meets an error for which no later price stands in.
+    pub fn good_price(&self, bill: SignalId, mut at: Moment, scope: Scope) -> Option<Number> {
         let lends_to_dated = Some(at.is_dated());
         loop {
             if let Some(price) = self.price(bill, at, scope) {
-                return price;
+                return Some(price);
             }
-            let has_failed = self.is_formula_over_a_tariff(*self.price_signals(bill).at(at), at);
-            self.definitions[bill.index()].has_met_a_failure.fetch_or(has_failed, Relaxed);
+            if self.is_final_error(*self.price_signals(bill).at(at), at, scope) {
+                self.definitions[bill.index()].has_met_a_failure.store(true, Relaxed);
+                return None;
+            }
             let update = self.next_update(bill, scope, |update| at.sees(update));
             let edit = Some(self.next_definition(bill, at)).filter(|&ms| ms != NEVER).map(Moment::dated);
-            let Some(next) = update.into_iter().chain(edit).min() else { return Number::ZERO };
+            let Some(next) = update.into_iter().chain(edit).min() else { return Some(Number::ZERO) };
             // A calendar stays as far from the time as it was for the amount.
             let date_ms = next.time_ms.wrapping_add(at.date_ms).wrapping_sub(at.time_ms);
             at = Moment { date_ms, is_before_waves: next.is_dated(), lends_to_dated, ..next };
         }
     }
 
-    pub fn is_formula_over_a_tariff(&self, price: SignalId, at: Moment) -> bool {
-        let mut parts = Vec::new();
-        let is_formula = self.is_formula(price, at, &mut parts);
-        let has = |kind| parts.iter().any(|part| self.definitions[part.index()].form.at(at).kind == kind);
-        is_formula && has("formula") && has("tariff")
+    /// No amount before the result has waited for a price that this wave changes at that time.
+    pub fn waited_from_ms(&self, bill: SignalId, changed_ms: u64) -> u64 {
+        let moments = |ms| [Moment::dated(ms), Moment { wave: u64::MAX, ..Moment::dated(ms) }];
+        let had_a_price = |ms: &u64| moments(*ms).iter().all(|&at| self.price(bill, at, Scope::Old).is_some());
+        let last_ms = changed_ms.max(1) - 1;
+        if had_a_price(&last_ms) {
+            return changed_ms;
+        }
+        let price = *self.price_signals(bill).at(Moment::dated(last_ms));
+        if !self.is_formula(price, Moment::dated(last_ms), &mut Vec::new())
+            || !self.rests_on(price, Moment::dated(last_ms), &is_expression)
+        {
+            return 0;
+        }
+        // A formula may fail at every other update, or at all. Going through all amounts for each would take minutes.
+        let is_free =
+            |at| [Scope::Old, Scope::All].iter().all(|&it| self.good_price(bill, at, it) == Some(Number::ZERO));
+        if moments(last_ms).into_iter().all(is_free) {
+            return changed_ms;
+        }
+        (0..u64::BITS).map_while(|power| last_ms.checked_sub(1 << power)).find(had_a_price).unwrap_or(0)
+    }
+
+    /// Of a price that is an error: whether it has a `formula`, and an update is not what it waits for.
+    pub fn is_final_error(&self, price: SignalId, at: Moment, scope: Scope) -> bool {
+        let has_source = || self.rests_on(price, at, &|rule| matches!(rule, Rule::Source { .. }));
+        self.is_formula(price, at, &mut Vec::new())
+            && self.rests_on(price, at, &is_expression)
+            && (self.goes_by_the_hour(price, at, scope) || !has_source())
+    }
+
+    fn rests_on(&self, id: SignalId, at: Moment, is_sought: &dyn Fn(&Rule) -> bool) -> bool {
+        let form = self.definitions[id.index()].form.at(at);
+        is_sought(&form.rule) || form.inputs.iter().any(|&input| self.rests_on(input, at, is_sought))
+    }
+
+    /// Whether time alone may change it. An input's error hides all other inputs that cannot fail themselves.
+    fn goes_by_the_hour(&self, id: SignalId, at: Moment, scope: Scope) -> bool {
+        let form = self.definitions[id.index()].form.at(at);
+        let Rule::Stateless(kind) = &form.rule else { return matches!(&form.rule, Rule::Tariff(it) if it.has_steps()) };
+        let spoils = |&(place, &input): &(usize, &SignalId)| match self.as_of(input, at, scope) {
+            Ok(number) => number.is_none() && !kind.skips_missing(place),
+            Err(()) => true,
+        };
+        let cause = form.inputs.iter().enumerate().find(spoils).map(|(_, input)| input);
+        let shows =
+            |input: &&SignalId| cause.is_none_or(|it| it == *input) || self.rests_on(**input, at, &is_expression);
+        form.inputs.iter().filter(shows).any(|&input| self.goes_by_the_hour(input, at, scope))
     }
 
     /// `None` for an error.

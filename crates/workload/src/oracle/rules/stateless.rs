@@ -44,6 +44,10 @@ impl Stateless {
         })
     }
 
+    pub fn skips_missing(&self, place: usize) -> bool {
+        matches!(self, Self::SumKnown | Self::CountKnown) || matches!(self, Self::Formula(it) if it.replaces(place))
+    }
+
     /// `None` stands for an error. The caller deals with those that are no lack of a reading.
     #[inline]
     pub fn of(&self, mut values: impl Iterator<Item = Option<Number>>) -> Option<Number> {

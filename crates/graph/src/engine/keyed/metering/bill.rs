@@ -254,10 +254,11 @@ impl Setup {
             for times in gone.dated.into_iter().chain(gone.undated) {
                 let all = Piece::span(times.start, times.end, 0);
                 let changed = parts(&all, price, [Version::Former, Version::Present]).filter(|(part, [old, new])| {
-                    old != new || (*old == UnitCost::Barred && price.may_have_moved(part, &price.own_moves()))
+                    (old != new && !(old.is_lacking() && new.is_lacking()))
+                        || (*old == UnitCost::Barred && price.may_have_moved(part, &price.own_moves()))
                 });
                 for (part, [old, _]) in changed {
-                    let hull = if old == UnitCost::Awaited { &mut awaited } else { &mut lost.dated };
+                    let hull = if old.is_lacking() { &mut awaited } else { &mut lost.dated };
                     widen(hull, Some(part.window()), &ALWAYS);
                 }
             }
@@ -511,7 +512,7 @@ impl<N: Number> Unknown<N> {
     }
 
     fn check(&self, price: Price) -> Result<()> {
-        self.first_ms().map_or(Ok(()), |at_ms| Err(price.unknown(at_ms, self.priceless.first())))
+        price.unknown(self.lost_ms, &self.priceless).map_or(Ok(()), Err)
     }
 
     /// [`Self::follow`] must come after it.

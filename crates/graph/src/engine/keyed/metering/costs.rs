@@ -194,7 +194,7 @@ impl<N: Number> Charging<'_, N> {
             (UnitCost::Known(price), _) | (UnitCost::Forgotten, Some(price)) => price,
             (UnitCost::Forgotten, None) => return self.unpriced.priceless.push(part),
             (UnitCost::Barred, _) => return self.unpriced.holding.add(part, version == Version::Former),
-            (UnitCost::Awaited, _) => {
+            (UnitCost::Awaited | UnitCost::Failed, _) => {
                 let doubt = doubt_about(part.clone());
                 self.waits.take_if(|_| part.wired_times() != part.window());
                 self.waits.iter_mut().for_each(|waits| waits.add(&part, &doubt));

@@ -118,9 +118,8 @@ impl Lot {
         (!times.is_empty() && times.end <= bounds(times.start).end).then_some(())?;
         let all = Piece::span(self.times.start, self.times.end, 0);
         let costs = Vec::from_iter(parts(&all, charging.price, [Version::Former, Version::Present]));
-        costs.iter().all(|(_, [_, new])| *new != UnitCost::Awaited).then_some(())?;
-        let own =
-            costs.iter().filter(|(part, [old, _])| *old == UnitCost::Awaited && part.clip(times.clone()).is_some());
+        costs.iter().all(|(_, [_, new])| !new.is_lacking()).then_some(())?;
+        let own = costs.iter().filter(|(part, [old, _])| old.is_lacking() && part.clip(times.clone()).is_some());
         let Ok(UnitCost::Known(price)) = own.map(|(_, [_, new])| *new).all_equal_value() else { return None };
         let place = Piece::point(times.start, 0).of_key(charging.teller.key());
         Piece::of_sum::<i64>(&place, &self.quantity, |amount| charging.teller.piece(&amount.times(price)));

@@ -32,7 +32,7 @@ struct Unpriced<N: Number> {
     waiting: Pile<N>,
     /// The dated ones that wait lie in these times.
     waiting_dates: Option<Range<u64>>,
-    /// The amounts whose price is forgotten.
+    /// The amounts whose price is forgotten, or fails.
     priceless: Pile<N>,
     /// A time for which it needed amounts that were forgotten.
     unknown_ms: Option<u64>,
@@ -235,7 +235,7 @@ impl<N: Number> Account<N> {
                         (pricing.emit)(cost.clone().undone().in_phase(Phase::Former));
                         (pricing.emit)(cost.in_phase(Phase::Restated));
                     }
-                    UnitCost::Awaited => {}
+                    UnitCost::Awaited | UnitCost::Failed => {}
                     UnitCost::Barred | UnitCost::Forgotten => self.make_unknown(part.from_ms),
                 }
             }
@@ -319,13 +319,15 @@ impl<N: Number> Account<N> {
         if matches!(part.original, Original::Lump(_)) && part.window() != (part.at_ms..part.until_ms) {
             self.make_unknown(part.at_ms);
         }
-        if cost == UnitCost::Forgotten && part.phase == Phase::Restated {
+        let is_untold = cost == UnitCost::Forgotten || (cost == UnitCost::Failed && pricing.fallback.is_some());
+        if is_untold && part.phase == Phase::Restated {
             (pricing.emit)(Piece::unknown(part.window()));
         }
         let price = match (cost, pricing.fallback) {
             _ if is_nothing::<N>(&part) => return,
             (UnitCost::Known(price), _) => as_factor(price, N::IS_EXACT),
-            (UnitCost::Forgotten, Some(fallback)) => fallback.into(),
+            (UnitCost::Forgotten | UnitCost::Failed, Some(fallback)) => fallback.into(),
+            (UnitCost::Failed, None) => return self.unpriced.get_or_insert_default().priceless.add_failed(&part),
             (UnitCost::Forgotten, None) => return self.keep_priceless(part),
             (UnitCost::Awaited, _) => return self.keep_waiting(part),
             (UnitCost::Barred, _) => return self.unpriced.get_or_insert_default().holding.add(part, false),
@@ -380,7 +382,7 @@ impl<N: Number> Account<N> {
             it.waiting_dates.is_none() && it.unknown_ms.or(it.waiting.first_ms()).or(it.priceless.first_ms()).is_none()
         });
         if let Some(it) = &mut self.unpriced {
-            it.error = it.first_unknown_ms().map(|at_ms| pricing.price.unknown(at_ms, it.priceless.first()));
+            it.error = pricing.price.unknown(it.unknown_ms, &it.priceless);
         }
     }
 
@@ -423,7 +425,7 @@ impl<N: Number> Account<N> {
         let Some(dates) = dates.map(|dates| Piece::span(dates.start, dates.end, 0)) else { return };
         for (part, [cost]) in parts(&dates, price, [Version::Present]) {
             match cost {
-                UnitCost::Known(_) => {}
+                UnitCost::Known(_) | UnitCost::Failed => {}
                 UnitCost::Awaited => self.keep_waiting(part),
                 UnitCost::Forgotten | UnitCost::Barred => self.make_unknown(part.from_ms),
             }

@@ -3,9 +3,10 @@
 use super::formula::{Formula, barred, has_bars};
 use super::price::{Reruns, Way};
 use super::{BarMark, Price, Stamp, UnitCost, Version, When};
+use crate::engine::metering::pile::{Pile, quarter_hour_of};
 use crate::types::failure::UNKNOWN;
 use crate::types::piece::Piece;
-use crate::{Error, RuleSet, Value};
+use crate::{Error, Number, RuleSet, Value};
 use itertools::Itertools;
 use std::ops::Range;
 use std::sync::Arc;
@@ -104,17 +105,20 @@ impl Price<'_> {
         price.map_or_else(Error::unpriced, Error::unpriced_by)
     }
 
-    /// The error of a bill that is unknown for this time, and has this first amount without a price.
+    /// The error of a bill that has needed forgotten amounts of this time, or keeps these amounts without a price.
     #[cold]
-    pub fn unknown(&self, at_ms: u64, first: Option<Piece>) -> Error {
-        let Some(bars) = barred().filter(|_| self.has_bars()) else {
-            return match self.schedule.at(at_ms, false, false).0.formula.as_ref().is_some_and(Formula::has_expression) {
-                true => {
-                    unknown_since(at_ms, "has a price whose formula fails, or is forgotten; mend that from then on, or")
-                }
-                false => Error::unknown(at_ms),
-            };
-        };
+    pub fn unknown<N: Number>(&self, lost_ms: Option<u64>, priceless: &Pile<N>) -> Option<Error> {
+        let (at_ms, first) = (lost_ms.or(priceless.first_ms())?, priceless.first());
+        // Any other lump marks its bill as lost.
+        if lost_ms.is_none() && first.is_none() && self.facts.graph().rule_set() >= RuleSet::Six {
+            let cause = "or up to 15 minutes later has a price whose formula fails; mend that from then on, or";
+            return Some(unknown_since(quarter_hour_of(at_ms).start, cause));
+        }
+        Some(self.forgotten(at_ms, first))
+    }
+
+    fn forgotten(&self, at_ms: u64, first: Option<Piece>) -> Error {
+        let Some(bars) = barred().filter(|_| self.has_bars()) else { return Error::unknown(at_ms) };
         if let Some(first) = first {
             let when = first.arrival.map_or(When::dated(first.from_ms), When::undated);
             if let Some(Value::Error(price)) = self.bar_from(when, Version::Present) {

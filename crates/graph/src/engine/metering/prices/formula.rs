@@ -12,10 +12,17 @@ use crate::types::guard::as_a_price;
 use crate::types::time::BY_CLOCKS;
 use crate::{Error, Graph, KeySpace, RuleSet, SignalId, Term, Value};
 use std::cell::RefCell;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 /// A user's kind could ask to run at every millisecond of a month.
 const STEP_MS_MIN: u64 = 1000;
+
+/// Stands in a quote for a [final error](Formula::is_final_error). It takes no later price.
+pub(super) static FAILED: LazyLock<Value> = LazyLock::new(|| Value::Error("a formula that fails".into()));
+
+pub(super) fn is_failed(value: &Value) -> bool {
+    *value == *FAILED
+}
 
 /// A signal and all upstream of it, each after its inputs. The last field has a bit for each that is a `formula`, or rests
 /// on one.
@@ -149,18 +156,13 @@ impl Formula {
         self.0.iter().any(|(_, operand)| matches!(operand, Operand::Reactor(it, ..) if it.kind.codec.is_authors()))
     }
 
-    /// Whether some operand is a `formula`, which may fail for any number.
-    pub fn has_expression(&self) -> bool {
-        self.2 != 0
-    }
-
     /// Whether this value of it is an error for which no later price stands in. Amounts wait only for an error that lasts
     /// until an update. Otherwise their price would depend on the hour at which that comes, and on updates that change
     /// nothing.
     pub fn is_final_error(&self, value: &Value, wake_ms: u64) -> bool {
         let awaits_an_update =
             || wake_ms == u64::MAX && self.sources().next().is_some() | self.lookups().next().is_some();
-        value.is_error() && !is_barred(value) && !is_unmapped(value) && self.has_expression() && !awaits_an_update()
+        value.is_error() && !is_barred(value) && !is_unmapped(value) && self.2 != 0 && !awaits_an_update()
     }
 
     pub fn is_barred(&self, key: Option<u64>) -> bool {

@@ -8,7 +8,7 @@ use super::{Price, UnitCost, Version, is_nothing, parts};
 use crate::Number;
 use crate::engine::metering::pile::Pile;
 use crate::storage::store::Lost;
-use crate::types::piece::Piece;
+use crate::types::piece::{Original, Piece};
 use itertools::Itertools;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -71,7 +71,11 @@ impl Holding {
             }
         }
         for piece in net::<N>([held, after].concat()) {
-            let times = piece.window();
+            let (times, versions) = (piece.window(), [Version::Former, Version::Present]);
+            if is_lump(&piece) && parts(&piece, price, versions).any(|(_, costs)| costs.contains(&UnitCost::Failed)) {
+                pile.add_failed(&piece);
+                continue;
+            }
             // Amounts of different prices could cancel in a lump.
             if pile.add_within(piece, HELD_MAX) { &mut settled.held } else { &mut settled.unknown }.push(times);
         }
@@ -97,6 +101,10 @@ impl Settled {
             }
         }
     }
+}
+
+fn is_lump(piece: &Piece) -> bool {
+    piece.is_point() || matches!(piece.original, Original::Lump(_))
 }
 
 /// Those of all the amounts that stay billed at a barred price.

@@ -1,6 +1,6 @@
 //! Prices that differ from key to key, and the mappings by which they are looked up.
 
-use super::formula::Operand;
+use super::formula::{FAILED, Operand};
 use super::schedule::Basis;
 use super::source::SourceTerm;
 use super::{Price, Prices, Quote, Schedule, Stamp, UnitCost, Version, When};
@@ -162,6 +162,7 @@ impl<'a> Price<'a> {
                     UnitCost::Known(Scalar::Float(float)) => Some(Value::Float(float)),
                     UnitCost::Awaited => Some(UNMAPPED.clone()),
                     UnitCost::Forgotten => None,
+                    UnitCost::Failed => Some(FAILED.clone()),
                     UnitCost::Barred => plan.bar_from(when, version),
                 };
             }

@@ -137,7 +137,7 @@ impl Quote {
     }
 
     fn is_error(&self) -> bool {
-        self.value.as_ref().is_some_and(Value::is_error) && !self.is_barred()
+        self.value.as_ref().is_some_and(|it| it.is_error() && !formula::is_failed(it)) && !self.is_barred()
     }
 
     fn is_barred(&self) -> bool {

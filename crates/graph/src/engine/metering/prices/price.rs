@@ -1,7 +1,7 @@
 //! One reader's price in one wave.
 
 use super::barred::is_barred;
-use super::formula::{Barred, Formula, Occasion, Operand, Unworked, barred};
+use super::formula::{Barred, FAILED, Formula, Occasion, Operand, Unworked, barred, is_failed};
 use super::keyed::{KeyedFacts, is_unmapped};
 use super::remains::Leaf;
 use super::schedule::{Basis, Schedule};
@@ -58,8 +58,17 @@ pub(crate) enum UnitCost {
     /// The price has been an error ever since, or a mapping names none.
     Awaited,
     Forgotten,
+    /// A formula fails, and may do so only at that hour. The bill is unknown while it has amounts of this cost.
+    Failed,
     /// The amount is [held](super::held).
     Barred,
+}
+
+impl UnitCost {
+    /// Whether the amount costs nothing until a price for it comes, or is mended.
+    pub fn is_lacking(self) -> bool {
+        matches!(self, Self::Awaited | Self::Failed)
+    }
 }
 
 /// From each time on, a value and until when it holds.
@@ -231,8 +240,8 @@ impl<'a> Price<'a> {
             values.push(own.value);
         }
         let Some(values) = values.into_iter().collect::<Option<Vec<_>>>() else { return quote };
-        if let Some(barred) = values.iter().find(|it| is_barred(it)) {
-            return Quote { value: Some(barred.clone()), ..quote };
+        if let Some(lack) = values.iter().find(|it| is_barred(it)).or_else(|| values.iter().find(|it| is_failed(it))) {
+            return Quote { value: Some(lack.clone()), ..quote };
         }
         let last = Stamp::from(self.arrival).before().filter(|_| is_before).unwrap_or(Stamp::NEVER);
         for mark in self.marks(formula).into_iter().filter(|&mark| mark <= last) {
@@ -266,7 +275,8 @@ impl<'a> Price<'a> {
         match worked {
             Ok((value, wake_ms)) => {
                 let wake_ms = wake_ms.min(quote.wake_ms);
-                Quote { value: Some(value).filter(|it| !formula.is_final_error(it, wake_ms)), wake_ms, ..quote }
+                let value = if formula.is_final_error(&value, wake_ms) { FAILED.clone() } else { value };
+                Quote { value: Some(value), wake_ms, ..quote }
             }
             // Version 4 takes what it showed for its value, unless a reading may have come late.
             Err(Unworked::Barred) if has_dates => quote,
@@ -620,8 +630,12 @@ fn value_at(
 }
 
 fn cost_of(value: &Option<Value>) -> UnitCost {
-    let unknown = if value.as_ref().is_some_and(is_barred) { UnitCost::Barred } else { UnitCost::Forgotten };
-    value.as_ref().and_then(Scalar::of_value).map_or(unknown, UnitCost::Known)
+    let unknown = || match value {
+        Some(value) if is_barred(value) => UnitCost::Barred,
+        Some(value) if is_failed(value) => UnitCost::Failed,
+        _ => UnitCost::Forgotten,
+    };
+    value.as_ref().and_then(Scalar::of_value).map_or_else(unknown, UnitCost::Known)
 }
 
 /// The same times as few ranges, rising, of which no two share a millisecond.
