@@ -1,7 +1,7 @@
 //! What comes late for the time of a total whose past is gone is set aside.
 
 use super::replaced::{
-    DAY, HOUR, NOW, THEN, daily, days, each, edit, groups, invoice, meters_under, price, raised, source,
+    DAY, HOUR, NOW, THEN, daily, days, each, edit, groups, invoice, meters_under, price, raised, raised_to, source,
 };
 use super::rig::{KeyedRig, graph, per};
 use crate::rig::{Rig, reactor};
@@ -75,8 +75,11 @@ fn a_late_reading_for_a_total_that_cannot_be_succeeded_is_set_aside() {
         rig.edit(json!({"reactors": [own(space, "all", "total", "used")]}), Some(0), NOW + 3).unwrap().wave(NOW + 3);
         rig.write("dial", 7, 1140, Some(THEN + 2 * DAY)).series("dial", 7, NOW + 1, HOUR, &[1140, 1145]);
         edit(rig.wave(NOW + 2 * HOUR), json!({"remove": ["all"]}), NOW + 3 * HOUR);
+        // The next reading's rise then begins before the replacement.
         assert_eq!(listed(&rig, "net"), json!([[7, 1, 40]]), "{old} {new} {space:?}");
-        assert_eq!(rig.whole.set_aside_count(), 1);
+        let refused = if rule_set == RuleSet::Four { json!([[7, 2, 1140]]) } else { json!([]) };
+        assert_eq!(listed(&rig, "dial"), refused, "{old} {new} {space:?}");
+        assert_eq!(rig.whole.set_aside_count(), 1 + u64::from(rule_set == RuleSet::Four));
     }
 }
 
@@ -146,14 +149,15 @@ fn version_5_stores_a_reader_of_a_division_alike_whichever_version_began_it() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
-fn a_late_reading_reaches_the_reader_of_a_total_that_version_4_has_replaced() {
-    let mut rig = meters_under(RuleSet::Four, &[invoice("net")]);
-    edit(&mut rig, json!({"reactors": [each("net", "linear", &["used"])]}), NOW + 1);
-    let mut rig = raised(rig);
-    rig.wave(NOW + 2).write("dial", 7, 1140, Some(THEN + DAY)).wave(NOW + 3);
-    let amount = days(&rig, "invoice", Some(7))[0].take();
-    assert!(amount == 70.0 || amount["error"].is_string(), "an open bug: {amount}");
+fn a_source_refuses_what_cannot_reach_the_reader_of_a_total_that_version_4_has_replaced() {
+    for by_version_5 in [false, true] {
+        let mut rig = meters_under(RuleSet::Four, &[invoice("net")]);
+        edit(&mut rig, json!({"reactors": [each("net", "linear", &["used"])]}), NOW + 1);
+        let mut rig = upgraded(if by_version_5 { raised_to(rig, RuleSet::Five) } else { rig });
+        rig.write("dial", 7, 1140, Some(THEN + DAY)).wave(NOW + 3);
+        assert_eq!(listed(&rig, "dial"), json!([[7, 1, 1140]]));
+        assert_eq!([&rig.json("used")["7"], &days(&rig, "invoice", Some(7))[0]], [&json!(100), &json!(50.0)]);
+    }
 }
 
 /// Version 4 has taken a bill, and with it a sum, to floats.
@@ -171,7 +175,9 @@ fn so_is_a_late_price_or_plan_for_a_bill_that_version_4_has_replaced() {
     let mut rig = come_to_floats();
     rig.write("price", 0, 4, Some(THEN)).wave(NOW + 3).write("group_of", 7, 0, Some(THEN + DAY)).wave(NOW + 4);
     rig.write("price", 0, 5, Some(NOW + 1)).write("dial", 7, 1140, Some(THEN + 2 * DAY)).wave(NOW + 5);
-    assert_eq!(listed(&rig, "bill"), json!([[0, 0, 4], [7, 1, 0], [7, 1, 40.0]]));
+    let refused = ["price", "group_of", "dial"].map(|source| listed(&rig, source));
+    assert_eq!(refused, [json!([[0, 0, 4]]), json!([[7, 1, 0]]), json!([[7, 2, 1140]])]);
+    assert_eq!(rig.whole.set_aside_count(), 3);
 }
 
 #[test]
@@ -180,7 +186,8 @@ fn a_sum_of_all_keys_sets_aside_too() {
         meters_under(RuleSet::Four, &[reactor("all", "pick", &["used"], json!({"key": 7})), daily("days", "all")]);
     edit(&mut rig, json!({"reactors": [reactor("all", "group_sum", &["used"], Json::Null)]}), NOW + 1);
     let mut rig = upgraded(rig);
-    assert_eq!(listed(rig.write("dial", 7, 1140, Some(THEN + DAY)).wave(NOW + 3), "all"), json!([[7, 0, 40]]));
+    assert_eq!(listed(rig.write("dial", 7, 1140, Some(THEN + DAY)).wave(NOW + 3), "dial"), json!([[7, 1, 1140]]));
+    assert_eq!(listed(rig.write("dial", 7, 1140, Some(NOW + 1)).wave(NOW + 4), "all"), json!([[7, 1, 40]]));
 }
 
 #[test]

@@ -26,7 +26,7 @@ impl Graph {
         if before >= RuleSet::Six || self.rule_set() < RuleSet::Six {
             return self;
         }
-        let marks = [self.of_removed_meters(), self.of_replaced_totals(before)].concat();
+        let marks = [self.of_removed_meters(), self.of_replaced_totals(before), self.of_lapses()].concat();
         self.with_marks(marks)
     }
 
@@ -105,6 +105,16 @@ impl Graph {
             marks.extend(self.sources_reaching(unheard).map(|source| (source, until_ms)));
         }
         marks
+    }
+
+    /// The successor's own inputs reach such a reader only from the replacement on.
+    fn of_lapses(&self) -> Vec<(SignalId, u64)> {
+        let lapses = self.unwired().filter_map(|id| self.lapse(id).filter(|it| self.has_a_holder(id, it.until_ms)));
+        let marks = lapses.flat_map(|lapse| {
+            let inputs = lapse.wires.iter().map(|wire| wire.input).chain(lapse.prices.iter().copied());
+            self.sources_reaching(inputs).map(|source| (source, lapse.until_ms))
+        });
+        marks.collect()
     }
 
     /// Whether a reader of the signal's amounts has had a removed input until that time.

@@ -2,6 +2,7 @@
 //!
 //! Version 4 wired each to its inputs only from then on, and kept no record of the former's wirings. The amounts of a user's
 //! kind went with its state. So nothing can count what comes late for those times, and the successor sets it aside.
+//! After version 4, the sources do so [first](super::untraced).
 //!
 //! Version 4 also wired each to its readers for all times. Those hold what the former gave. So another reader would lack
 //! that, and earlier wires to the inputs would count it twice.
@@ -100,7 +101,7 @@ impl Graph {
     }
 
     /// Whether a reader is wired to it for times of which it has what the former gave, maybe through others.
-    fn has_a_holder(&self, id: SignalId, replaced_ms: u64) -> bool {
+    pub(super) fn has_a_holder(&self, id: SignalId, replaced_ms: u64) -> bool {
         let dated = self.dated();
         let readers = |id| {
             let is_timeless = |&it: &_| dated.wires_by_one_time(it).iter().any(|it| it.input == id && it.from_ms == 0);
