@@ -51,6 +51,10 @@ and not its readings, as one that was added while the clocks were ahead. Sums by
 No other place in the order helps. At the end of time, each reading would round all such amounts anew. At its start, each of them would revise every closed period. At wave time, the group lacks the same cut.
 The keys still have the readings, so a group could be gathered anew when the clocks go back. That was not built: it is a pass over all meters for each quarter hour of the wrong time, to move a rounding by one.
 
+Keyed seed 389 is this case (`scenarios/open/rounding-behind-a-group.toml`). A `so_far` is added behind a group, a divisor of 3 and a sum of all groups while the clocks are six hours ahead. When they go back it shows 212, where the rule gives 211. So the engine deviates, and the oracle is right.
+**A wrong guess** was that the edit under set-back clocks lacked a cut at the start of its quarter hour. Regathering from there left the run's trace as it was: the reader comes *before* the clocks go back, and no edit need follow.
+Sums by quarter hour only behind a divisor would not end the kind either. A divisor that is added while the clocks are ahead finds the coarse sums of before.
+
 ## A price that is recorded wave by wave
 Following the advice showed a bug that needs no wrong clock (2 of 2,000 seeds). Such a price has only the values that it showed, and it shows a new definition at once. So an edit that was dated ahead priced the time
 before its date by the new one. A date in the past was refused only if the edit named the price itself: a back-dated `tariff` inside it was accepted, and changed nothing.

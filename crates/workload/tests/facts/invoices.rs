@@ -382,10 +382,10 @@ fn no_doubt_holds_up_a_period_from_before_the_invoice_had_that_register() {
     check_all(1658..1659, with_estimates);
 }
 
-/// Their registers are retuned, and have lost readings by then. The oracle misjudges seed 20, as the known issues say.
+/// Their registers are retuned, and have lost readings by then.
 #[test]
 fn so_is_every_invoice_of_odd_meters_whose_readings_expire() {
-    [0..20, 21..100].into_iter().for_each(|seeds| check_all(seeds, with_expiry));
+    check_all(0..100, with_expiry);
 }
 
 #[test]

@@ -85,12 +85,14 @@ impl<'a> Account<'a> {
 
     /// The times whose gaps nothing tells, if a meter's readings before this time have expired.
     pub fn unknown(&self, meter: &str, kept_ms: u64) -> Option<Range<u64>> {
-        let (old, kept): (Vec<_>, Vec<_>) =
-            self.supply(&meter.into()).readings().partition(|it| it.at.time_ms < kept_ms);
-        // No point tells whether an interval came before it.
-        let has_points = old.iter().any(|it| it.length_ms == 0);
-        let intervals = kept.iter().filter(|it| has_points && it.length_ms > 0).map(|it| it.at.time_ms);
-        (!old.is_empty()).then(|| 0..intervals.min().unwrap_or(kept_ms))
+        self.supply(&meter.into()).unknown_until_ms(kept_ms).map(|until_ms| 0..until_ms)
+    }
+
+    /// What may be missing of a period if the readings up to some time before `kept_ms` go by a former `no_meter`.
+    pub fn missing_by(&self, period: &Range<u64>, no_meter: Option<f64>, kept_ms: u64) -> Vec<u64> {
+        let supply = || self.supply(&self.definition.form.at(Moment::dated(period.start)).params["meter"]);
+        let expired = supply().readings().map(|it| it.at.time_ms).filter(|&ms| ms < kept_ms);
+        expired.map(|last_ms| supply().with_former(no_meter, last_ms).shortfall(period)[0]).collect()
     }
 
     /// That of a meter's readings.

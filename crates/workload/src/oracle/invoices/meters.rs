@@ -20,6 +20,8 @@ pub struct Supply<'a> {
     /// The totals behind the invoice that read the source.
     readers: Vec<(&'a Definition, &'a Listing)>,
     no_meter: Option<f64>,
+    /// Another one, for the readings up to a time.
+    former: Option<(Option<f64>, u64)>,
     scene: Scene<'a>,
     invoice: &'a Definition,
     source: Option<SignalId>,
@@ -39,11 +41,25 @@ impl<'a> Supply<'a> {
             }
         }
         let no_meter = invoice.form.newest().params["no_meter"].as_f64();
-        Self { meters: meters.collect(), readers, no_meter, scene, invoice, source }
+        Self { meters: meters.collect(), readers, no_meter, former: None, scene, invoice, source }
     }
 
     pub fn readings(self) -> impl Iterator<Item = &'a Entry> {
         self.meters.into_iter().flat_map(|(_, readings)| readings)
+    }
+
+    pub fn with_former(self, no_meter: Option<f64>, last_ms: u64) -> Self {
+        Self { former: Some((no_meter, last_ms)), ..self }
+    }
+
+    /// If the readings before this time have expired. A point does not tell whether an interval came before it.
+    pub fn unknown_until_ms(&self, kept_ms: u64) -> Option<u64> {
+        let until_ms = |(_, readings): &(_, Vec<&Entry>)| {
+            let (old, kept) = readings.split_at(readings.partition_point(|it| it.at.time_ms < kept_ms));
+            let ends_in_a_point = old.last()?.length_ms == 0;
+            Some(kept.iter().find(|it| ends_in_a_point && it.length_ms > 0).map_or(kept_ms, |it| it.at.time_ms))
+        };
+        self.meters.iter().filter_map(until_ms).max()
     }
 
     /// All ways in which it is read at some of these times.
@@ -65,7 +81,8 @@ impl<'a> Supply<'a> {
 
     fn retires(&self, entry: &Entry) -> bool {
         let (value, ms) = (entry.number().unwrap_or(Number::NONE), entry.at.time_ms);
-        Some(value.as_f64()) == self.no_meter || self.meterings(ms..ms + 1).any(|metering| metering.retires(value))
+        let no_meter = self.former.filter(|&(_, last_ms)| ms <= last_ms).map_or(self.no_meter, |(former, _)| former);
+        Some(value.as_f64()) == no_meter || self.meterings(ms..ms + 1).any(|metering| metering.retires(value))
     }
 
     pub fn served(&self) -> Range<u64> {

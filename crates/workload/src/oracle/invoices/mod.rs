@@ -37,6 +37,8 @@ struct Issued {
     meters: BTreeSet<String>,
     /// Each of those, with the time from which readings were kept when it became one.
     adopted: BTreeMap<String, u64>,
+    /// Each `no_meter` that it has had, with the time from which readings were kept in the last wave of that.
+    no_meters: Vec<(Option<f64>, u64)>,
 }
 
 fn number(json: &Json) -> Number {
@@ -135,6 +137,11 @@ impl Invoices {
         // The first interval after the expired readings may come later, or be withdrawn.
         let adopted = issued.adopted.iter().filter(|(name, _)| issued.meters.contains(*name));
         let unseen = Vec::from_iter(adopted.filter_map(|(name, &kept_ms)| account.unknown(name, kept_ms)));
+        let no_meter = scene.facts.definitions[id.index()].form.newest().params["no_meter"].as_f64();
+        issued.no_meters.last_mut().into_iter().for_each(|last| last.1 = kept_ms);
+        if issued.no_meters.last().is_none_or(|last| last.0 != no_meter) {
+            issued.no_meters.push((no_meter, kept_ms));
+        }
         let is_new = issued.shown.replace(shown.clone()).as_ref() != Some(shown);
         issued.has_failed |= shown.is_error();
         let listings = scene.facts.definitions[id.index()].listings.iter().filter(|it| it.input.index() < graph.len());
@@ -165,8 +172,16 @@ impl Invoices {
                         || issued.uncounted.iter().chain(&unseen).any(|it| it.start < end_ms && start_ms < it.end)
                         || (shortfall == [0; 2] && last == Some(row))
                 };
-                check(row, account.statement(end_ms), may_lack_counts)
-                    .map_err(|why| format!("has {row}, but {why}"))?;
+                // The gaps among expired readings stay as they were counted.
+                let mut right = account.statement(end_ms);
+                if let Some((right, told_ms)) = right.as_mut().zip(row["missing_ms"].as_u64())
+                    && told_ms != right.shortfall[0]
+                    && let Some((_, formers)) = issued.no_meters.split_last()
+                    && formers.iter().any(|it| account.missing_by(&(start_ms..end_ms), it.0, it.1).contains(&told_ms))
+                {
+                    right.shortfall[0] = told_ms;
+                }
+                check(row, right, may_lack_counts).map_err(|why| format!("has {row}, but {why}"))?;
                 self.judged += u64::from(!number(&row["amount"]).is_zero());
             }
         }
