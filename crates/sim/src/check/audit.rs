@@ -242,6 +242,12 @@ impl Auditor<'_> {
             }
             self.audit.waves = wave;
         }
+        if let Some((_, refusal)) = ledger.given_up.as_ref().filter(|(edition, _)| *edition == self.edition + 1) {
+            let edited = oracle.graph().edited(&self.editions.edits[self.edition].0);
+            if !edited.is_ok_and(|edited| oracle.confirms_price_by_waves(refusal, &edited.plan)) {
+                return Err(violation(Promise::Running, at, format!("a change was refused without cause: {refusal}")));
+            }
+        }
         Ok(())
     }
 

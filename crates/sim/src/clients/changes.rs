@@ -193,6 +193,7 @@ impl Clients<'_> {
             {
                 env.stage.counters.add("change_given_up");
                 operator.has_given_up = true;
+                env.ledger.given_up = Some((operator.applied + 1, cause.to_string()));
             }
             // It is tried again until the clocks have caught up.
             (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause))) if is_too_early(cause, self.scenario) => {

@@ -10,7 +10,7 @@ use super::rules::edits::EditDate;
 use super::rules::readings::Meter;
 use super::rules::time::{Moment, Onset};
 use super::{Memory, Oracle, edited_engine, graph_under, raised_engine};
-use wavefront_graph::{Edit, Graph, RuleSet, SignalId, Value, WaveTime};
+use wavefront_graph::{ChangePlan, Edit, Graph, RuleSet, SignalId, Value, WaveTime};
 
 impl Oracle {
     /// Puts an edit in force from this wave on, which is the next. Gives the signals that start afresh or in floats, rising.
@@ -136,8 +136,17 @@ impl Oracle {
             .fold(if has_unkept { u64::MAX } else { 0 }, u64::max)
     }
 
+    /// Whether it is true that the edit changes a part of a price which goes by the waves, and so cannot wait for a date.
+    pub fn confirms_price_by_waves(&self, refusal: &str, plan: &ChangePlan) -> bool {
+        let is_changed =
+            |part| [&plan.replaced, &plan.rewired, &plan.retuned].into_iter().flatten().any(|it| it == part);
+        refusal.contains("goes by the waves, and so takes the change")
+            && refusal.split('"').nth(3).is_some_and(|price| self.goes_by_the_waves(price))
+            && refusal.split('"').nth(5).is_some_and(is_changed)
+    }
+
     /// Whether a bill's price of this name is, at some time, no formula.
-    pub fn goes_by_the_waves(&self, price: &str) -> bool {
+    fn goes_by_the_waves(&self, price: &str) -> bool {
         let Memory::Facts(books) = &self.state.memory else { return false };
         let mut parts = books.facts.definitions.iter().flat_map(|reader| &reader.price_parts);
         parts.any(|part| part.goes_by_waves && Some(part.signal) == self.state.graph.find(price))

@@ -400,7 +400,7 @@ impl Oracle {
                 books.release(graph, *now);
                 let mut updates = batches.iter().flat_map(updates).collect();
                 if let Some(witness) = self.witness.as_ref().filter(|_| graph.has_keys()) {
-                    updates = self.keys.admit(graph, witness, wave, time, updates);
+                    updates = self.keys.admit(graph, (witness, &books.facts), wave, time, updates);
                 }
                 books.write(graph, updates, *now, time.doubt_ms());
                 books.settle_sources(graph)

@@ -213,12 +213,7 @@ impl Players {
             let may_have_other_inputs =
                 self.figures.edits > 0 || drops_signals || plan.rewired.len() + plan.added.len() > 0;
             let splits_a_period = may_have_other_inputs && refusal.contains("a period keeps its inputs");
-            // A price that goes by the waves cannot wait for a date ahead.
-            let is_recorded = refusal.contains("goes by the waves, and so takes the change")
-                && refusal.split('"').nth(3).is_some_and(|price| self.oracle.goes_by_the_waves(price))
-                && refusal.split('"').nth(5).is_some_and(|part| {
-                    [&plan.replaced, &plan.rewired, &plan.retuned].into_iter().flatten().any(|it| it == part)
-                });
+            let is_recorded = self.oracle.confirms_price_by_waves(&refusal, plan);
             let is_replacement = is_recorded || self.history.justifies(&refusal, &graph, &edited);
             return require(is_fair || splits_a_period || is_replacement, || {
                 ("refusal".into(), format!("nothing is forgotten, but in wave {wave}: {refusal}"))

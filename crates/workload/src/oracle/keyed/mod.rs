@@ -125,7 +125,7 @@ impl KeyJudge {
     pub fn admit(
         &mut self,
         graph: &Graph,
-        witness: &Engine,
+        (witness, facts): (&Engine, &Facts),
         wave: u64,
         time: WaveTime,
         updates: Vec<Update>,
@@ -133,7 +133,7 @@ impl KeyJudge {
         for update in &updates {
             graph.per(update.source).map(|space| self.keys.entry(space.into()).or_default().insert(update.key));
         }
-        let (admitted, fault) = self.retention.admit(graph, witness, Moment::of_wave(wave, time), updates);
+        let (admitted, fault) = self.retention.admit(graph, (witness, facts), Moment::of_wave(wave, time), updates);
         self.twins.step(graph, wave, time, &admitted);
         self.fault = self.fault.take().or(fault);
         admitted

@@ -1,8 +1,8 @@
 //! Which readings are too old to count, in a graph with keys.
 
+use crate::oracle::rules::Facts;
 use crate::oracle::rules::time::Moment;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use wavefront_graph::limits::DUE_LEAD_MS;
 use wavefront_graph::{Cause, Engine, Graph, RuleSet, SignalId, Update};
 
@@ -23,8 +23,6 @@ pub struct Retention {
     expiring: BTreeSet<String>,
     /// By source and key, the earliest time that an update has had.
     firsts_ms: BTreeMap<(String, u64), u64>,
-    /// By source and key, the times of its intervals.
-    spans: BTreeMap<(String, u64), Vec<Range<u64>>>,
 }
 
 impl Retention {
@@ -38,7 +36,7 @@ impl Retention {
     pub fn admit(
         &mut self,
         graph: &Graph,
-        witness: &Engine,
+        (witness, facts): (&Engine, &Facts),
         now: Moment,
         updates: Vec<Update>,
     ) -> (Vec<Update>, Option<String>) {
@@ -58,12 +56,15 @@ impl Retention {
                 listed.iter().position(|it| (it.key, it.at_ms, &it.value) == (key, at_ms, &update.written_value()));
             let is_listed = place.map(|place| listed.swap_remove(place)).is_some();
             let (is_old, is_price) = (at_ms < self.horizon_ms(graph, source), graph.is_price_source(source));
-            // An interval that overlaps an old one cannot be ranked.
+            // An interval that overlaps an old one cannot be ranked. One that no longer counts is no excuse.
             let horizon_ms = self.horizon_ms(graph, source);
-            let spans = self.spans.entry((graph.name(source).into(), key)).or_default();
-            let meets_old = update.until_ms.is_some() && spans.iter().any(|it| it.start < horizon_ms && at_ms < it.end);
-            spans.extend(update.until_ms.map(|until_ms| at_ms..until_ms));
-            if is_listed && !is_old && !meets_old {
+            let meets_old = || {
+                let entries =
+                    facts.written[source.index()].meters.get(&key).into_iter().flat_map(|it| it.entries.items());
+                let mut intervals = entries.filter(|it| it.counts && it.value.is_some() && it.length_ms > 0);
+                update.until_ms.is_some() && intervals.any(|it| it.at.time_ms < horizon_ms && at_ms < it.end_ms())
+            };
+            if is_listed && !is_old && !meets_old() {
                 let name = graph.name(source);
                 fault.get_or_insert(format!("a young reading was set aside; key {key} of {name:?} at {at_ms}"));
             }
