@@ -297,8 +297,7 @@ impl Health {
     }
 
     /// Whether at least half of the members' disks have been full enough for that since then. Writes need a
-    /// majority that has room, so for their refusal a member that has been away counts beside a full one. For a warning it
-    /// is enough that one such disk lacks some of its history.
+    /// majority that has room, so for their refusal a member that has been away counts beside a full one.
     pub fn were_disks_short(&self, blame: Blame, since: Micros) -> bool {
         let short = Vec::from_iter(self.history.justifying(blame, since));
         let was_away = |&node: &usize| {
@@ -311,8 +310,7 @@ impl Health {
             Blame::DrainRefusal => self.count(|node| node.member && !node.draining),
             _ => self.members(),
         };
-        let costs_replica = matches!(blame, Blame::Warning) && short.iter().any(|&node| !self.history.is_whole(node));
-        costs_replica || (!short.is_empty() && 2 * (short.len() + away) >= members)
+        !short.is_empty() && 2 * (short.len() + away) >= members
     }
 
     /// The view is only sampled, and a refusal may follow a checkpoint at once.

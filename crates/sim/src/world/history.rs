@@ -99,10 +99,6 @@ impl History {
         };
     }
 
-    pub fn is_whole(&self, node: usize) -> bool {
-        self.whole.contains(&node)
-    }
-
     pub fn on_append(&mut self, now: Micros, node: usize, bytes: u64, room: u64) {
         let is_short = 100 * bytes > FULL_PERCENT * room;
         self.shortage.spells.note(now, node, is_short);
