@@ -201,7 +201,7 @@ impl MessageBus {
         self.bundle(relay, class).entrusted.push((to, message));
     }
 
-    /// Passes on what a node has entrusted to this one.
+    /// Passes on what a node has entrusted to this one. It may wait for company for a part of a wave after `now_us`.
     pub fn relay(&mut self, from: NodeId, to: NodeId, class: Class, message: Bytes, now_us: Micros) {
         match class {
             Class::Bulk => self.bundle(to, class).relayed.push((from, message)),

@@ -43,7 +43,7 @@ impl Relay {
         round.arrived += usize::from(*last != round.number);
         (*last, *is_active) = (round.number, true);
         round.held.push(message);
-        let due_us = self.due.entry(to).or_insert(until_us);
+        let due_us = self.due.entry(to).and_modify(|due_us| *due_us = until_us.min(*due_us)).or_insert(until_us);
         if round.arrived >= round.senders.len() {
             (round.number, round.arrived, *due_us) = (round.number + 1, 0, 0);
         }
@@ -96,6 +96,16 @@ mod tests {
         assert_eq!(released(&mut relay, &[1, 2], 20), 0);
         assert_eq!(released(&mut relay, &[], 25), 2);
         assert_eq!(released(&mut relay, &[3], 26), 1, "a straggler is not held up too");
+    }
+
+    #[test]
+    fn a_message_that_may_linger_holds_up_no_other() {
+        let mut relay = Relay::default();
+        released(&mut relay, &[1, 2, 3, 1], 0);
+        assert_eq!(released(&mut relay, &[1], 10) + released(&mut relay, &[], 15), 1);
+        released(&mut relay, &[2, 3], 20);
+        relay.hold(TO, (Class::Live, NodeId(1), Bytes::new()), 100);
+        assert_eq!([released(&mut relay, &[2], 30), released(&mut relay, &[], 35)], [0, 2]);
     }
 
     #[test]

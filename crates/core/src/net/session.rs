@@ -60,12 +60,19 @@ impl Session {
     }
 
     /// Returns how many segments it made.
-    pub fn push(&mut self, class: Class, message: Vec<Bytes>, key: Option<u64>, now_us: Micros) -> usize {
+    pub fn push(
+        &mut self,
+        class: Class,
+        (message, key): (Vec<Bytes>, Option<u64>),
+        segment_bytes_min: usize,
+        now_us: Micros,
+    ) -> usize {
         self.queued_us = now_us;
         if class == Class::Bulk && self.bulk().is_empty() {
             self.idle_round_trip_us = self.path.round_trip_us;
         }
-        self.senders[class as usize].push(message, key, self.acknowledged.bytes_in(now_us, BURST_US), now_us)
+        let burst_bytes = self.acknowledged.bytes_in(now_us, BURST_US).max(segment_bytes_min);
+        self.senders[class as usize].push(message, key, burst_bytes, now_us)
     }
 
     pub fn bulk(&self) -> &Sender {

@@ -12,9 +12,14 @@ use crate::protocol::message::{LeaderMessage, Message, Promise};
 use crate::protocol::repair::RepairMessage;
 use crate::protocol::stream::{Consumer, Producer, Pull, Stream};
 use crate::protocol::stripe_fragment::StripeMessage;
+use crate::protocol::view::ClusterState;
 use crate::types::rules::Mandate;
+use crate::types::timeout::BURST_US;
 use crate::types::{Class, NodeId, Term};
 use bytes::Bytes;
+
+/// A larger message costs more than its packet does.
+const LINGERING_BYTES_MAX: usize = 8 << 10;
 
 impl Node {
     pub(super) fn on_packet(&mut self, packet: Bytes) -> Result<(), Unreadable> {
@@ -69,13 +74,30 @@ impl Node {
         class: Class,
         message: Bytes,
     ) -> Result<(), Unreadable> {
+        let since_us = self.cx.mono_us() + if self.may_linger(&message) { BURST_US } else { 0 };
         for to in nodes {
             match to == self.cx.me {
                 true => self.on_relayed(from, to, &message)?,
-                false => self.cx.bus.relay(from, to, class, message.clone(), self.cx.now.mono_us),
+                false => self.cx.bus.relay(from, to, class, message.clone(), since_us),
             }
         }
         Ok(())
+    }
+
+    /// Whether no write and no live cell waits for a message that is to be passed on. Such come from many senders, at
+    /// times that differ by their distances, and each would else have a packet to itself.
+    fn may_linger(&self, message: &[u8]) -> bool {
+        let Some(ClusterState { program, .. }) = &self.follower.cluster_state else { return false };
+        let is_worth_it =
+            self.cx.spares_live_path() && program.graph().has_keys() && message.len() < LINGERING_BYTES_MAX;
+        match is_worth_it.then(|| Message::decode_alone(message)).flatten() {
+            Some(Message::Flow(Stream { producer: Producer::Cell(_), consumer: Consumer::Cell(cell), .. }, _)) => {
+                program.rests_on_keys(cell)
+            }
+            Some(Message::Blob(BlobMessage::Kept(kept))) => kept.key.is_of_state(),
+            Some(Message::Blob(BlobMessage::Keep { blob_fragment, .. })) => blob_fragment.key.is_of_state(),
+            _ => false,
+        }
     }
 
     fn on_relayed(&mut self, from: NodeId, relay: NodeId, message: &[u8]) -> Result<(), Unreadable> {

@@ -115,13 +115,10 @@ impl DedupTable {
     /// Resting writers are slow to replay, so they need frequent checkpoints, and those are of a small table only.
     pub fn needs_a_shard(&self, own_bytes: usize, shards_bytes: usize) -> bool {
         let (writers, busy_max) = (self.writers.len(), self.writers.busy_max());
-        // Those that are lent may all come back.
-        let (writers, own_bytes, shards_bytes) = match &self.loans {
-            Some(loans) => (writers + loans.len(), own_bytes + shards_bytes, 0),
-            None => (writers, own_bytes, shards_bytes),
-        };
+        // Those that are lent may all come back, but their receipts are no burden until they do.
+        let others = self.loans.as_ref().map_or(shards_bytes / WRITER_BYTES_MIN, |loans| loans.len());
         let own = if writers > busy_max { writers.max(own_bytes / WRITER_BYTES_MIN) } else { writers };
-        own + shards_bytes / WRITER_BYTES_MIN > LEADER_TIMES * busy_max
+        own + others > LEADER_TIMES * busy_max
     }
 
     /// Answers a batch that cannot be let in. It may have been saved when it could.
@@ -407,6 +404,20 @@ mod tests {
             let needs_a_shard = dedup_table.needs_a_shard(dedup_table.encode().len(), 0);
             assert_eq!((dedup_table.work_us > 100_000, needs_a_shard), (is_crowd, is_crowd));
         }
+    }
+
+    #[test]
+    fn the_receipts_of_lent_writers_are_no_reason_to_hash_all() {
+        let mut dedup_table = DedupTable::new(100);
+        dedup_table.share_out(Sharding { shards: 3, lends: true });
+        let mut lend = |numbers: std::ops::Range<u32>| {
+            for writer in numbers.map(|number| Bytes::from(number.to_string())) {
+                let step = Step::Lend(dedup_table.row(&writer));
+                dedup_table.hand_over(&Handover { writer, shard: 0, step }, false);
+            }
+            dedup_table.needs_a_shard(0, 1 << 20)
+        };
+        assert_eq!([lend(0..120), lend(120..2000)], [false, true]);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use crate::control::sequencing::replicator::audience;
 use crate::protocol::message::{Heartbeat, IDLE_WAVE_US, LeaderMessage, Message, Tempo};
 use crate::protocol::view::{DiskGrant, Marks};
 use crate::types::roster::bolder_k;
-use crate::types::timeout::{BEHIND, OVERDUE, TICK_US, Timeout};
+use crate::types::timeout::{BEHIND, BULK_GAP_US, OVERDUE, TICK_US, Timeout};
 use crate::types::{Micros, NodeId, Wave};
 
 const START_UP: Timeout = Timeout::with_slack_percent(0, 1600);
@@ -114,10 +114,12 @@ impl Leader {
             return Tempo { apart, ..tempo };
         }
         let overdue_us = cx.allow(OVERDUE);
+        // A wave takes so long to reach the last cells and be reported, with no queue on its way.
+        let way_us = if cx.spares_live_path() { 2 * self.peers.round_trip_max_us() + BULK_GAP_US } else { 0 };
         let full = [
             (backlogs.behind(cx.allow(BEHIND), true) | backlogs.falling_behind(overdue_us * 3 / 2))
                 - backlogs.blameless,
-            backlogs.behind(overdue_us, false) | backlogs.falling_behind(overdue_us),
+            backlogs.behind(overdue_us + way_us, false) | backlogs.falling_behind(overdue_us),
         ];
         let k = usize::from(audience!(self).code(cx, usize::MAX).k);
         let k = if cx.bus.net.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };

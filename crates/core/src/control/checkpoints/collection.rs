@@ -20,6 +20,8 @@ const SLOW_JOB_US: Micros = 500_000;
 /// Every node gets a fragment of all that is written. So in a large cluster, states of more than so many blobs take
 /// turns.
 const HEAVY_BLOBS: usize = 2;
+/// About what a series of readings adds.
+const STATE_PER_LOGGED_BYTE: usize = 4;
 
 pub struct Collection {
     pub draft: Box<Checkpoint>,
@@ -81,11 +83,14 @@ impl Collection {
         Self { draft, dedup_table, blobs, advanced_us: cx.mono_us(), missing, roster, quota, free_turns, unplanned }
     }
 
-    /// Has the states that were heavy in the latest checkpoint take turns.
-    pub fn stagger(&mut self, cx: &Context, latest: &Checkpoint, nodes: usize) {
+    /// Has the states take turns that were heavy in the latest checkpoint, or that the log since may have made so.
+    pub fn stagger(&mut self, cx: &Context, latest: &Checkpoint, nodes: usize, logged_bytes: usize) {
+        let is_large = |state: &&CellState| cx.spares_live_path() && state.bytes > cx.settings.blob_bytes / 4;
+        let growth = STATE_PER_LOGGED_BYTE * logged_bytes / latest.states().filter(is_large).count().max(1);
         self.free_turns = nodes.div_ceil(cx.settings.nodes_per_checkpoint_turn.max(1));
         for ((&cell, missing), state) in self.missing.iter_mut().zip(latest.states()) {
-            if state.bytes > cx.settings.blob_bytes.saturating_mul(HEAVY_BLOBS) {
+            let bytes = state.bytes + if is_large(&state) { growth } else { 0 };
+            if bytes > cx.settings.blob_bytes.saturating_mul(HEAVY_BLOBS) {
                 missing.turn = Turn::Awaited;
                 // In a smaller cluster each cell has a near runner, which speaks first and holds an edit's waves least.
                 self.unplanned.extend(cx.spares_live_path().then_some(cell));

@@ -325,7 +325,7 @@ impl Checkpoints {
         let (mut collection, nodes) =
             (Collection::new(cx, draft, dedup_table, roster, quota), cx.bus.net.members.len());
         if nodes > LINKS_MAX && !holds_waves {
-            collection.stagger(cx, &self.latest, nodes);
+            collection.stagger(cx, &self.latest, nodes, self.bytes_since);
         }
         self.stage = Stage::Collecting(collection.into());
         self.started = (block.wave, cx.mono_us());

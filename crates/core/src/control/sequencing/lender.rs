@@ -21,6 +21,8 @@ use std::mem::{replace, take};
 const BULK_PARTS: (u64, u64) = (16, 64);
 /// Fewer in a span are no bulk load, whatever their size.
 const BULK_BATCHES_MIN: usize = 3;
+/// A load has only just begun when its writers are lent, so each is taken to send at least so many.
+const BULK_BATCHES_PER_S: u64 = 4;
 /// A wave lends writers with so many receipts at most, of about 20 bytes each.
 const RECEIPTS_MAX: usize = 24_000;
 /// In one wave. Each of those stands still until its row is back.
@@ -188,7 +190,8 @@ impl Lender {
                 if span.large_bytes > cx.settings.lane_bytes_per_s / BULK_PARTS.0
                     && span.large_batches >= BULK_BATCHES_MIN
                 {
-                    let traffic = span.tally.of(entry.writer, span.ms(cx));
+                    let mut traffic = span.tally.of(entry.writer, span.ms(cx));
+                    traffic.bytes = traffic.bytes.max(BULK_BATCHES_PER_S * entry.whole.len() as u64);
                     self.leaving.insert(Bytes::copy_from_slice(entry.writer), (traffic, None));
                 }
             }
@@ -241,14 +244,21 @@ impl Lender {
         self.pressed_us.get(&(shard as Shard)).is_some_and(|&at_us| cx.since(at_us) < REVIEW_US)
     }
 
+    /// Whether writers have lately sent less than they would like to, so that their rates say little.
+    fn is_throttling(&self, cx: &Context) -> bool {
+        let full_us = self.capacity.iter().map(|(_, at_us)| at_us);
+        self.pressed_us.values().chain(full_us).any(|&at_us| cx.since(at_us) < MEMORY_US)
+    }
+
     fn lightest(&self, cx: &Context, loads: &[u64]) -> usize {
         (0..loads.len()).min_by_key(|&shard| (self.is_pressed(cx, shard), loads[shard])).expect("it lends to some")
     }
 
-    /// Each shard that is awake costs every node a packet and a sync, so the first that has room is taken.
+    /// Each shard that is awake costs every node a packet and a sync, so the first that has room is taken. While
+    /// nobody knows how much is to come, all are.
     fn lend(&mut self, cx: &mut Context, books: &mut Books) {
         let (mut loads, mut receipts) = (self.loads(cx, books), 0);
-        let mut leaving = take(&mut self.leaving).into_iter();
+        let (mut leaving, is_throttling) = (take(&mut self.leaving).into_iter(), self.is_throttling(cx));
         while receipts < RECEIPTS_MAX
             && let Some((writer, (traffic, chosen))) = leaving.next()
         {
@@ -257,7 +267,8 @@ impl Lender {
             }
             let has_room =
                 |&shard: &usize| loads[shard] + traffic.bytes <= self.lane_bytes(cx) / 2 && !self.is_pressed(cx, shard);
-            let fitting = || (0..loads.len()).find(has_room).unwrap_or_else(|| self.lightest(cx, &loads)) as Shard;
+            let first = || (0..loads.len()).find(has_room).filter(|_| !is_throttling);
+            let fitting = || first().unwrap_or_else(|| self.lightest(cx, &loads)) as Shard;
             let (shard, mut row) = (chosen.unwrap_or_else(fitting), books.dedup_table.row(&writer));
             if planted!(cx, ReceiptsNotLent) {
                 row.writer.receipts.clear();
@@ -300,6 +311,9 @@ impl Lender {
     /// The places of the lightest writers, as far as the leader has room for them.
     fn that_fit_back(&mut self, cx: &Context) -> Vec<usize> {
         let (lane_bytes, fixed_us) = (self.lane_bytes(cx), cx.settings.fixed_loan_ms.map(|ms| ms.saturating_mul(1000)));
+        if fixed_us.is_none() && self.is_throttling(cx) {
+            return vec![];
+        }
         let is_ripe = |it: &Lent| it.recalled_us.is_none() && cx.since(it.since_us) >= fixed_us.unwrap_or(MEMORY_US);
         let mut places = Vec::from_iter((0..self.lent.len()).filter(|&place| is_ripe(&self.lent[place])));
         places.sort_by_key(|&place| self.lent[place].rate(cx));

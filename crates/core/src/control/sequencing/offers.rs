@@ -14,8 +14,9 @@ use crate::types::{Micros, NodeId, Wave};
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-/// So much is worth a wave, whatever that costs.
+/// So much is worth a wave, whatever that costs. In a large cluster it must be this much for each member.
 const WAITING_BYTES_MAX: usize = 256 << 10;
+const WAITING_BYTES_PER_MEMBER: usize = 24 << 10;
 
 #[derive(Default)]
 pub struct Offers {
@@ -32,11 +33,13 @@ pub struct Offers {
 
 impl Offers {
     /// From when they are to go into this wave.
-    pub fn due_us(&self, backlogs: &Backlogs, wave: Wave) -> Micros {
+    pub fn due_us(&self, cx: &Context, backlogs: &Backlogs, wave: Wave) -> Micros {
+        let members = if cx.spares_live_path() { cx.bus.net.members.len() } else { 0 };
+        let bytes_max = WAITING_BYTES_MAX.max(WAITING_BYTES_PER_MEMBER * members);
         let (mut due_us, mut bytes) = (Micros::MAX, 0);
         for (Offer { blob_ref, reaches, .. }, _) in &self.waiting {
             bytes += blob_ref.len;
-            if reaches.is_empty() || bytes >= WAITING_BYTES_MAX || wave >= blob_ref.key.until {
+            if reaches.is_empty() || bytes >= bytes_max || wave >= blob_ref.key.until {
                 return 0;
             }
             // Any longer, and primaries and gateways would take the wait for a queue.
@@ -73,7 +76,7 @@ impl Offers {
         backlogs: &mut Backlogs,
         log_commands: &mut Vec<LogCommand>,
     ) -> Vec<(Shard, BlobRef)> {
-        let mut due = if self.due_us(backlogs, wave) <= cx.mono_us() { take(&mut self.waiting) } else { vec![] };
+        let mut due = if self.due_us(cx, backlogs, wave) <= cx.mono_us() { take(&mut self.waiting) } else { vec![] };
         self.missing = due.iter().map(|(offer, _)| offer.shard).collect();
         due.retain(|(offer, _)| offer.stamp == present && wave <= offer.blob_ref.key.until);
         due.sort_by_key(|(offer, _)| offer.shard);

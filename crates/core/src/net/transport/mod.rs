@@ -24,6 +24,8 @@ use std::sync::Arc;
 const QUEUE_BYTES: usize = 64 << 10;
 const SWAMPED_BYTES: usize = 4 << 20;
 const BULK_BYTES_MIN: usize = 512 << 10;
+/// Bulk for all members comes too seldom to each to show what its path carries, so the window stands for that.
+const WINDOW_SEGMENTS: usize = 16;
 
 pub struct Transport {
     me: NodeId,
@@ -123,7 +125,8 @@ impl Transport {
 
     /// A message with a key is dropped while another with that key is on its way.
     pub fn send(&mut self, to: NodeId, class: Class, message: Vec<Bytes>, key: Option<u64>, now_us: Micros) {
-        self.segments_made += self.session(to, now_us).push(class, message, key, now_us) as u64;
+        let least_bytes = if class == Class::Bulk { self.bulk_window(now_us) / WINDOW_SEGMENTS } else { 0 };
+        self.segments_made += self.session(to, now_us).push(class, (message, key), least_bytes, now_us) as u64;
         self.may_send_bulk |= class == Class::Bulk;
         if class == Class::Bulk { &mut self.bulky } else { &mut self.ready }.insert(to);
     }
