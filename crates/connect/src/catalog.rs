@@ -1,5 +1,6 @@
 //! The sources that a connector may write, in one graph.
 
+use crate::names::Names;
 use crate::retry::patiently;
 use anyhow::{Result, anyhow};
 use std::collections::{BTreeSet, HashMap};
@@ -13,15 +14,17 @@ pub struct Catalog {
     /// The keyed sources that take readings.
     metered: BTreeSet<SignalId>,
     kinds: Kinds,
+    pub names: Names,
 }
 
 impl Catalog {
     pub fn of(signals: Vec<SignalInfo>, graph: u64, kinds: Kinds) -> Self {
         let metered = signals.iter().filter(|it| it.per.is_some() && it.merge == Some(Merge::Last));
         let metered = metered.map(|source| source.id).collect();
-        let sources: HashMap<_, _> = signals.into_iter().filter(|it| it.is_source).map(|it| (it.id, it)).collect();
+        let sources: HashMap<_, _> =
+            signals.into_iter().filter(|it| it.is_source && !it.keeps_names).map(|it| (it.id, it)).collect();
         let ids = sources.values().map(|source| (source.name.clone(), source.id)).collect();
-        Self { graph, sources, ids, metered, kinds }
+        Self { graph, sources, ids, metered, kinds, names: Names::default() }
     }
 
     /// Of sources with these names, types and merges, numbered in turn.

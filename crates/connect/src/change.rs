@@ -9,7 +9,7 @@ use anyhow::Result;
 use serde_json::Value as Json;
 use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap};
-use wavefront_client::{Error, Frame};
+use wavefront_client::{Error, Frame, KeyName};
 use wavefront_graph::Value;
 
 /// A wave may change millions of keys. A broker's client is given so many at a time.
@@ -22,6 +22,7 @@ pub struct Change<'a> {
     pub frame: &'a Frame,
     pub signal: &'a str,
     pub key: Option<u64>,
+    pub key_name: Option<KeyName>,
     /// As JSON. None if it was removed.
     pub value: Option<Cow<'a, str>>,
     /// The keys that the signal had before this wave are gone.
@@ -52,7 +53,8 @@ pub fn changes<'a>(previous: Option<&Frame>, frames: &'a [Frame]) -> Result<Vec<
                 Some(_) => is_keyed(frame, other) && is_new(),
                 None => is_keyed(previous.unwrap_or(frame), other),
             });
-            Change { frame, signal, key: None, value, clears_keys: false, was_keyed, is_erased: false, moves_key }
+            let (key, key_name) = (None, None);
+            Change { frame, signal, key, key_name, value, clears_keys: false, was_keyed, is_erased: false, moves_key }
         };
         changes.extend(frame.removed.iter().map(|signal| Change { clears_keys: true, ..of(signal, None) }));
         for (signal, value) in frame.iter() {
@@ -76,7 +78,7 @@ pub fn changes<'a>(previous: Option<&Frame>, frames: &'a [Frame]) -> Result<Vec<
             let like = of(signal, None);
             changes.extend(keys.or(changed).into_iter().flat_map(|Members(members)| members).map(|(key, json)| {
                 let value = (json.get() != "null").then(|| with_period(signal, json.get().into()));
-                Change { key: Some(key), value, moves_key: false, ..like }
+                Change { key: Some(key), key_name: None, value, moves_key: false, ..like }
             }));
         }
     }
@@ -114,9 +116,23 @@ pub async fn with_moved_keys<'a>(connector: &Connector, changes: Vec<Change<'a>>
             continue;
         };
         let (frame, is_removed) = (change.frame, change.value.is_none());
-        let moved = Change { signal, key: Some(key), value: None, clears_keys: false, moves_key: false, ..change };
+        let moved = Change {
+            signal,
+            key: Some(key),
+            key_name: None,
+            value: None,
+            clears_keys: false,
+            moves_key: false,
+            ..change
+        };
         all.push(change);
-        all.extend(is_removed.then_some(Change { value: None, is_erased: true, moves_key: true, ..moved }));
+        all.extend(is_removed.then_some(Change {
+            key_name: None,
+            value: None,
+            is_erased: true,
+            moves_key: true,
+            ..moved
+        }));
         if is_keyed(frame, signal) && !read.contains_key(&(frame.wave, signal)) {
             let present = read_before(connector, vec![signal], frame.wave + 1).await?;
             let values = self::changes(None, present.as_slice())?
@@ -127,7 +143,7 @@ pub async fn with_moved_keys<'a>(connector: &Connector, changes: Vec<Change<'a>>
         let value = read.get_mut(&(frame.wave, signal)).and_then(|values| values.remove(&Some(key)));
         all.extend(value.map(|value| Change { value, ..moved }));
     }
-    Ok(all)
+    if read.is_empty() { Ok(all) } else { crate::names::add_names(&connector.client, all).await }
 }
 
 /// Adds a change for each key that went with all others, where a broker's consumers would otherwise keep it.
@@ -164,6 +180,7 @@ pub async fn with_old_keys<'a>(
         let keys = change.clears_keys.then(|| old_keys.remove(&(change.frame.wave, change.signal.into()))).flatten();
         let gone = |key| Change {
             key: Some(key),
+            key_name: None,
             value: None,
             clears_keys: false,
             is_erased: !is_plain(&change),
@@ -215,6 +232,8 @@ impl<'a> Change<'a> {
     pub fn json_of(&self, (wave, time_ms): (u64, u64)) -> String {
         let signal = Json::from(self.signal);
         let key = self.key.map(|key| format!(r#""key":{key},"#)).unwrap_or_default();
+        let key =
+            key + &self.key_name.as_ref().map(|name| format!(r#""key_name":{},"#, name.to_value())).unwrap_or_default();
         let rest = self.value.as_ref().map_or(r#""removed":true"#.into(), |value| format!(r#""value":{value}"#));
         format!(r#"{{"signal":{signal},{key}"wave":{wave},"time_ms":{time_ms},{rest}}}"#)
     }

@@ -3,6 +3,7 @@
 use crate::Connector;
 use crate::change::{Change, changes};
 use crate::config::Out;
+use crate::names::add_names;
 use crate::retry::{awaiting, patiently};
 use anyhow::{Result, anyhow};
 use futures_util::FutureExt;
@@ -69,7 +70,7 @@ impl<'a> Feed<'a> {
             if frames.is_empty() {
                 frames = gather(&mut sink).await?;
             }
-            deliver(&frames, changes(previous.as_ref(), &frames)?).await?;
+            deliver(&frames, add_names(&self.connector.client, changes(previous.as_ref(), &frames)?).await?).await?;
             let last = previous.insert(frames.pop().expect("a run is never empty"));
             frames.clear();
             if committed_at.is_none_or(|at| at.elapsed() >= COMMIT_EVERY) {

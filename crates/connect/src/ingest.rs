@@ -56,8 +56,14 @@ impl<'a> Ingest<'a> {
         self.load_catalog().await
     }
 
-    /// False if nothing was saved, and the batch must be drafted anew for another graph.
+    /// False if nothing was saved, and the batch must be drafted anew for another graph, or without a name that is taken.
     pub async fn save(&mut self, Draft { sender, mut updates, aside, unusable, offsets, note }: Draft) -> Result<bool> {
+        match self.catalog.names.save(&self.connector.client).await {
+            Ok(true) => {}
+            Ok(false) => return Ok(false),
+            Err(_) if self.follow_graph().await? => return Ok(false),
+            Err(error) => return Err(error.into()),
+        }
         if !aside.is_empty() {
             // A newer graph may have the source, or give it another type.
             if self.follow_graph().await? {

@@ -20,6 +20,7 @@ mod message;
 mod moment;
 #[cfg(feature = "mqtt")]
 mod mqtt;
+mod names;
 mod note;
 mod past;
 #[cfg(feature = "postgres")]

@@ -5,7 +5,7 @@ use crate::config::Protocol;
 use crate::folds::Folds;
 use crate::message::Message;
 use crate::moment::{Moment, now_ms};
-use crate::row::{Date, Row, Untyped, describe, numbered, stream};
+use crate::row::{Date, KeyText, Row, Untyped, describe, numbered, stream};
 use crate::template::Template;
 use anyhow::{Context, Result, bail, ensure};
 use jiff::tz::{TimeZone, TimeZoneDatabase};
@@ -14,12 +14,13 @@ use serde_json::Value as Json;
 use std::borrow::Cow;
 use std::fmt;
 use std::num::NonZeroU64;
-use wavefront_client::{SignalInfo, key_of};
+use wavefront_client::{AnyKey, KeyName, SignalInfo, key_of};
 use wavefront_graph::{Quality, Revision, RuleSet, check_at_ms, check_revision};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A field that a list's readings share is read once for each of them.
 const SHARED_BYTES_MAX: usize = 1024;
+const NOT_NATURAL: &str = "it is not a whole number from 0 up";
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -213,8 +214,8 @@ impl Route {
             Some(field) => scope.parse(field, |json| exact.parse(field, |exact| Ok(Untyped::of(json, exact))))?,
             None => Untyped::of(scope.item, exact.item),
         };
-        let (key, has_two_keys) =
-            self.key.as_ref().map_or(Ok((0, false)), |field| scope.parse(field, |json| self.key(json)))?;
+        let (key, key_text) =
+            self.key.as_ref().map_or(Ok((0, KeyText::None)), |field| scope.parse(field, |json| self.key(json)))?;
         let revision = self.revision(scope)?;
         let stream = self.time_zone.as_ref().map(|_| stream(scope.message, route, &source, key));
         let date = self.date(scope, |moment| {
@@ -223,7 +224,7 @@ impl Route {
                 scope.message.timestamp_ms.and_then(|ms| ms.try_into().ok()).filter(|&ms| check_at_ms(ms).is_ok());
             folds.settle(stream, moment, sent_ms.unwrap_or_else(now_ms))
         })?;
-        Ok(Row { route, number, source, key, has_two_keys, value, date, revision, stream })
+        Ok(Row { route, number, source, key, key_text, value, date, revision, stream })
     }
 
     /// As an update has it, with the quality.
@@ -267,14 +268,40 @@ impl Route {
         Ok(Some(Date { earliest_ms: start.first_ms, at_ms, until_ms: until_ms.flatten() }))
     }
 
-    /// Also tells whether it could as well be another.
-    fn key(&self, json: &Json) -> Result<(u64, bool)> {
-        let Some(name) = json.as_str().filter(|text| is_name(text)) else { return Ok((natural(json)?, false)) };
+    fn key(&self, json: &Json) -> Result<(u64, KeyText)> {
+        let Some(name) = json.as_str().filter(|text| text.parse::<u64>().is_err()) else {
+            return Ok((natural(json)?, KeyText::None));
+        };
+        let Some(hashing) = self.hash_keys.filter(|_| is_name(name)) else {
+            return Ok((name.parse().map_or(0, |key: AnyKey| key.key()), KeyText::Given(name.into())));
+        };
         let imported = grouped(name.trim()).unwrap_or_else(|| key_of(name.trim()));
-        match self.hash_keys.context("it is not a number: set `hash_keys = true` to make keys from names")? {
-            Hashing::Trimmed => Ok((imported, false)),
-            Hashing::Verbatim => Ok((key_of(name), false)),
-            Hashing::Undecided => Ok((key_of(name), key_of(name) != imported)),
+        Ok(match hashing {
+            Hashing::Trimmed => (imported, KeyText::Hashed(name.trim().into())),
+            Hashing::Undecided if key_of(name) != imported => (key_of(name), KeyText::Ambiguous),
+            Hashing::Verbatim | Hashing::Undecided => (key_of(name), KeyText::Hashed(name.into())),
+        })
+    }
+
+    /// The name to save for a row's key, if its source's keys have names. Fails if the key cannot be used.
+    pub fn key_name(&self, row: &Row, source: &SignalInfo) -> Result<Option<KeyName>> {
+        let about = |text: &str| describe(self.key.as_deref().unwrap_or_default(), &text.into());
+        match (&row.key_text, source.naming.keys.is_some()) {
+            (KeyText::Ambiguous, _) => bail!(
+                "its meter's name has spaces around it, or is a number in groups of three: \
+                 set `hash_keys = \"trimmed\"` for the key that `import` gives it, \
+                 or `hash_keys = \"verbatim\"` for the one that connectors up to 0.4.0 did"
+            ),
+            (KeyText::Given(text), true) => text.parse().map(AnyKey::into_name).map_err(anyhow::Error::msg),
+            (KeyText::Given(text), false) if is_name(text) => bail!(
+                "{}: it is not a number: set `hash_keys = true` to make keys from names, or give its key space names",
+                about(text)
+            ),
+            (KeyText::Given(text), false) => bail!("{}: {NOT_NATURAL}", about(text)),
+            (KeyText::Hashed(text), true) => {
+                Ok(text.parse().ok().and_then(AnyKey::into_name).filter(|it| it.key() == row.key))
+            }
+            (KeyText::Hashed(_) | KeyText::None, _) => Ok(None),
         }
     }
 }
@@ -362,7 +389,7 @@ fn grouped(text: &str) -> Option<u64> {
 
 fn natural(json: &Json) -> Result<u64> {
     let number = json.as_str().map_or_else(|| json.as_u64(), |text| text.parse().ok());
-    number.context("it is not a whole number from 0 up")
+    number.context(NOT_NATURAL)
 }
 
 fn hashing<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Hashing>, D::Error> {

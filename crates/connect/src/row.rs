@@ -8,7 +8,7 @@ use crate::route::Route;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
-use wavefront_graph::{Merge, Update, Value};
+use wavefront_graph::{AnyKey, Merge, Update, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// With the ends of its intervals and a batch that is nearly full, this stays under the cluster's limits.
@@ -35,14 +35,25 @@ pub struct Row {
     pub number: Option<usize>,
     pub source: String,
     pub key: u64,
-    /// `import` gives its meter's name another key than connectors did, and nobody has said which is meant.
-    pub has_two_keys: bool,
+    pub key_text: KeyText,
     pub value: Untyped,
     pub date: Option<Date>,
     /// With the quality, as an [`Update`] has it.
     pub revision: u64,
     /// Its meter as [`Folds`] knows it, if it has a local time.
     pub stream: Option<u64>,
+}
+
+/// How a message has spelled a key that is no plain number.
+#[derive(Serialize, Deserialize)]
+pub enum KeyText {
+    None,
+    /// Only a key space with names takes it.
+    Given(String),
+    /// With `hash_keys`.
+    Hashed(String),
+    /// `import` gives its meter's name another key than connectors did, and nobody has said which is meant.
+    Ambiguous,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -122,12 +133,7 @@ impl Row {
     fn admit(&self, route: &Route, catalog: &Catalog) -> Result<(Update, Merge)> {
         let source = catalog.find(&self.source)?;
         route.check_key_for(source)?;
-        ensure!(
-            !self.has_two_keys,
-            "its meter's name has spaces around it, or is a number in groups of three: \
-             set `hash_keys = \"trimmed\"` for the key that `import` gives it, \
-             or `hash_keys = \"verbatim\"` for the one that connectors up to 0.4.0 did"
-        );
+        let (key_name, mut value_name) = (route.key_name(self, source)?, None);
         let merge = source.merge.unwrap_or(Merge::Last);
         let (at_ms, until_ms) = self.date.map_or((None, None), |date| (date.at_ms, date.until_ms));
         ensure!(
@@ -143,7 +149,13 @@ impl Row {
         let value = if json.is_null() && at_ms.is_some() && merge != Merge::Sum {
             None
         } else {
-            let admitted = catalog.admit(source, typed(&json, &source.value_type));
+            let admitted = match (typed(&json, &source.value_type), json.as_str()) {
+                (Value::Json(_), Some(text)) if source.naming.values.is_some() => {
+                    let mapped = AnyKey::mapped(text).map_err(anyhow::Error::msg);
+                    mapped.inspect(|(_, name)| value_name.clone_from(name)).map(|(int, _)| Value::Int(int))
+                }
+                (value, _) => catalog.admit(source, value),
+            };
             Some(match &route.value {
                 Some(field) => admitted.with_context(|| describe(field, &json))?,
                 None => admitted?,
@@ -155,6 +167,9 @@ impl Row {
             update.quality().is_actual() || source.takes_estimates,
             "it is an estimate, which no `sum` source takes, and no other before `upgrade finish`"
         );
+        let names = [source.naming.keys.as_deref().zip(key_name), source.naming.values.as_deref().zip(value_name)];
+        names.iter().flatten().try_for_each(|(space, name)| catalog.names.check(space, name))?;
+        names.into_iter().flatten().for_each(|(space, name)| catalog.names.note(space, name));
         Ok((update, merge))
     }
 }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
+use wavefront_client::KeyName;
 
 /// A statement takes no further row past this size, since only an answer shows either side that the other is there.
 const STATEMENT_BYTES: usize = 256 << 10;
@@ -21,24 +22,35 @@ const ROW_BYTES: usize = 40;
 const SWEPT_KEYS_MIN: usize = 2000;
 const PAGES: &str = "SELECT pg_relation_size('latest') / 8192";
 
-const WITH_ROWS: &str = "WITH r (signal, key, value, json, wave, time, is_latest) AS (
-    SELECT s, k::numeric, v::numeric, j::json, w, t, l
-    FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::bigint[], $6::timestamptz[], $7::boolean[])
-    AS u (s, k, v, j, w, t, l))";
-const AND_HISTORY: &str = ", h AS (INSERT INTO history SELECT signal, key, value, json, wave, time FROM r)";
+const WITH_ROWS: &str = "WITH r (signal, key, value, json, wave, time, is_latest, key_name) AS (
+    SELECT s, k::numeric, v::numeric, j::json, w, t, l, n
+    FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::bigint[], $6::timestamptz[], $7::boolean[], $8::text[])
+    AS u (s, k, v, j, w, t, l, n))";
+/// In these, `{fields}` stands for the columns beside the signal and the key.
+const AND_HISTORY: &str = ", h AS (INSERT INTO history (signal, key, {fields}) SELECT signal, key, {fields} FROM r)";
 const CLEAR: &str = "DELETE FROM latest USING r WHERE latest.signal = r.signal";
 const REMOVE: &str = "DELETE FROM latest USING r WHERE latest.signal = r.signal AND coalesce(latest.key, -1) = r.key";
 const UPSERT: &str = "
-    INSERT INTO latest SELECT signal, key, value, json, wave, time FROM r WHERE is_latest
+    INSERT INTO latest (signal, key, {fields}) SELECT signal, key, {fields} FROM r WHERE is_latest
     ON CONFLICT (signal, coalesce(key, -1)) DO UPDATE
-    SET (value, json, wave, time) = (excluded.value, excluded.json, excluded.wave, excluded.time)";
+    SET ({fields}) = ({excluded.fields})";
 /// The same for one signal's rising keys. The row of `progress` keeps all other writers out.
 const SWEEP: &str = ", known AS (
-    UPDATE latest SET (value, json, wave, time) = (r.value, r.json, r.wave, r.time) FROM r
+    UPDATE latest SET ({fields}) = ({r.fields}) FROM r
     WHERE latest.signal = $1[1] AND coalesce(latest.key, -1) BETWEEN $2[1]::numeric AND $2[cardinality($2)]::numeric
     AND latest.key = r.key RETURNING r.key)
-    INSERT INTO latest SELECT signal, key, value, json, wave, time FROM r
+    INSERT INTO latest (signal, key, {fields}) SELECT signal, key, {fields} FROM r
     WHERE NOT EXISTS (SELECT FROM known WHERE known.key = r.key)";
+/// Tables get this column with their first name, since adding it needs their owner and waits for all their readers.
+const ADD_NAMES: &str = "
+    DO $$ DECLARE nameless regclass; BEGIN
+        FOR nameless IN
+            SELECT oid FROM pg_class WHERE oid IN (to_regclass('latest'), to_regclass('history'))
+                AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND attname = 'key_name')
+        LOOP
+            EXECUTE format('ALTER TABLE %s ADD key_name text', nameless);
+        END LOOP;
+    END $$";
 /// The planner's statistics are those from before the wave.
 const PLAN_SWEEPS: &str = "SET LOCAL enable_seqscan = off; SET LOCAL enable_nestloop = off; SET LOCAL jit = off";
 
@@ -52,6 +64,10 @@ pub async fn write(
     if is_snapshot {
         patience.ask(database.batch_execute("DELETE FROM latest")).await?;
     }
+    let has_names = changes.iter().any(|change| change.key_name.is_some());
+    if has_names {
+        patience.ask(database.batch_execute(ADD_NAMES)).await?;
+    }
     let are_last = are_last(changes);
     let rows = changes.iter().zip(are_last.iter().copied());
     execute(database, patience, CLEAR, rows.clone().filter(|(change, _)| change.clears_keys)).await?;
@@ -61,13 +77,21 @@ pub async fn write(
     let others = others.map(|((change, is_last), _)| (change, is_last && change.value.is_some()));
     let history = if out.history { AND_HISTORY } else { "" };
     let others = others.filter(|&(_, is_latest)| is_latest || out.history);
-    execute(database, patience, &format!("{history} {UPSERT}"), others).await?;
+    execute(database, patience, &with_fields(format!("{history} {UPSERT}"), has_names), others).await?;
     for keys in swept {
         patience.ask(database.batch_execute(PLAN_SWEEPS)).await?;
         let rows = keys.iter().filter(|change| change.value.is_some()).map(|change| (change, true));
-        execute(database, patience, &format!("{history} {SWEEP}"), rows).await?;
+        execute(database, patience, &with_fields(format!("{history} {SWEEP}"), has_names), rows).await?;
     }
     Ok(())
+}
+
+fn with_fields(statement: String, has_names: bool) -> String {
+    let fields = || ["value", "json", "wave", "time"].into_iter().chain(has_names.then_some("key_name"));
+    ["", "excluded.", "r."].iter().fold(statement, |statement, table| {
+        let list = Vec::from_iter(fields().map(|field| format!("{table}{field}"))).join(", ");
+        statement.replace(&format!("{{{table}fields}}"), &list)
+    })
 }
 
 /// The keys of each signal that the last frame changes in bulk. Also tells of each change whether a sweep writes it.
@@ -113,10 +137,11 @@ async fn execute<'a>(
         changes.peek()?;
         let mut bytes = 0;
         let rows = std::iter::from_fn(|| {
-            let (Change { frame, signal, key, value, .. }, is_latest) = changes.next_if(|_| bytes < STATEMENT_BYTES)?;
+            let (Change { frame, signal, key, key_name, value, .. }, is_latest) =
+                changes.next_if(|_| bytes < STATEMENT_BYTES)?;
             let (key, text) = (key.map(|key| key.to_string()), value.as_deref());
-            let number = text.and_then(number);
-            let texts = [Some(*signal), key.as_deref(), number, text];
+            let (number, key_name) = (text.and_then(number), key_name.as_ref().map(KeyName::as_str));
+            let texts = [Some(*signal), key.as_deref(), number, text, key_name];
             bytes += ROW_BYTES + texts.into_iter().flatten().map(str::len).sum::<usize>();
             Some((
                 *signal,
@@ -126,23 +151,26 @@ async fn execute<'a>(
                 frame.wave as i64,
                 UNIX_EPOCH + Duration::from_millis(frame.time_ms),
                 is_latest,
+                key_name,
             ))
         });
-        Some(rows.collect::<(Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>)>())
+        Some(rows.collect::<(Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>)>())
     });
-    let answers = stream::iter(parts).map(|(signals, keys, numbers, texts, waves, times, are_latest)| async move {
-        let text = || Type::TEXT_ARRAY;
-        let columns: Parameters = &[
-            (&signals, text()),
-            (&keys, text()),
-            (&numbers, text()),
-            (&texts, text()),
-            (&waves, Type::INT8_ARRAY),
-            (&times, Type::TIMESTAMPTZ_ARRAY),
-            (&are_latest, Type::BOOL_ARRAY),
-        ];
-        database.execute_typed(statement, columns).await
-    });
+    let answers =
+        stream::iter(parts).map(|(signals, keys, numbers, texts, waves, times, are_latest, names)| async move {
+            let text = || Type::TEXT_ARRAY;
+            let columns: Parameters = &[
+                (&signals, text()),
+                (&keys, text()),
+                (&numbers, text()),
+                (&texts, text()),
+                (&waves, Type::INT8_ARRAY),
+                (&times, Type::TIMESTAMPTZ_ARRAY),
+                (&are_latest, Type::BOOL_ARRAY),
+                (&names, text()),
+            ];
+            database.execute_typed(statement, columns).await
+        });
     let mut answers = answers.buffered(STATEMENTS_AHEAD);
     while patience.ask(answers.try_next()).await?.is_some() {}
     Ok(())

@@ -206,3 +206,23 @@ fn the_token_goes_only_to_a_trusted_receiver_and_renewed_files_are_used() {
     put("token", "new\n");
     receiver.until_it_takes(0);
 }
+
+#[test]
+fn a_message_has_its_keys_name_and_its_header_only_the_number() {
+    let (receiver, name) = (Receiver::start(None, |_, _| TAKEN), "Süd \"1\"");
+    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&crate::names::graph()), &[]);
+    let shell = Shell::of(&cluster);
+    set_up(&shell, &format!("url = 'http://localhost:{}'", receiver.port));
+    let _connector = connect(&shell);
+    receiver.until("the snapshot", |posts| !posts.is_empty());
+    let updates = json!([{"source": "wh", "key": name, "value": 5}, {"source": "wh", "key": 7, "value": 6}]);
+    assert_eq!(cluster.node(0).try_write(1, updates).0, 200);
+    let of_key = |post: &&Post| post.body["signal"] == "wh" && post.body["key"].is_u64();
+    let posts = receiver.until("both keys", |posts| posts.iter().filter(of_key).count() == 2);
+    let [numbered, named] = Vec::from_iter(posts.iter().filter(of_key))[..] else { unreachable!() };
+    let key = wavefront::key_of(name);
+    assert_eq!((&named.body["key"], &named.body["key_name"]), (&json!(key), &json!(name)));
+    assert!(
+        named.headers["idempotency-key"].ends_with(&format!(",wh,{key}")) && numbered.body.get("key_name").is_none()
+    );
+}

@@ -3,6 +3,7 @@
 use super::Publisher;
 use crate::change::{Change, changes};
 use crate::mqtt::retained::{Topics, list};
+use crate::names::add_names;
 use crate::retry::{Lost, patiently};
 use anyhow::{Context, Result, bail, ensure};
 use rumqttc::{PublishNoticeError, PublishOptions};
@@ -96,7 +97,7 @@ impl Publisher<'_> {
             }
             !is_fresh && retained_wave.is_none_or(|wave| wave < first_wave)
         });
-        self.publish(&present, true).await
+        self.publish(&add_names(&self.connector.client, present).await?, true).await
     }
 
     async fn erase(&self, topics: &Topics) -> Result<()> {
