@@ -82,6 +82,11 @@ impl Follower {
             .filter(|cluster_state| self.leader.is_some_and(|(_, term)| term == cluster_state.view.term))
     }
 
+    /// By the last view, with its leader first.
+    pub fn keepers(&self) -> &[NodeId] {
+        self.cluster_state.as_ref().map_or(&[], |cluster_state| &cluster_state.view.keepers)
+    }
+
     /// Whether the leader hears this node. If not, its heartbeats still come, but its views do not.
     pub fn is_heard(&self) -> bool {
         self.current().is_some_and(|cluster_state| cluster_state.view.version > self.down_in)

@@ -1,11 +1,12 @@
 //! Which blocks a candidate has already. With a large checkpoint in the log, promises that repeat them take seconds.
 
+use super::cuts::{Runs, hold};
 use super::fragment::Fragment;
 use crate::types::Wave;
 use serde::{Deserialize, Serialize};
 
 /// Every member is sent the list.
-const GAPS_MAX: usize = 512;
+pub const GAPS_MAX: usize = 512;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Holdings {
@@ -32,6 +33,18 @@ impl Holdings {
             }
         }
         (own, kept)
+    }
+
+    /// Asks only for what follows this wave.
+    pub fn up_to(through: Wave) -> Self {
+        Self { through, gaps: vec![] }
+    }
+
+    /// Asks only for these waves, which are in order.
+    pub fn all_but(waves: impl IntoIterator<Item = Wave>) -> Self {
+        let mut runs = Runs::new();
+        waves.into_iter().for_each(|wave| hold(&mut runs, wave, wave));
+        Self { through: Wave::MAX, gaps: runs.into_iter().collect() }
     }
 
     pub fn lacks(&self, wave: Wave) -> bool {

@@ -26,6 +26,16 @@ fn assert_fails_over(fault: &str, event: &str) {
     }
 }
 
+/// The checkpoint is old, and no keeper is left that has the log since.
+#[test]
+fn a_long_log_is_fetched_from_a_few_nodes_and_not_with_every_promise() {
+    let scenario = include_str!("../../../../scenarios/cases/long-log-without-keepers.toml");
+    let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap());
+    let Report { violations, counters, .. } = simulation.run(0, Watch::default()).unwrap();
+    assert_eq!(violations, []);
+    assert!(counters.get("log_gathered") > 0 && counters.get("elected") == 1, "{counters:?}");
+}
+
 #[test]
 fn a_destroyed_leader_costs_no_write_and_no_other_node() {
     assert_fails_over("do = 'destroy', nodes = 'leader'", "leader_missed");

@@ -71,8 +71,9 @@ impl Election {
         roster: RosterVersion,
         within_us: Micros,
     ) {
+        let is_new = from == voter.cx.me || self.state.stands_by(voter.cx.me) != Some(from);
         if self.stand_by(voter, from, term, within_us) {
-            self.rounds.promises += 1;
+            self.rounds.promises += u32::from(is_new);
             self.owed = Some((from, Owed::Promise(term, have, roster)));
             self.on_synced(voter);
         }

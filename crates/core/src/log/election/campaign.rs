@@ -1,6 +1,7 @@
 //! One node's bid to lead: a probe that disturbs nobody, then promises that seal off every earlier term, and then, if
 //! the bid rests on restarted nodes while others are silent, a fence against rivals.
 
+use super::gathering::{Gathering, Step};
 use super::survey::Survey;
 use crate::context::Context;
 use crate::health::Symptoms;
@@ -58,6 +59,11 @@ pub struct Campaign {
     pub deadline_us: Micros,
     /// What nobody need send.
     have: Holdings,
+    /// While it fetches the saved blocks apart from the promises. With the time until which those stand by it.
+    gathering: Option<Gathering>,
+    remind_us: Micros,
+    /// The next bid's promises are to bring all that follows this wave.
+    pub gathered_limit: Wave,
     /// The time for the promises, and again for the fence.
     within_us: Micros,
     /// What the log in the promises so far was found to lack.
@@ -183,6 +189,9 @@ impl Campaign {
             asked_us: None,
             deadline_us: cx.mono_us() + (cx.allow(BEHIND) << restraint.doublings),
             have: Holdings::default(),
+            gathering: None,
+            remind_us: 0,
+            gathered_limit: Wave::MAX,
             within_us: 0,
             lack: None,
             probed_roster: RosterVersion::default(),
@@ -260,6 +269,10 @@ impl Campaign {
     }
 
     pub fn tick(&mut self, cx: &mut Context, store: &Store) {
+        // It has begun, so there is a mandate. Only an answer can end it, and that leads to the takeover.
+        if self.remind_us > 0 {
+            self.gather(cx, store);
+        }
         // A bid may have many seconds, for slow disks and long logs. No rival gets an answer meanwhile.
         if !self.has_asked_for_promises() || store.roster().is_none_or(|roster| self.may_win(cx, roster)) {
             self.hopeful_us = cx.mono_us();
@@ -375,6 +388,43 @@ impl Campaign {
         self.probed_roster = store.roster().map(|roster| roster.version).unwrap_or_default();
     }
 
+    /// Leaves the saved blocks out of the promises, if those would be large.
+    pub fn spare_promises(&mut self, cx: &Context, store: &Store, (saved, limit): (Wave, Wave), keepers: &[NodeId]) {
+        self.gathering = Gathering::new(cx, store, &self.have, (saved, limit), keepers);
+        if let Some(gathering) = &self.gathering {
+            (self.have, self.tally.fragments) = (Holdings::up_to(gathering.through), vec![]);
+        }
+    }
+
+    /// Call it once there is a mandate. Returns whether the tally has the log.
+    pub fn gather(&mut self, cx: &mut Context, store: &Store) -> bool {
+        let (Some(term), Some(gathering)) = (self.term(), &mut self.gathering) else { return true };
+        let Tally { promised, fragments, saved, .. } = &mut self.tally;
+        match gathering.advance(cx, (store.checkpoint(), *saved), fragments, promised.keys().copied()) {
+            Step::Wait => {}
+            Step::Done(blocks) => {
+                fragments.extend(blocks);
+                self.gathering = None;
+            }
+            Step::Failed(limit) => (self.gathered_limit, self.deadline_us) = (limit, cx.mono_us()),
+            Step::Ask(nodes, have, patience_us) => {
+                cx.debug("log_gathered", format!("from {} nodes", nodes.len()));
+                let needed_us = patience_us + self.within_us.max(gathering.reading_us(store.checkpoint()));
+                let are_reminded = cx.mono_us() + needed_us > self.remind_us;
+                if are_reminded {
+                    self.remind_us = cx.mono_us() + needed_us + needed_us / 4;
+                    self.deadline_us = self.remind_us;
+                }
+                let (me, roster, within_us) = (cx.me, self.probed_roster, self.remind_us - cx.mono_us());
+                for &node in promised.keys().filter(|node| (are_reminded && **node != me) || nodes.contains(node)) {
+                    let have = if nodes.contains(&node) { have.clone() } else { Holdings::up_to(Wave::MAX) };
+                    cx.send(node, Message::Prepare { term, have, roster, within_us });
+                }
+            }
+        }
+        self.gathering.is_none()
+    }
+
     fn enter(&mut self, cx: &mut Context, store: &Store, phase: Phase) {
         (self.phase, self.deadline_us, self.asked_us) = (phase, cx.mono_us() + self.within_us, None);
         self.ask(cx, store);
@@ -390,7 +440,8 @@ impl Campaign {
     }
 
     /// Gives the mandate with which it may take over now.
-    pub fn on_promise(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, promise: Promise) -> Mandate {
+    pub fn on_promise(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, mut promise: Promise) -> Mandate {
+        self.gathering.iter_mut().for_each(|gathering| gathering.on_promise(from, &mut promise.fragments));
         store.advance_checkpoint(promise.checkpoint);
         if let Some(roster) = promise.roster {
             store.adopt(cx, roster, promise.checkpoint);

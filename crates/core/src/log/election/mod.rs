@@ -12,6 +12,7 @@
 
 mod answers;
 pub mod campaign;
+mod gathering;
 pub mod leader_timeout;
 mod pulse;
 pub mod survey;
@@ -30,7 +31,7 @@ use crate::protocol::message::{Heartbeat, Message, Probed, Promise};
 use crate::types::roster::{Incarnation, Roster};
 use crate::types::rules::Mandate;
 use crate::types::timeout::Timeout;
-use crate::types::{Invariant, Micros, NodeId, Stall, Term, holds};
+use crate::types::{Invariant, Micros, NodeId, Stall, Term, Wave, holds};
 use answers::{Deferred, Owed};
 use campaign::{Absence, Campaign, may_lead};
 use leader_timeout::{LeaderTimeout, PATIENCE};
@@ -348,6 +349,7 @@ impl Election {
         // The last answer may have brought the roster of a later term.
         let has_won = |it: &&mut Campaign| mandate != Mandate::None && it.term() == Some(voter.store.promised());
         let campaign = self.state.campaign_mut().filter(has_won)?;
+        campaign.gather(voter.cx, voter.store).then_some(())?;
         campaign.absence = self.absence;
         match lead(voter.cx, voter.store, voter.follower, campaign, mandate) {
             Ok(leader) => {
@@ -372,6 +374,7 @@ impl Election {
         campaign.probe_token().into_iter().for_each(|token| self.rounds.on_probe_expired(token));
         let rest_us = self.rounds.rest_us(voter.cx, campaign);
         self.rounds.bids += 1;
+        self.rounds.gathered_limit = Some(campaign.gathered_limit.min(self.rounds.gathered_limit.unwrap_or(Wave::MAX)));
         self.wait(voter, rest_us);
         self.answer_deferred(voter);
     }
@@ -445,6 +448,8 @@ impl Election {
                 if !campaign.renews_probe(voter.cx, voter.store) {
                     let (own, within_us) = (voter.saved_blocks(), self.rounds.allow(voter, campaign));
                     campaign.prepare(voter.cx, voter.store, own, within_us);
+                    let waves = (voter.follower.marks.saved, self.rounds.gathered_limit.unwrap_or(Wave::MAX));
+                    campaign.spare_promises(voter.cx, voter.store, waves, voter.follower.keepers());
                 }
             }
             State::Bidding(campaign) if campaign.fence_us().is_some_and(|us| us <= now_us) => {

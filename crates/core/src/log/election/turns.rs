@@ -8,7 +8,7 @@ use crate::log::election::Election;
 use crate::log::recovery::takeover_us_max;
 use crate::net::{LINKS_MAX, dials_each};
 use crate::types::timeout::{MEMORY_US, OVERDUE, ROUND_TRIP_US_MAX, Timeout};
-use crate::types::{Micros, NodeId};
+use crate::types::{Micros, NodeId, Wave};
 use rand::Rng;
 use std::collections::BTreeMap;
 
@@ -52,6 +52,8 @@ pub(super) struct Rounds {
     expired_probe: Option<u64>,
     late_probes: u32,
     has_made_way: bool,
+    /// A bid has found that promises must bring all that follows this wave.
+    pub gathered_limit: Option<Wave>,
     /// The promises that it gave.
     pub promises: u32,
 }

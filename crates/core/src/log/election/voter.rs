@@ -1,5 +1,6 @@
 //! What a node brings to an election: its rank, and the log that it holds.
 
+use super::gathering::FETCHED_BYTES_PER_US;
 use crate::context::Context;
 use crate::log::follower::Follower;
 use crate::log::store::Store;
@@ -8,8 +9,6 @@ use crate::protocol::holdings::proven_saved;
 use crate::types::roster::Role;
 use crate::types::{Micros, NodeId};
 
-/// A small machine takes in promises at least this fast.
-const FETCHED_BYTES_PER_US: usize = 25;
 /// The ranks that only fit nodes get.
 pub(super) const FIRST_RANKS: usize = 8;
 
@@ -63,15 +62,14 @@ impl Voter<'_> {
         }
     }
 
-    /// By the last view, with its leader first.
     pub(super) fn keepers(&self) -> &[NodeId] {
-        self.follower.cluster_state.as_ref().map_or(&[], |cluster_state| &cluster_state.view.keepers)
+        self.follower.keepers()
     }
 
-    /// How long the promises would take to come in, if each brings as many fragments as this node holds.
+    /// How long it would take to fetch the blocks of which this node holds fragments.
     pub(super) fn fetching_us(&self) -> Micros {
         let fragments = self.store.fragments_after(self.store.checkpoint()).filter(|fragment| fragment.index.is_some());
-        (fragments.map(|fragment| fragment.bytes.len() * usize::from(fragment.code.n)).sum::<usize>()
+        (fragments.map(|fragment| fragment.bytes.len() * usize::from(fragment.code.k)).sum::<usize>()
             / FETCHED_BYTES_PER_US) as Micros
     }
 
