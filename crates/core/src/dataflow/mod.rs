@@ -406,7 +406,9 @@ impl Cells {
     /// The runners share one window, so that the disks' syncs stay short.
     pub fn write_states(&mut self, cx: &mut Context, cluster_state: &ClusterState, roster: &Arc<Roster>) {
         let under_way = self.runners.values().map(|runner| runner.checkpoint_writer.bytes_under_way()).sum::<usize>();
-        let mut room = COPIED_BYTES_MAX.saturating_sub(under_way + self.transfers.bytes_under_way());
+        // A blob comes to four times its size. With one at a time, the link rests while far sites answer.
+        let window = if cx.spares_live_path() { 3 * COPIED_BYTES_MAX } else { COPIED_BYTES_MAX };
+        let mut room = window.saturating_sub(under_way + self.transfers.bytes_under_way());
         self.runners
             .values_mut()
             .for_each(|runner| runner.checkpoint_writer.flush(cx, cluster_state, roster, &mut room));

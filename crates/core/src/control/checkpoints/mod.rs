@@ -44,6 +44,9 @@ const BYTES_MIN: usize = 1 << 20;
 const RECORD_BYTES: usize = 128;
 const BUSY_US_MAX: Micros = 10_000_000;
 const IDLE_US_MAX: Micros = 60_000_000;
+const TURNS_US_MAX: Micros = 3_000_000;
+/// Past this, the disks rest only for as long as the last checkpoint took.
+const RESTED_US_MAX: Micros = 20_000_000;
 // These bound what checkpoints cost.
 const SPACING_US_MIN: Micros = 400_000;
 const BYTES_PER_US_MAX: usize = 16;
@@ -264,7 +267,8 @@ impl Checkpoints {
         let (since_us, bytes_since) = (past_us + ahead_us, grown(self.bytes_since as u64) as usize);
         let (log_bytes, span_us) = (self.latest.log_bytes(), |bytes| (bytes / BYTES_PER_US_MAX) as Micros);
         // Blobs are written as fast as the disks take them, so those rest for three times as long at most.
-        let (size, rest_us) = (log_bytes + blob_bytes, span_us(log_bytes) + span_us(blob_bytes).min(4 * took_us));
+        let blobs_us = span_us(blob_bytes).min(RESTED_US_MAX.clamp(2 * took_us, 4 * took_us));
+        let (size, rest_us) = (log_bytes + blob_bytes, span_us(log_bytes) + blobs_us);
         let is_affordable =
             since_us > SPACING_US_MIN.max(rest_us) || bytes_since > LOG_TO_SIZE_MAX * size.max(8 * BYTES_MIN);
         let waves = grown(wave.saturating_sub(self.started.0));
@@ -337,10 +341,10 @@ impl Checkpoints {
         (collection.draft.wave == wave).then_some(collection)
     }
 
-    /// Has all states written at once if an export waits for them, or something else does.
-    pub fn hurry(&mut self, is_awaited: bool) {
+    /// Has all states written at once if an export waits for them, or something else does, or turns take too long.
+    pub fn hurry(&mut self, cx: &Context, is_awaited: bool) {
         if let Stage::Collecting(collection) = &mut self.stage
-            && (is_awaited || self.wanted > 0)
+            && (is_awaited || self.wanted > 0 || cx.since(self.started.1) > TURNS_US_MAX)
         {
             collection.end_turns();
         }
