@@ -1,15 +1,21 @@
 //! Alarms go through the leader and wait for no shard, and a writer's batches count once as it changes lanes.
 
+use serde_json::{from_value, json};
 use std::path::Path;
 use wavefront_graph::Kinds;
-use wavefront_sim::{Scenario, Simulation, Sweep};
+use wavefront_sim::{Scenario, Simulation, Sweep, Watch};
+use wavefront_workload::{Size, Workload, halvard};
 
 /// Every seed from here on lends writers.
 pub const WITH_LOANS: u64 = 600_000_000;
 
-fn play(name: &str) -> Sweep {
+fn simulation(name: &str) -> Simulation {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/lanes").join(name);
-    Simulation::new(Kinds::standard()).scenario(Scenario::load(&path).unwrap()).check(0..1)
+    Simulation::new(Kinds::standard()).scenario(Scenario::load(&path).unwrap())
+}
+
+fn play(name: &str) -> Sweep {
+    simulation(name).check(0..1)
 }
 
 fn times(sweep: &Sweep, event: &str) -> u64 {
@@ -26,6 +32,39 @@ fn writers_of_bulk_are_lent_and_come_back() {
     let sweep = play("alarms-beside-bulk.toml");
     let [lent, returned] = ["writer_lent", "writer_returned"].map(|event| times(&sweep, event));
     assert!(lent >= 4 && returned == lent, "{lent} and {returned}");
+}
+
+#[test]
+fn alarms_wait_under_a_second_while_machines_are_lost_beside_a_load() {
+    let Workload { mut graph, mut storm, .. } = halvard(Size::default());
+    graph.keys.insert("meter".into(), from_value(json!({"expected": 4_000_000, "retain_days": 3})).unwrap());
+    let sources = [json!({"name": "tariff"}), json!({"name": "dial", "per": "meter"})];
+    graph.sources.extend(sources.map(|it| from_value(it).unwrap()));
+    // One cheap reactor stands for the bills, and `key_us` gives it their cost.
+    let cost = json!({"name": "cost", "kind": "sum", "per": "meter", "inputs": ["dial", "tariff"]});
+    let all = json!({"name": "all/cost", "kind": "group_sum", "inputs": ["cost"]});
+    graph.reactors.extend([cost, all].map(|it| from_value(it).unwrap()));
+    // So that none of the storm's writers runs out of room for batches in flight.
+    storm.streams[0].gateways = 400;
+    storm.streams[1].phases[0].rate = 100.0;
+    storm.streams.extend((0..16).map(|loader| {
+        let phases = json!([{"seconds": 2.0 + f64::from(loader) / 30.0, "rate": 0}, {"seconds": 20, "rate": 3750}]);
+        // The oracle is slow with many keys.
+        let (keys, values) = (10_000, [0, 1_000_000_000]);
+        from_value(json!({"sources": "dial", "keys": keys, "values": values, "batch": 2000, "phases": phases})).unwrap()
+    }));
+    let sweep = simulation("alarms-beside-churn.toml").graph(graph).traffic(storm).check(1..2);
+    assert!(times(&sweep, "writer_lent") > 0 && times(&sweep, "elected") == 1, "{:?}", sweep.reached);
+}
+
+#[test]
+fn where_many_cells_feed_many_no_node_has_a_packet_for_each_in_each_wave() {
+    let report = simulation("many-cells-feed-many.toml").run(1, Watch::default()).unwrap();
+    let (speed, missed) = (&report.speed, report.counters.get("frames_missed"));
+    assert_eq!(report.violations, []);
+    // Without strides they are 34 and 2,490. With two relays for each site too, they are 71 and 1,020.
+    let (most, all) = (speed.packets_sent_per_wave, speed.work.packets_per_wave);
+    assert!(most < 40.0 && all < 1500.0 && missed == 0, "{most} and {all} packets a wave, {missed} frames missed");
 }
 
 #[test]
