@@ -8,6 +8,7 @@ use crate::context::{Context, Output};
 use crate::net::LINKS_MAX;
 use crate::types::timeout::{ROUND_TRIP_US_MAX, Timeout};
 use crate::types::{Micros, NodeId};
+use std::collections::VecDeque;
 
 /// How late a heartbeat may be while the leader's machine answers.
 const STUCK: Timeout = Timeout::one_way(700_000);
@@ -34,8 +35,11 @@ struct Watch {
     leader: NodeId,
     due_us: Micros,
     knock_us: Micros,
-    /// From the first knock on: since when the machine has been silent, and for how long it may be.
-    silence: Option<(Micros, Micros)>,
+    /// The knocks since the machine last answered, and for how long the first may go unanswered.
+    unanswered_us: VecDeque<Micros>,
+    allowed_us: Micros,
+    /// This node has stood still, and must first hear what came meanwhile.
+    catching_up_us: Micros,
 }
 
 impl Pulse {
@@ -48,7 +52,8 @@ impl Pulse {
         }
         let is_taken = (cx.bus.net.members.len() > LINKS_MAX || cx.spares_live_path()) && leader != cx.me;
         self.stuck_us = if is_taken { due_us + cx.allow(STUCK) } else { 0 };
-        let watch = Watch { leader, due_us, knock_us: due_us + FIRST_KNOCK_US, silence: None };
+        let (knock_us, (unanswered_us, allowed_us, catching_up_us)) = (due_us + FIRST_KNOCK_US, Default::default());
+        let watch = Watch { leader, due_us, knock_us, unanswered_us, allowed_us, catching_up_us };
         self.watch = (is_taken && is_keeper).then_some(watch);
     }
 
@@ -56,16 +61,15 @@ impl Pulse {
     pub fn on_felt(&mut self, cx: &Context, from: NodeId, age_us: Micros) {
         let Some(watch) = self.watch.as_mut().filter(|watch| watch.leader == from) else { return };
         let felt_us = cx.mono_us().saturating_sub(age_us);
-        if let Some((since_us, _)) = watch.silence.as_mut().filter(|(since_us, _)| *since_us < felt_us) {
-            self.longest_us = self.longest_us.max(felt_us - *since_us);
-            *since_us = felt_us;
+        while let Some(knock_us) = watch.unanswered_us.pop_front_if(|knock_us| *knock_us <= felt_us) {
+            self.longest_us = self.longest_us.max(felt_us - knock_us);
         }
     }
 
     /// Until then this node does not bid.
     pub fn patient_until_us(&self) -> Micros {
-        let silence = self.watch.as_ref().and_then(|watch| watch.silence);
-        silence.map_or(Micros::MAX, |(since_us, allowed_us)| since_us + allowed_us).min(self.stuck_us)
+        let dead_us = |it: &Watch| Some((it.unanswered_us.front()? + it.allowed_us).max(it.catching_up_us));
+        self.watch.as_ref().and_then(dead_us).unwrap_or(Micros::MAX).min(self.stuck_us)
     }
 
     pub fn knock_us(&self) -> Option<Micros> {
@@ -76,9 +80,11 @@ impl Pulse {
         let Some(watch) = self.watch.as_mut().filter(|watch| watch.knock_us <= cx.mono_us()) else { return };
         let round_trip_us = cx.bus.net.round_trip_us(watch.leader).unwrap_or(0).min(ROUND_TRIP_US_MAX);
         let usual_us = round_trip_us + round_trip_us.max(ACK_HELD_US) + cx.allow(SILENCE);
-        // Time in which this node stood still is not held against the leader.
-        let since_us = watch.silence.map_or(cx.mono_us(), |(since_us, _)| since_us + cx.since(watch.knock_us));
-        watch.silence = Some((since_us.min(cx.mono_us()), usual_us.max(self.longest_us + 2 * KNOCK_US)));
+        watch.allowed_us = usual_us.max(self.longest_us + 2 * KNOCK_US);
+        if cx.since(watch.knock_us) > KNOCK_US {
+            watch.catching_up_us = cx.mono_us() + FIRST_KNOCK_US;
+        }
+        watch.unanswered_us.push_back(cx.mono_us());
         watch.knock_us = cx.mono_us() + KNOCK_US;
         cx.bus.net.knock(watch.leader);
         cx.output(Output::FeelPulse(watch.leader));
