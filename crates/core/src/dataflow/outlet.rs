@@ -24,6 +24,10 @@ const BURST_WAVES_MAX: usize = 2048;
 pub struct Outlet {
     /// The wave before the first record.
     floor: Wave,
+    /// The records after this wave and up to the floor are made when somebody asks for them.
+    pub unmade_after: Option<Wave>,
+    /// The earliest such request, as of the last flush.
+    asked_after: Option<Wave>,
     pub fan: Fan,
     strides: Strides,
     records: VecDeque<Record>,
@@ -83,9 +87,21 @@ fn none_after(pull: u16, sent: Wave, more: bool) -> Flow {
 
 impl Outlet {
     pub fn new(floor: Wave, is_hub: bool) -> Self {
-        let (records, pullers, last_waves) = Default::default();
+        let (records, pullers, last_waves, unmade_after, asked_after) = Default::default();
         let (fan, strides) = (Fan { is_hub, lane: Some(0), keyed: None }, Strides::after(floor));
-        Self { floor, fan, strides, records, bytes: 0, pullers, last_waves, awaited: None, is_dirty: false }
+        Self {
+            floor,
+            unmade_after,
+            asked_after,
+            fan,
+            strides,
+            records,
+            bytes: 0,
+            pullers,
+            last_waves,
+            awaited: None,
+            is_dirty: false,
+        }
     }
 
     pub fn of_the_log(floor: Wave) -> Self {
@@ -111,8 +127,22 @@ impl Outlet {
         self.is_dirty = true;
     }
 
+    /// The wave before the first record, if a consumer waits for it to be made.
+    pub fn awaited_floor(&self) -> Option<Wave> {
+        (self.unmade_after?..self.floor).contains(&self.asked_after?).then_some(self.floor)
+    }
+
+    /// Adds the record of that wave.
+    pub fn push_front(&mut self, record: Record) {
+        (self.floor, self.bytes, self.is_dirty) = (self.floor - 1, self.bytes + record.weight(), true);
+        self.records.push_front(record);
+    }
+
     /// Drops the oldest records, up to `wave` at most, until those left fit in `bytes` and are newer than `time_ms`.
     pub fn trim(&mut self, wave: Wave, bytes: usize, time_ms: u64) {
+        if let Some(after) = self.unmade_after.as_mut().filter(|after| **after < wave) {
+            (*after, self.is_dirty) = (wave, true);
+        }
         while self.floor < wave {
             let Some(record) = self.records.pop_front_if(|record| self.bytes > bytes || record.time.time_ms < time_ms)
             else {
@@ -178,6 +208,7 @@ impl Outlet {
         if !std::mem::take(&mut self.is_dirty) {
             return;
         }
+        self.asked_after = None;
         let last = self.last_due();
         let behind = self.pullers.values().filter(|puller| last.saturating_sub(puller.sent) > BURST_WAVES_MIN as Wave);
         let share = BURST_BYTES_MAX / behind.count().max(1);
@@ -196,6 +227,10 @@ impl Outlet {
                 return !*is_paused || cx.since(puller.pulled_us) < LASTING_US;
             }
             let Some(skipped) = sent.checked_sub(self.floor) else {
+                if self.unmade_after.is_some_and(|after| after <= *sent) {
+                    self.asked_after = Some(self.asked_after.map_or(*sent, |after| after.min(*sent)));
+                    return true;
+                }
                 cx.send(node, Message::Flow(*stream, Flow::Gone { after: *sent }));
                 return false;
             };
@@ -260,6 +295,20 @@ mod tests {
         let count =
             |message| if let Message::Flow(_, Flow::Frames { frames, .. }) = message { frames.len() } else { 0 };
         cx.bus.local.drain(..).map(count).sum()
+    }
+
+    #[test]
+    fn old_records_are_awaited_only_as_far_back_as_a_consumer_asks() {
+        let (mut cx, mut outlet) = (Context::for_tests(), Outlet::of_the_log(10));
+        outlet.unmade_after = Some(3);
+        assert_eq!((pull(&mut cx, &mut outlet, 1, 1, 10), outlet.awaited_floor()), (0, None));
+        assert_eq!(pull(&mut cx, &mut outlet, 1, 2, 7), 0);
+        while outlet.awaited_floor().is_some() {
+            outlet.push_front(Record::of_parts(0.into(), &mut []));
+        }
+        assert_eq!((pull(&mut cx, &mut outlet, 1, 2, 7), outlet.floor), (3, 7));
+        outlet.trim(6, usize::MAX, 0);
+        assert_eq!((pull(&mut cx, &mut outlet, 1, 3, 5), outlet.awaited_floor(), outlet.pullers.len()), (0, None, 0));
     }
 
     #[test]

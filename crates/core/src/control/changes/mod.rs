@@ -533,7 +533,7 @@ impl Leader {
         self.changes.writers_turn =
             self.lanes(cx).has_shards.then(|| WritersTurn::new(cx, &self.peers, self.replicator.latency_us));
         self.dedup_table.lift_quarantines(&bridge, self.sequencer.last);
-        (self.sequencer.tail, self.sequencer.shares) = (Default::default(), Outlet::new(self.sequencer.last, true));
+        (self.sequencer.tail, self.sequencer.shares) = (Default::default(), Outlet::of_the_log(self.sequencer.last));
         let placement = Placement::new(cx, &program, shards, assignments, take(&mut self.placement.keepers));
         self.placement = placement.weighed_like(&self.placement, &bridge);
         self.inspector = Inspector::new(&program, &[]);

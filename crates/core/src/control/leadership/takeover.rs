@@ -236,6 +236,8 @@ impl Leader {
         leader.stripes.on_saved(saved, None);
         leader.placement.homes = homes;
         leader.publish(cx);
+        let old = blocks.drain(..blocks.partition_point(|block| block.wave <= saved));
+        leader.sequencer.inherit(old.inspect(|block| leader.credit.count(block, block.batches.len())));
         blocks.into_iter().for_each(|block| leader.append(cx, block.clone(), vec![block.batches]));
         Ok(leader)
     }

@@ -7,12 +7,16 @@ use crate::dataflow::outlet::Outlet;
 use crate::dataflow::record::Record;
 use crate::dataflow::shares;
 use crate::program::Program;
-use crate::protocol::block::TermLineage;
+use crate::protocol::block::{Block, TermLineage};
 use crate::protocol::dedup_table::DedupTable;
+use crate::protocol::quarantine::Quarantine;
 use crate::types::timeout::BEHIND;
 use crate::types::{Invariant, Wave, holds};
 
 const SHARES_GRACE_BYTES: usize = 64 << 20;
+/// So much of an earlier leader's log is dealt in one turn, which takes a few milliseconds. Each block counts for some.
+const OLD_BYTES_MAX: usize = 256 << 10;
+const BLOCK_BYTES: usize = 512;
 
 pub struct Sequencer {
     /// The last block's wave and time.
@@ -28,6 +32,29 @@ impl Sequencer {
     pub fn new(checkpoint: Wave, time_ms: u64, lineage: TermLineage) -> Self {
         let (assembly, tail) = Default::default();
         Self { last: checkpoint, time_ms, lineage, assembly, tail, shares: Outlet::of_the_log(checkpoint) }
+    }
+
+    /// Takes over saved blocks. Only a runner that starts anew needs their shares, so the first waves do not wait for those.
+    pub fn inherit(&mut self, blocks: impl Iterator<Item = Block>) {
+        let checkpoint = self.last;
+        for block in blocks {
+            (self.last, self.time_ms) = (block.wave, block.time_ms);
+            self.tail.push(block);
+        }
+        self.shares = Outlet::of_the_log(self.last);
+        self.shares.unmade_after = Some(checkpoint);
+    }
+
+    /// Deals some of those, the newest first, while a runner waits for them.
+    pub fn deal_inherited(&mut self, (program, shards): (&Program, usize), quarantines: &[Quarantine]) {
+        let mut bytes = 0;
+        while bytes < OLD_BYTES_MAX
+            && let Some(wave) = self.shares.awaited_floor()
+        {
+            let block = self.tail.after(wave - 1).next().expect("the tail goes back to the checkpoint");
+            bytes += BLOCK_BYTES + block.batches.len();
+            self.shares.push_front(shares::deal(program, shards, block, quarantines));
+        }
     }
 
     pub fn bytes(&self) -> usize {
