@@ -192,9 +192,9 @@ impl MessageBus {
         tried.find(|&relay| !self.net.is_stalled(relay)).or(is_sparse.then_some(first))
     }
 
-    /// Whether so much bulk waits for the peer, or for its relay, that it would ask again before a further answer came.
-    pub fn is_swamped(&self, peer: NodeId, now_us: Micros) -> bool {
-        self.net.is_swamped(self.relay_for(Route::Scatter, peer).unwrap_or(peer), now_us)
+    /// The node that a [scattered](Route::Scatter) message for the peer goes to first, and whose queue it waits in.
+    pub fn first_hop(&self, peer: NodeId) -> NodeId {
+        self.relay_for(Route::Scatter, peer).unwrap_or(peer)
     }
 
     fn entrust(&mut self, relay: NodeId, to: Vec<NodeId>, class: Class, message: Bytes) {

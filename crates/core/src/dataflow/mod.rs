@@ -30,6 +30,7 @@ mod twins;
 mod votes;
 
 use crate::context::Context;
+use crate::context::bus::Route;
 use crate::context::job::{Discard, JobId};
 use crate::program::cell_state::Sizes;
 use crate::program::plan::CellId;
@@ -319,7 +320,7 @@ impl Cells {
             Some(runner) => runner.on_flow(cx, from, stream, flow),
             // A stop could overtake the new runner's pull.
             None if self.seeding.contains_key(&cell) => {}
-            None => cx.send(from, Message::Stop(stream)),
+            None => cx.bus.send_by(Route::Scatter, from, Message::Stop(stream)),
         }
     }
 

@@ -251,7 +251,7 @@ impl Node {
                 self.follower.current().into_iter().for_each(|it| self.cells.on_kept(cx, it, from, kept))
             }
             BlobMessage::Kept(kept) => self.primaries.on_kept(cx, from, kept),
-            BlobMessage::Fetch(_) if cx.bus.is_swamped(from, cx.now.mono_us) => {}
+            BlobMessage::Fetch(_) if cx.bus.net.is_swamped(cx.bus.first_hop(from), cx.now.mono_us) => {}
             BlobMessage::Fetch(keys) => self.store.blob_index().on_fetch(cx, from, keys),
             BlobMessage::Fetched { keys, blob_fragments } => {
                 let joins = cx.blob_cache.on_fetched(from, &keys, blob_fragments, cx.now.mono_us);

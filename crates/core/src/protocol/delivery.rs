@@ -18,7 +18,7 @@ impl Message {
     /// Messages that must stay in order have the same class.
     /// Whether it is one of those that a node sends to most members at once, or that answer those.
     pub fn is_among_all(&self) -> bool {
-        matches!(self, Self::Blob(_) | Self::Fetch { .. } | Self::Fetched { .. })
+        matches!(self, Self::Blob(_) | Self::Fetch { .. } | Self::Fetched { .. } | Self::Repair(_))
     }
 
     pub fn class(&self) -> Class {

@@ -69,7 +69,8 @@ impl Bursts {
             by_taker.entry(portion.node).or_default().push(portion);
         }
         let (token, sent_us, awaited) = (cx.token(), cx.mono_us(), BTreeSet::from_iter(by_taker.keys().copied()));
-        let round_trip_us = awaited.iter().filter_map(|&it| cx.bus.net.round_trip_us(it)).max().unwrap_or(0);
+        let round_trip_us =
+            awaited.iter().filter_map(|&it| cx.bus.net.round_trip_us(cx.bus.first_hop(it))).max().unwrap_or(0);
         let (takers, is_full) = (awaited.len(), bytes >= self.bytes);
         self.sent = Some(Burst { token, sent_us, takers, awaited, round_trip_us, is_full });
         for (taker, portions) in by_taker {
@@ -81,7 +82,10 @@ impl Bursts {
 impl Burst {
     fn is_over(&self, cx: &Context, view: &View) -> bool {
         let net = &cx.bus.net;
-        let is_on_its_way = |taker| net.is_sending(taker, Class::Bulk, self.sent_us) && !net.is_stalled(taker);
+        let is_on_its_way = |taker| {
+            let hop = cx.bus.first_hop(taker);
+            net.is_sending(hop, Class::Bulk, self.sent_us) && !net.is_stalled(hop)
+        };
         let is_awaited = |&&it: &&NodeId| view.is_up(it) && (!cx.is_past(self.sent_us, BEHIND) || is_on_its_way(it));
         self.awaited.iter().filter(is_awaited).count() <= self.takers / 4
     }
