@@ -29,17 +29,20 @@ pub struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
+    #[inline(always)]
     pub fn time_ms(&self, step: usize) -> u64 {
         self.start_ms + step as u64 * self.step_ms
     }
 
     /// The times that its values touch.
+    #[inline(always)]
     pub fn times(&self) -> Range<u64> {
         let end_ms = self.time_ms(self.ints.len());
         self.start_ms..if self.shape == Shape::Point { end_ms - self.step_ms + 1 } else { end_ms }
     }
 
     #[must_use]
+    #[inline(always)]
     pub fn steps(self, steps: Range<usize>) -> Self {
         Self { start_ms: self.time_ms(steps.start), ints: &self.ints[steps], ..self }
     }
@@ -126,21 +129,19 @@ impl<'a> Run<'a> {
     }
 
     /// Of its values, with its sign.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn total(&self) -> i128 {
-        // Up to 2^31 ints of 32 bits need no carry, and are added several at a time.
-        let (sum, wide) = (self.ints.iter())
-            .fold((0_i64, 0), |(sum, wide), &int| (sum.wrapping_add(int), wide | int.wrapping_add(1 << 31)));
-        let is_exact = wide >> 32 == 0 && self.ints.len() >> 31 == 0;
-        let total = if is_exact { sum.into() } else { self.ints.iter().map(|&int| i128::from(int)).sum::<i128>() };
+        let total = if let &[only] = self.ints { only.into() } else { sum_of(self.ints) };
         if self.is_taken_back { -total } else { total }
     }
 
     /// The same with each value times a factor. `None` if that overflows.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn weighed(&self, factors: &[i64]) -> Option<i128> {
-        let mut products = self.ints.iter().zip(factors).map(|(&int, &by)| i128::from(int) * i128::from(by));
-        let total = products.try_fold(0, i128::checked_add)?;
+        let total = match (self.ints, factors) {
+            (&[int], &[by]) => i128::from(int) * i128::from(by),
+            _ => sum_of_products(self.ints, factors)?,
+        };
         if self.is_taken_back { total.checked_neg() } else { Some(total) }
     }
 
@@ -151,6 +152,27 @@ impl<'a> Run<'a> {
             None => self.pieces().for_each(|piece| piece.add_to::<N>(sum)),
         }
     }
+}
+
+fn sum_of(ints: &[i64]) -> i128 {
+    // Up to 2^31 ints of 32 bits need no carry, and are added several at a time.
+    let (sum, wide) =
+        ints.iter().fold((0_i64, 0), |(sum, wide), &int| (sum.wrapping_add(int), wide | int.wrapping_add(1 << 31)));
+    if wide >> 32 == 0 && ints.len() >> 31 == 0 { sum.into() } else { ints.iter().map(|&int| i128::from(int)).sum() }
+}
+
+fn sum_of_products(ints: &[i64], factors: &[i64]) -> Option<i128> {
+    let mut pairs = ints.iter().zip(factors);
+    let narrow = pairs.clone().try_fold(0_i64, |sum, (&int, &by)| sum.checked_add(int.checked_mul(by)?));
+    narrow
+        .map(i128::from)
+        .or_else(|| pairs.try_fold(0_i128, |sum, (&int, &by)| sum.checked_add(i128::from(int) * i128::from(by))))
+}
+
+/// A call of `memcpy` would take several times as long for one.
+#[inline(always)]
+pub(crate) fn extend_ints(list: &mut Vec<i64>, ints: &[i64]) {
+    if let &[only] = ints { list.push(only) } else { list.extend_from_slice(ints) }
 }
 
 /// A run without its values, which end at `end` in the column.
@@ -205,6 +227,7 @@ impl Amounts {
         self.ints.len()
     }
 
+    #[inline]
     pub fn runs(&self) -> impl Iterator<Item = Run<'_>> {
         let mut start = 0;
         self.heads.iter().map(move |&Head { key, start_ms, step_ms, end, shape, is_taken_back }| {
@@ -235,10 +258,10 @@ impl Amounts {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, run: Run) {
         let start = self.ints.len();
-        self.ints.extend_from_slice(run.ints);
+        extend_ints(&mut self.ints, run.ints);
         self.add_head(run, start);
     }
 
@@ -251,16 +274,16 @@ impl Amounts {
     }
 
     /// For the values from `start` on.
-    #[inline]
+    #[inline(always)]
     fn add_head(&mut self, Run { key, start_ms, step_ms, shape, is_taken_back, .. }: Run, start: usize) {
         if self.ints.len() > start {
             let end = u32::try_from(self.ints.len()).expect("a part's amounts of one wave fit memory");
-            let len = |last: usize| start - last.checked_sub(1).map_or(0, |before| self.heads[before].end as usize);
-            if let Some((last, head)) = self.heads.iter().enumerate().next_back()
-                && (head.key, head.step_ms, head.shape, head.is_taken_back) == (key, step_ms, shape, is_taken_back)
-                && head.start_ms + len(last) as u64 * step_ms == start_ms
+            if let [before @ .., head] = &mut self.heads[..]
+                && head.key == key
+                && (head.step_ms, head.shape, head.is_taken_back) == (step_ms, shape, is_taken_back)
+                && head.start_ms + (start - before.last().map_or(0, |it| it.end as usize)) as u64 * step_ms == start_ms
             {
-                return self.heads[last].end = end;
+                return head.end = end;
             }
             self.heads.push(Head { key, start_ms, step_ms, end, shape, is_taken_back });
         }

@@ -259,14 +259,15 @@ impl DeltaWriter {
     }
 
     /// As [`push`](Self::push), with one check of the room for all bytes.
-    #[inline]
+    #[inline(always)]
     pub fn push_int(&mut self, key: u64, int: i64) {
-        let (start, mut entry) = (self.0.len(), [0; 24]);
-        let mut len = put_varint(&mut entry, 0, key);
+        let start = self.0.len();
+        self.0.extend_from_slice(&[0; 32]);
+        let entry = &mut self.0[start..][..32];
+        let len = put_varint(entry, key);
         // It is there, and is an int.
         entry[len] = 1;
-        len = put_varint(&mut entry, len + 2, ((int << 1) ^ (int >> 63)).cast_unsigned());
-        self.0.extend_from_slice(&entry);
+        let len = len + 2 + put_varint(&mut entry[len + 2..], ((int << 1) ^ (int >> 63)).cast_unsigned());
         self.0.truncate(start + len);
     }
 
@@ -279,14 +280,21 @@ impl DeltaWriter {
     }
 }
 
-/// As postcard writes it. Gives its end.
-#[inline]
-fn put_varint(out: &mut [u8], mut end: usize, mut number: u64) -> usize {
-    while number >= 0x80 {
-        (out[end], end, number) = (number as u8 | 0x80, end + 1, number >> 7);
+/// As postcard writes it, but without a branch for each byte. Zeros may follow it. Gives its length.
+#[inline(always)]
+fn put_varint(out: &mut [u8], number: u64) -> usize {
+    const MORE: u64 = 0x8080_8080_8080_8080;
+    let spread = |bits: u64, low: u64, shift: u32| bits & low | (bits & !low) << shift;
+    let groups = spread(number & (u64::MAX >> 8), 0x0fff_ffff, 4);
+    let groups = spread(spread(groups, 0x0000_3fff_0000_3fff, 2), 0x007f_007f_007f_007f, 1);
+    if number >> 56 != 0 {
+        out[..8].copy_from_slice(&(groups | MORE).to_le_bytes());
+        (out[8], out[9]) = ((number >> 56) as u8, (number >> 63) as u8);
+        return 9 + (number >> 63) as usize;
     }
-    out[end] = number as u8;
-    end + 1
+    let last = (groups | 1).ilog2() / 8;
+    out[..8].copy_from_slice(&(groups | MORE & !(u64::MAX << (8 * last))).to_le_bytes());
+    last as usize + 1
 }
 
 #[cfg(test)]

@@ -376,15 +376,17 @@ impl SourcePart {
         for ((_, own), (_, fed)) in self.tracked.iter_mut().zip(&mut slots.feed.tracked) {
             own.pieces.append(&mut fed.pieces);
         }
-        if slots.supplies.contains(&Supply::Own) {
-            slots.feed.push(Supply::Own, run, slot);
+        if slots.supplies.iter().any(|supply| matches!(supply, Supply::Own)) {
+            slots.feed.push_own(run, slot);
         }
         if slots.news.last().is_none_or(|last| last.0 != *index) {
             slots.news.push((*index, 0));
         }
         match value {
             // Its own values are settled after those.
-            Some(Value::Int(int)) if self.given.is_empty() => slots.given.push(Given { slot, key: run.key, int }),
+            Some(Value::Int(int)) if self.given.is_empty() => {
+                Given { slot, key: run.key, int }.add_to(&mut slots.given)
+            }
             value => self.given.push((run.key, value)),
         }
         true

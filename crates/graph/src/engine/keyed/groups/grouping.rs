@@ -63,7 +63,9 @@ impl Grouping {
                 None => matches!(self.routing, Routing::All).then_some(0)?,
             };
             let sums = summing.of(key, run, |steps| Some(run.steps(steps).total()))?;
-            sums.iter().for_each(|&(time_ms, sum)| report.add_int(group, self.grain.stretch(time_ms).start, sum));
+            for &(time_ms, sum) in sums {
+                report.add_int(group, self.grain.stretch(time_ms).start, sum);
+            }
             Some(())
         });
     }

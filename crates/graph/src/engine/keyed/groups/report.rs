@@ -48,6 +48,8 @@ pub(super) struct Report<N: Number> {
     shares: FxHashMap<u64, Share<N>>,
     /// Most groups have nothing but these: sums of dated ints, by group and time.
     ints: FxHashMap<(u64, u64), i128>,
+    /// What those lack of the last that was added to.
+    last: Option<Int>,
 }
 
 /// Both are rising.
@@ -60,17 +62,28 @@ impl<N: Number> Report<N> {
     }
 
     /// As [`Book::add_int`].
-    #[inline]
+    #[inline(always)]
     pub fn add_int(&mut self, group: u64, at_ms: u64, int: i64) {
-        *self.ints.entry((group, at_ms)).or_default() += i128::from(int);
+        match &mut self.last {
+            Some((place, sum)) if *place == (group, at_ms) => *sum += i128::from(int),
+            _ => self.replace_last(Some(((group, at_ms), int.into()))),
+        }
+    }
+
+    #[inline(always)]
+    fn replace_last(&mut self, new: Option<Int>) {
+        if let Some((place, sum)) = std::mem::replace(&mut self.last, new) {
+            *self.ints.entry(place).or_default() += sum;
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.shares.is_empty() && self.ints.is_empty()
+        self.shares.is_empty() && self.last.is_none()
     }
 
     /// Gives it encoded, and keeps its room for the next wave.
     pub fn drain(&mut self, moved: Option<BTreeSet<u64>>) -> Bytes {
+        self.replace_last(None);
         encode(&(drain_sorted(&mut self.shares), drain_sorted(&mut self.ints)), moved)
     }
 }

@@ -110,12 +110,13 @@ impl<'a> UsualCosts<'a> {
     }
 
     /// By the former prices. If the part `keeps_early` amounts, it leaves those alone.
-    #[inline]
+    #[inline(always)]
     fn of(&mut self, key: PlacedKey, run: Run, keeps_early: bool) -> Option<&[(u64, i64)]> {
-        let plan = self.plans.of_key(self.wave, self.mapping.as_ref(), key, run.start_ms)?;
-        plan.column(self.wave, run, false)?;
-        (!(keeps_early && plan.borrows)).then_some(())?;
-        let prices = plan.column(self.wave, run, false)?;
+        let plan = self.plans.of_key(&self.wave, self.mapping.as_ref(), key, run.start_ms)?;
+        if keeps_early && plan.column(&self.wave, run, false).is_some() && plan.borrows(&self.wave, run.start_ms) {
+            return None;
+        }
+        let prices = plan.column(&self.wave, run, false)?;
         self.summing.of(key, run, |steps| run.steps(steps.clone()).weighed(&prices[steps]))
     }
 
@@ -123,13 +124,13 @@ impl<'a> UsualCosts<'a> {
     fn anew(&mut self, setup: &Setup, sought: &Sought, room: &mut Amounts) -> Option<&[(u64, i64)]> {
         let (wave, key) = (self.wave, sought.part.placed(sought.key));
         (!setup.can_doubt && !wave.facts.is_edit_wave()).then_some(())?;
-        let plan = self.plans.of_key(wave, self.mapping.as_ref(), key, sought.times.start)?;
+        let plan = self.plans.of_key(&wave, self.mapping.as_ref(), key, sought.times.start)?;
         self.sums.clear();
         for times in
             plan.moved(wave).iter().map(|it| common(it.clone(), sought.times.clone())).filter(|it| !it.is_empty())
         {
             let mut add = |run: Run| {
-                let changes = plan.column(wave, run, true)?;
+                let changes = plan.column(&wave, run, true)?;
                 self.sums.extend(self.summing.of(key, run, |steps| run.steps(steps.clone()).weighed(&changes[steps]))?);
                 Some(())
             };
@@ -332,11 +333,13 @@ impl<N: Number> Slotted for KeyedBill<N> {
     fn run_slots(&mut self, offer: Offer<Self>) {
         let (setup, plans) = self.setup.as_mut().expect("the wave has begun");
         let wave = offer.wave();
-        let mut usual = UsualCosts::new(wave, plans, &setup.grain);
+        let (mut usual, moved_ms) = (UsualCosts::new(wave, plans, &setup.grain), self.moved_ms);
+        let is_plain = |id| wave.graph().space(id).is_none();
+        let has_good_price = setup.shown_price.is_none_or(|id| is_plain(id) && !wave.facts.value(id).is_error());
         offer.each(&setup.intake, |run, key, [owed, start_ms, end_ms, early_ms], out| {
             // A run whose price may have moved needs its key to be visited.
-            (run.times().end <= self.moved_ms && early_ms.cast_unsigned() <= run.start_ms).then_some(())?;
-            setup.check_price(wave.part(key.part), key.key).ok()?;
+            (run.times().end <= moved_ms && early_ms.cast_unsigned() <= run.start_ms).then_some(())?;
+            (has_good_price || setup.check_price(wave.part(key.part), key.key).is_ok()).then_some(())?;
             let costs = usual.of(key, run, !self.is_full[key.part as usize])?;
             *owed = costs.iter().try_fold(*owed, |owed, &(_, cost)| owed.checked_add(cost))?;
             let mut account = Account { owed: (), times: start_ms.cast_unsigned()..end_ms.cast_unsigned() };
@@ -354,11 +357,12 @@ impl<N: Number> Operator for KeyedBill<N> {
 
     fn begin(&mut self, wave: KeyedWave) -> Reach {
         let is_first = self.setup.is_none();
-        let (setup, _) = self.setup.get_or_insert_with(|| {
+        let (setup, plans) = self.setup.get_or_insert_with(|| {
             let setup = Setup::of(wave);
             let plans = Plans::of(wave, &setup.costs.schedule);
             (setup, plans)
         });
+        plans.forget();
         if is_first {
             self.until_ms = vec![u64::MAX; wave.graph().parts_of(setup.intake.id, false).len()];
             self.is_full = vec![false; self.until_ms.len()];

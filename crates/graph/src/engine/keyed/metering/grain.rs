@@ -44,27 +44,41 @@ pub(crate) struct Grain {
 pub(crate) struct Summing<'a> {
     grain: &'a Grain,
     mappings: Vec<Standing<'a>>,
+    /// The one that was asked for last. Most runs of a wave lie in the same.
+    stretch: Range<u64>,
     /// Of the last run, each with its time.
+    only: [(u64, i64); 1],
     sums: RefMut<'a, Vec<(u64, i64)>>,
 }
 
 impl Summing<'_> {
     /// `sum` gives that of some steps. The result has each with the time of its first.
-    #[inline]
+    #[inline(always)]
     pub fn of(
         &mut self,
         key: PlacedKey,
         run: Run,
         sum: impl Fn(Range<usize>) -> Option<i128>,
     ) -> Option<&[(u64, i64)]> {
-        if self.grain.is_each || self.mappings.iter().any(|mapping| mapping.of(key, run.start_ms).is_none()) {
-            return None;
+        for mapping in &self.mappings {
+            mapping.of(key, run.start_ms)?;
         }
+        if self.stretch.start <= run.start_ms && run.times().end <= self.stretch.end {
+            self.only = [(run.start_ms, sum(0..run.ints.len())?.try_into().ok()?)];
+            return Some(&self.only);
+        }
+        self.by_stretches(run, &sum)
+    }
+
+    #[inline(never)]
+    fn by_stretches(&mut self, run: Run, sum: &dyn Fn(Range<usize>) -> Option<i128>) -> Option<&[(u64, i64)]> {
+        (!self.grain.is_each).then_some(())?;
         self.sums.clear();
         let mut step = 0;
         while step < run.ints.len() {
             let time_ms = run.time_ms(step);
-            let end = Some(run.steps_in(&(0..self.grain.stretch(time_ms).end)).end).filter(|&end| end > step)?;
+            self.stretch = self.grain.stretch(time_ms);
+            let end = Some(run.steps_in(&(0..self.stretch.end)).end).filter(|&end| end > step)?;
             self.sums.push((time_ms, sum(step..end)?.try_into().ok()?));
             step = end;
         }
@@ -124,7 +138,7 @@ impl Grain {
     }
 
     /// The times around this one that no reader's calendar or wiring cuts.
-    #[inline]
+    #[inline(always)]
     pub fn stretch(&self, time_ms: u64) -> Range<u64> {
         let recent = &self.recent[(time_ms >> 22) as usize % RECENT_LEN];
         if !(recent.get().0..recent.get().1).contains(&time_ms) {
@@ -142,7 +156,7 @@ impl Grain {
 
     pub fn summing<'a>(&'a self, wave: KeyedWave<'a>) -> Summing<'a> {
         let mappings = self.mappings.iter().take_while(|_| !self.is_each).map(|it| it.standing(wave)).collect();
-        Summing { grain: self, mappings, sums: self.sums.borrow_mut() }
+        Summing { grain: self, mappings, stretch: 0..0, only: Default::default(), sums: self.sums.borrow_mut() }
     }
 
     fn find(&self, time_ms: u64) -> Range<u64> {

@@ -15,7 +15,7 @@ pub(crate) struct Standing<'a>(Option<(NewestMappings<'a>, u64)>);
 
 impl Standing<'_> {
     /// What the mapping says from this time on, before the open wave and after it. `None` if that takes a search.
-    #[inline]
+    #[inline(always)]
     pub fn of(&self, key: PlacedKey, start_ms: u64) -> Option<i64> {
         let (newest, from_ms) = self.0?;
         let (since_ms, to) = newest.of(key);

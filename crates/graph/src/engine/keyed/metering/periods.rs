@@ -166,7 +166,7 @@ impl Row {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn lies_in(run: Run, period: &Range<u64>) -> bool {
     period.start <= run.start_ms && run.times().end <= period.end
 }

@@ -18,6 +18,8 @@ pub(super) struct Plans {
     /// `None` for a plain price, which is plan 0. It comes with its mapping, and the time from which it is the price.
     lookup: Option<(SignalId, Mapping, u64)>,
     all: Vec<Option<Plan>>,
+    /// It counts the waves, and the changes of bars within them.
+    wave: u64,
 }
 
 /// A plain price, with what the open wave has last asked of it. Most keys ask the same.
@@ -29,9 +31,9 @@ pub(super) struct Plan {
     asked: Option<(u64, u64, Shape, bool)>,
     column: Vec<i64>,
     is_regular: bool,
-    /// The start of the last run that has had its former prices, and whether that takes a later price.
+    /// The last time of which it was asked whether that takes a later price, and the answer.
     start_ms: Option<u64>,
-    pub borrows: bool,
+    borrows: bool,
 }
 
 impl Plan {
@@ -51,21 +53,28 @@ impl Plan {
 
     /// The price of each step before the open wave, or with `is_change` by how much that wave changes it.
     /// `None` unless each is one int.
-    #[inline]
-    pub fn column(&mut self, wave: KeyedWave, run: Run, is_change: bool) -> Option<&[i64]> {
-        let first = self.place(run, is_change).filter(|first| first + run.ints.len() <= self.column.len());
-        let first = first.unwrap_or_else(|| self.extend(wave, run, is_change));
+    #[inline(always)]
+    pub fn column(&mut self, wave: &KeyedWave, run: Run, is_change: bool) -> Option<&[i64]> {
+        let first = match self.place(run, is_change) {
+            Some(first) if first + run.ints.len() <= self.column.len() => first,
+            _ => self.extend(wave, run, is_change),
+        };
         let column = &self.column[first..][..run.ints.len()];
-        (self.is_regular || !column.contains(&IRREGULAR)).then_some(())?;
-        if !is_change && self.start_ms.replace(run.start_ms) != Some(run.start_ms) {
-            let borrows = || Price::new(wave.facts, &self.schedule).borrows(run.start_ms);
+        (self.is_regular || !column.contains(&IRREGULAR)).then_some(column)
+    }
+
+    /// Whether an amount of this time takes a later price.
+    #[inline(always)]
+    pub fn borrows(&mut self, wave: &KeyedWave, time_ms: u64) -> bool {
+        if self.start_ms.replace(time_ms) != Some(time_ms) {
+            let borrows = || Price::new(wave.facts, &self.schedule).borrows(time_ms);
             self.borrows = wave.graph().rule_set() >= RuleSet::Five && borrows();
         }
-        Some(column)
+        self.borrows
     }
 
     /// That of the run's first step, if it is in the column or right after it.
-    #[inline]
+    #[inline(always)]
     fn place(&self, run: Run, is_change: bool) -> Option<usize> {
         let (start_ms, ..) = self.asked.filter(|it| (it.1, it.2, it.3) == (run.step_ms, run.shape, is_change))?;
         let after_ms @ 1.. = run.start_ms.checked_sub(start_ms)? else { return Some(0) };
@@ -75,7 +84,7 @@ impl Plan {
 
     /// Gives the column the run's steps, and tells the place of the first.
     #[inline(never)]
-    fn extend(&mut self, wave: KeyedWave, run: Run, is_change: bool) -> usize {
+    fn extend(&mut self, wave: &KeyedWave, run: Run, is_change: bool) -> usize {
         let first = self.place(run, is_change).filter(|&first| first < COLUMN_LEN_MAX).unwrap_or_else(|| {
             self.column.clear();
             (self.asked, self.is_regular) = (Some((run.start_ms, run.step_ms, run.shape, is_change)), true);
@@ -97,12 +106,12 @@ impl Plan {
 impl Plans {
     pub fn of(wave: KeyedWave, price: &Arc<Schedule>) -> Self {
         let lookup = price.last_lookup().map(|(lookup, from_ms)| (lookup, Mapping::of(wave, lookup), from_ms));
-        Self { lookup, all: vec![(!price.is_keyed).then(|| Plan::new(price.clone()))] }
+        Self { lookup, all: vec![(!price.is_keyed).then(|| Plan::new(price.clone()))], wave: 1 }
     }
 
-    /// Parts that have other bars share nothing.
+    /// Waves share nothing, and neither do parts that have other bars.
     pub fn forget(&mut self) {
-        self.all.iter_mut().flatten().for_each(Plan::forget);
+        self.wave += 1;
     }
 
     pub fn mapping(&self) -> Option<&Mapping> {
@@ -110,27 +119,35 @@ impl Plans {
     }
 
     /// The key's from this time on, before the open wave and after it. `None` if its price must be worked out for it.
-    #[inline]
+    #[inline(always)]
     pub fn of_key(
         &mut self,
-        wave: KeyedWave,
+        wave: &KeyedWave,
         mapping: Option<&Standing>,
         key: PlacedKey,
         start_ms: u64,
     ) -> Option<&mut Plan> {
-        let plan = match self.lookup {
-            Some((lookup, _, from_ms)) => {
-                let to = usize::try_from(mapping?.of(key, start_ms)?)
-                    .ok()
-                    .filter(|&to| to < PLANS_MAX && from_ms <= start_ms)?;
-                self.all.resize_with(self.all.len().max(to + 1), || None);
-                self.all[to].get_or_insert_with(|| Plan::new(wave.facts.prices().plan(wave.graph(), lookup, to as u64)))
-            }
-            None => self.all[0].as_mut()?,
+        let to = match self.lookup {
+            Some((.., from_ms)) => usize::try_from(mapping?.of(key, start_ms)?).ok().filter(|_| from_ms <= start_ms)?,
+            None => 0,
         };
-        if std::mem::replace(&mut plan.wave, wave.facts.arrival().wave) != plan.wave {
-            plan.forget();
+        if self.all.get(to).is_none_or(|plan| plan.as_ref().is_none_or(|plan| plan.wave != self.wave)) {
+            self.prepare(wave, to)?;
         }
-        (!plan.schedule.is_keyed).then_some(plan)
+        self.all[to].as_mut()
+    }
+
+    /// For its first key of a wave.
+    #[inline(never)]
+    fn prepare(&mut self, wave: &KeyedWave, to: usize) -> Option<()> {
+        if let Some((lookup, ..)) = self.lookup {
+            (to < PLANS_MAX).then_some(())?;
+            self.all.resize_with(self.all.len().max(to + 1), || None);
+            self.all[to].get_or_insert_with(|| Plan::new(wave.facts.prices().plan(wave.graph(), lookup, to as u64)));
+        }
+        let plan = self.all[to].as_mut().filter(|plan| !plan.schedule.is_keyed)?;
+        plan.forget();
+        plan.wave = self.wave;
+        Some(())
     }
 }

@@ -133,11 +133,9 @@ impl Lead {
         has_only_runs && self.tap.factor.is_none() && self.tap.via == 0 && amounts.runs().all(is_within)
     }
 
-    /// Whether it lets the run through as it is.
-    #[inline]
-    pub fn passes_whole(&self, run: Run) -> bool {
-        let Tap { dated, factor, via, .. } = &self.tap;
-        factor.is_none() && *via == 0 && dated.start <= run.start_ms && run.times().end <= dated.end
+    /// The times within which it lets a run through as it is.
+    pub fn whole_times(&self) -> Range<u64> {
+        if self.tap.factor.is_none() && self.tap.via == 0 { self.tap.dated.clone() } else { 0..0 }
     }
 
     /// Lets through what lies in these times.

@@ -48,21 +48,21 @@ impl Feed {
         slots.resize(amounts.run_keys().len(), slot);
     }
 
-    /// Tells whether it adds anything.
-    #[inline]
-    pub(super) fn push_sum(&mut self, key: u64, time_ms: u64, int: i64, slot: KeySlot) -> bool {
-        self.own.push_sum(key, time_ms, int);
+    #[inline(always)]
+    pub fn push_own(&mut self, run: Run, slot: KeySlot) {
+        self.own.push(run);
         if self.own_slots.len() < self.own.run_keys().len() {
             self.own_slots.push(slot);
         }
-        int != 0
     }
 
     /// The runs that have been added to `tracked` are of this slot.
     #[inline]
     pub fn note_tracked(&mut self, slot: KeySlot) {
         for ((_, amounts), slots) in self.tracked.iter().zip(&mut self.tracked_slots) {
-            slots.resize(amounts.run_keys().len(), slot);
+            while slots.len() < amounts.run_keys().len() {
+                slots.push(slot);
+            }
         }
     }
 

@@ -28,6 +28,8 @@ pub(crate) struct SignalSlots {
     pub supplies: Vec<Supply>,
     /// By part.
     pub(super) lanes: Vec<Lane>,
+    /// The part that was settled last had rows without values, so the next ones are likely to.
+    pub(super) has_cold_values: bool,
     /// The rest is of the open wave.
     pub feed: Feed,
     /// The values that runs have left, until they are settled.
@@ -108,7 +110,7 @@ impl KeyedSignal {
         for input in reactor.aligned.iter().filter(|_| plan.is_some()) {
             let KeyedSignal { id, slots, .. } = &mut before[*input];
             if graph.is_source(*id) && graph.is_mapping(*id) && slots.mapping.is_none() {
-                slots.mapping = Some(tables[slots.table].add_column(2));
+                slots.mapping = Some(tables[slots.table].add_mapping());
             }
         }
         // A key's first run also brings it all amounts of a plain input.

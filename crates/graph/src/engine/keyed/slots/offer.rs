@@ -8,14 +8,16 @@ use crate::engine::keyed::circuit::{KeyedSignal, Role};
 use crate::engine::keyed::metering::{Intake, Lead};
 use crate::engine::keyed::operator::{AnyOperator, AnyState};
 use crate::engine::keyed::part::{Body, HeldPart, Running};
-use crate::engine::keyed::{KeyedWave, Operator, PartView, Run};
+use crate::engine::keyed::{KeyedWave, Operator, PartView, Run, Shape};
 use crate::engine::plain::taps::Supply;
 use std::any::Any;
 use std::cell::Cell;
 use std::marker::PhantomData;
 
 /// The rows of so many runs are on their way from memory.
-const RUNS_AHEAD: usize = 8;
+const RUNS_AHEAD: usize = 12;
+/// After a row without words, so many further ones are expected to have none.
+const COLD_RUNS: usize = 4 * RUNS_AHEAD;
 const OWN: &str = "a plan gets only its own operator and states";
 
 /// An operator with a slotted plan. Its [`run`](Operator::run) must [evict](PartView::evict) each key that it visits,
@@ -67,7 +69,7 @@ pub(crate) struct SlotPlan {
     run: fn(&mut dyn Any, Offered),
 }
 
-#[inline]
+#[inline(always)]
 fn load<O: Slotted>(cells: &[Cell<i64>]) -> O::Words {
     let mut words = O::Words::default();
     let len = words.as_ref().len();
@@ -130,21 +132,30 @@ pub(crate) struct SlotOutput<'a> {
 
 impl SlotOutput<'_> {
     /// The last value that a key is given in a wave stands.
-    #[inline]
+    #[inline(always)]
     pub fn set(&mut self, int: i64) {
-        self.given.push(Given { slot: self.slot, key: self.key, int });
+        Given { slot: self.slot, key: self.key, int }.add_to(self.given);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, run: Run) {
-        self.feed.push(Supply::Own, run, self.slot);
+        self.feed.push_own(run, self.slot);
         self.has_told = true;
     }
 
     /// Tells ints that have no span, each with its time.
-    #[inline]
+    #[inline(always)]
     pub fn push_sums(&mut self, sums: &[(u64, i64)]) {
-        sums.iter().for_each(|&(time_ms, int)| self.has_told |= self.feed.push_sum(self.key, time_ms, int, self.slot));
+        for &(start_ms, int) in sums.iter().filter(|&&(_, int)| int != 0) {
+            self.push(Run {
+                key: self.key,
+                start_ms,
+                step_ms: 1,
+                shape: Shape::Point,
+                is_taken_back: false,
+                ints: &[int],
+            });
+        }
     }
 }
 
@@ -180,70 +191,96 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
         let Offered { wave, parts, slots: SignalSlots { table, column, plan, lanes, feed, given, news, .. }, declined } =
             self.0;
         let (table, column, has_errors) = (&wave.tables[*table], *column, intake.has_errors(wave));
-        let has_words = size_of::<O::Words>() > 0;
-        let cells_of = |slot| table.words(slot, column.expect("it has words"));
-        let watched = plan.and_then(|plan| plan.watched).map(|source| Lead::whole(source, true));
+        let word_count = size_of::<O::Words>() / size_of::<i64>();
+        let (has_words, mappings) = (word_count > 0, table.mappings());
+        let column = if has_words { column.expect("it has words").of_len(WORDS + word_count) } else { mappings };
+        let (watched, lanes) =
+            (plan.and_then(|plan| plan.watched).map(|source| Lead::whole(source, true)), &mut lanes[..]);
         let leads = intake.leads(wave).iter().enumerate().map(|(place, lead)| (Some(place), lead));
         for (place, lead) in watched.iter().map(|lead| (None, lead)).chain(leads) {
             let (amounts, slots) = wave.signal(lead.input).slots.feed.runs(lead.tap.supply);
+            let (whole, mut cold_until) = (lead.whole_times(), 0);
             for (nth, (run, &slot)) in amounts.runs().zip(slots).enumerate() {
-                if let (Some(&ahead), Some(column)) = (slots.get(nth + 2 * RUNS_AHEAD), column) {
-                    table.prefetch(ahead, column);
+                if let Some(&ahead) = slots.get(nth + RUNS_AHEAD) {
+                    table.row(ahead).prefetch(mappings);
+                    has_words.then(|| table.row(ahead).prefetch(column));
                 }
-                if let Some(&ahead) = slots.get(nth + RUNS_AHEAD).filter(|_| has_words)
-                    && cells_of(ahead)[MARK].get() & mark::HAS_WORDS == 0
-                    && let Some(state) = state_of::<O>(parts, ahead)
-                {
-                    O::prefetch_key(state, table.key(ahead));
+                if has_words && nth < cold_until {
+                    slots
+                        .get(nth + RUNS_AHEAD / 2)
+                        .into_iter()
+                        .for_each(|&it| prefetch_state::<O>(parts, (table, column), it));
                 }
-                let (key, lane) = (run.key, &mut lanes[slot.part as usize]);
+                let (key, lane, row) = (run.key, &mut lanes[slot.part as usize], table.row(slot));
                 let is_usual = lane.gate == Gate::Offered
-                    && lead.passes_whole(run)
-                    && (!has_errors || intake.check(wave.part(slot.part), key).is_ok());
-                let marks = if has_words { cells_of(slot)[MARK].get() } else { 0 };
+                    && (whole.start <= run.start_ms && run.times().end <= whole.end)
+                    && (!has_errors || is_sound(intake, &wave, slot, key));
+                let cells = if has_words { row.words(column) } else { &[] };
+                let marks = if has_words { cells[MARK].get() } else { 0 };
                 let words = match marks & (mark::HAS_WORDS | mark::DECLINED) {
                     _ if !is_usual => None,
                     _ if !has_words => Some(O::Words::default()),
-                    mark::HAS_WORDS => Some(load::<O>(cells_of(slot))),
-                    0 => O::pack(state_of::<O>(parts, slot).expect("only owned parts are offered runs"), key),
+                    mark::HAS_WORDS => Some(load::<O>(cells)),
+                    0 => {
+                        cold_until = nth + COLD_RUNS;
+                        pack::<O>(parts, slot, key)
+                    }
                     _ => None,
                 };
                 let mut out = SlotOutput { key, slot, feed, given, has_told: false };
-                let placed = PlacedKey { key, part: slot.part, number: Some(slot.number) };
-                match words
-                    .and_then(|mut words| take(place.is_none(), run, placed, &mut words, &mut out).map(|()| words))
+                if let Some(mut words) = words
+                    && take(
+                        place.is_none(),
+                        run,
+                        PlacedKey { key, part: slot.part, row: Some(row) },
+                        &mut words,
+                        &mut out,
+                    )
+                    .is_some()
                 {
-                    Some(words) if has_words => {
-                        let cells = cells_of(slot);
+                    if has_words {
                         words.as_ref().iter().zip(&cells[WORDS..]).for_each(|(&word, cell)| cell.set(word));
                         lane.note_change(slot, &cells[MARK], mark::HAS_WORDS | mark::NEW_WORDS);
                         if out.has_told && news.last().is_none_or(|last| last.0 != slot.part) {
                             news.push((slot.part, 0));
                         }
                     }
-                    Some(_) => {}
-                    None if lane.gate == Gate::Shut => {}
-                    None => {
-                        has_words.then(|| cells_of(slot)[MARK].set(marks | mark::DECLINED));
-                        declined.push(Declined { slot, lead: place, run });
-                    }
+                } else if lane.gate != Gate::Shut {
+                    has_words.then(|| cells[MARK].set(marks | mark::DECLINED));
+                    declined.push(Declined { slot, lead: place, run });
                 }
             }
         }
-        for cell in declined.iter().filter(|_| has_words).map(|it| &cells_of(it.slot)[MARK]) {
+        for cell in declined.iter().filter(|_| has_words).map(|it| &table.words(it.slot, column)[MARK]) {
             cell.set(cell.get() & !mark::DECLINED);
         }
     }
 }
 
 #[inline(never)]
+fn is_sound(intake: &Intake, wave: &KeyedWave, slot: KeySlot, key: u64) -> bool {
+    intake.check(wave.part(slot.part), key).is_ok()
+}
+
+#[inline(never)]
+fn pack<O: Slotted>(parts: &[Option<Box<HeldPart>>], slot: KeySlot, key: u64) -> Option<O::Words> {
+    O::pack(state_of::<O>(parts, slot).expect("only owned parts are offered runs"), key)
+}
+
+#[inline(never)]
+fn prefetch_state<O: Slotted>(parts: &[Option<Box<HeldPart>>], (table, column): (&RowTable, Column), slot: KeySlot) {
+    if table.words(slot, column)[MARK].get() & mark::HAS_WORDS == 0 {
+        state_of::<O>(parts, slot).into_iter().for_each(|state| O::prefetch_key(state, table.key(slot)));
+    }
+}
+
 fn state_of<O: Slotted>(parts: &[Option<Box<HeldPart>>], slot: KeySlot) -> Option<&O::State> {
     let HeldPart { body: Body::Reactor(running), .. } = parts[slot.part as usize].as_deref()? else { return None };
     Some(running.state.downcast_ref().expect(OWN))
 }
 
 impl Lane {
-    #[inline]
+    #[inline(always)]
     pub(super) fn note_change(&mut self, slot: KeySlot, marks: &Cell<i64>, more: i64) {
         if marks.replace(marks.get() | more | mark::LISTED) & mark::LISTED == 0 {
             self.changed.push(slot);

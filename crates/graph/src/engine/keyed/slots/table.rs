@@ -23,12 +23,41 @@ pub(crate) struct Column {
     len: usize,
 }
 
+impl Column {
+    /// Lets the compiler see a length that is known already.
+    #[inline(always)]
+    pub(super) fn of_len(self, len: usize) -> Self {
+        debug_assert_eq!(self.len, len);
+        Self { len, ..self }
+    }
+}
+
+/// One key's words, and then those of the rest of its chunk.
+#[derive(Clone, Copy)]
+pub(super) struct Row<'a>(&'a [Cell<i64>]);
+
+impl<'a> Row<'a> {
+    #[inline(always)]
+    pub fn words(self, column: Column) -> &'a [Cell<i64>] {
+        &self.0[column.start..][..column.len]
+    }
+
+    /// Both ends, which is all of most columns.
+    #[inline(always)]
+    pub fn prefetch(self, Column { start, len }: Column) {
+        prefetch_index(self.0, start);
+        prefetch_index(self.0, start + len - 1);
+    }
+}
+
 pub(crate) struct RowTable {
     /// By part, so that no wave rehashes all keys.
     numbers: Vec<RowMap<u32>>,
     chunks: Vec<Box<[Cell<i64>]>>,
     len: u32,
     width: usize,
+    /// With the key.
+    mappings: Column,
 }
 
 /// A signal's column begins with these bits and the key's value. Its operator's words follow.
@@ -49,11 +78,19 @@ pub(super) const MARK: usize = 0;
 pub(super) const VALUE: usize = 1;
 pub(super) const WORDS: usize = 2;
 
+pub(super) const MAPPING_WORDS: usize = 2;
 const KEY: Column = Column { start: 0, len: 1 };
 
 impl RowTable {
     pub(super) fn new(parts: u32) -> Self {
-        Self { numbers: (0..parts).map(|_| RowMap::default()).collect(), chunks: Vec::new(), len: 0, width: KEY.len }
+        let numbers = (0..parts).map(|_| RowMap::default()).collect();
+        Self { numbers, chunks: Vec::new(), len: 0, width: KEY.len, mappings: KEY }
+    }
+
+    /// They come before all other columns.
+    pub(super) fn add_mapping(&mut self) -> Column {
+        self.mappings.len += MAPPING_WORDS;
+        self.add_column(MAPPING_WORDS)
     }
 
     /// Its words begin as 0. No key has a slot yet.
@@ -88,16 +125,15 @@ impl RowTable {
         slot
     }
 
-    #[inline]
-    fn place(&self, slot: KeySlot, column: Column) -> (&[Cell<i64>], usize) {
+    #[inline(always)]
+    pub(super) fn row(&self, slot: KeySlot) -> Row<'_> {
         let number = slot.number as usize;
-        (&self.chunks[number / CHUNK_SLOTS], number % CHUNK_SLOTS * self.width + column.start)
+        Row(&self.chunks[number / CHUNK_SLOTS][number % CHUNK_SLOTS * self.width..])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn words(&self, slot: KeySlot, column: Column) -> &[Cell<i64>] {
-        let (chunk, start) = self.place(slot, column);
-        &chunk[start..start + column.len]
+        self.row(slot).words(column)
     }
 
     pub(super) fn key(&self, slot: KeySlot) -> u64 {
@@ -105,15 +141,18 @@ impl RowTable {
     }
 
     #[inline]
-    pub(super) fn prefetch(&self, slot: KeySlot, column: Column) {
-        let (chunk, start) = self.place(slot, column);
-        (start..start + column.len - 1).step_by(LINE_WORDS).for_each(|place| prefetch_index(chunk, place));
-        prefetch_index(chunk, start + column.len - 1);
+    pub(super) fn prefetch_row(&self, slot: KeySlot) {
+        let (Row(row), mut place) = (self.row(slot), 0);
+        while place < self.width {
+            prefetch_index(row, place);
+            place += LINE_WORDS;
+        }
+        prefetch_index(row, self.width - 1);
     }
 
-    #[inline]
-    pub(super) fn prefetch_row(&self, slot: KeySlot) {
-        self.prefetch(slot, Column { start: 0, len: self.width });
+    /// The words of all mappings, which each reader of runs may look at.
+    pub(super) fn mappings(&self) -> Column {
+        self.mappings
     }
 
     /// Fetches what finding these keys will touch.

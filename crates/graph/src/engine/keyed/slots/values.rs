@@ -1,6 +1,6 @@
 //! Settles the values of a part whose ints are in the rows.
 
-use super::table::{MARK, VALUE, mark};
+use super::table::{MARK, VALUE, WORDS, mark};
 use super::{KeySlot, Lane, RowTable};
 use crate::Value;
 use crate::engine::keyed::circuit::KeyedSignal;
@@ -8,6 +8,7 @@ use crate::engine::keyed::part::{HeldPart, keep_last};
 use crate::types::key_delta::DeltaWriter;
 use prefetch_index::prefetch_index;
 use std::cell::Cell;
+use std::vec::Drain;
 
 const VALUES_AHEAD: usize = 12;
 
@@ -19,29 +20,36 @@ pub(crate) struct Given {
     pub int: i64,
 }
 
+impl Given {
+    /// A key's runs mostly follow each other, and only its last value counts.
+    #[inline(always)]
+    pub fn add_to(self, all: &mut Vec<Self>) {
+        match all.last_mut() {
+            Some(last) if last.slot.number == self.slot.number => last.int = self.int,
+            _ => all.push(self),
+        }
+    }
+}
+
 struct Settling<'a> {
     part: &'a mut HeldPart,
     lane: &'a mut Lane,
     delta: &'a mut DeltaWriter,
     /// If any int has changed in its row.
     growth: Option<i128>,
+    /// Some row had no value.
+    is_cold: bool,
 }
 
 impl Settling<'_> {
     /// The usual case, in which one int follows another. Tells whether it applies.
-    #[inline]
+    #[inline(always)]
     fn set_int(&mut self, Given { slot, key, int }: Given, cells: &[Cell<i64>]) -> bool {
-        let old = match cells[MARK].get() & mark::HAS_VALUE != 0 {
-            true => cells[VALUE].get(),
-            false => match self.part.values.get(key) {
-                Some(&Value::Int(old)) => {
-                    cells[MARK].set(cells[MARK].get() | mark::HAS_VALUE);
-                    cells[VALUE].set(old);
-                    old
-                }
-                _ => return false,
-            },
-        };
+        let cells = &cells[..WORDS];
+        if cells[MARK].get() & mark::HAS_VALUE == 0 && !self.load(key, cells) {
+            return false;
+        }
+        let old = cells[VALUE].get();
         if old != int {
             cells[VALUE].set(int);
             self.lane.note_change(slot, &cells[MARK], mark::NEW_VALUE);
@@ -50,6 +58,16 @@ impl Settling<'_> {
                 self.delta.push_int(key, int);
             }
         }
+        true
+    }
+
+    /// Tells whether the key has an int, which its row then has too.
+    #[inline(never)]
+    fn load(&mut self, key: u64, cells: &[Cell<i64>]) -> bool {
+        self.is_cold = true;
+        let Some(&Value::Int(int)) = self.part.values.get(key) else { return false };
+        cells[MARK].set(cells[MARK].get() | mark::HAS_VALUE);
+        cells[VALUE].set(int);
         true
     }
 
@@ -72,12 +90,17 @@ impl KeyedSignal {
     pub(crate) fn prefetch_values(&self, tables: &[RowTable], rest: &[Given], count: usize) {
         let (Some(column), true) = (self.slots.column, self.slots.is_quiet) else { return };
         let table = &tables[self.slots.table];
-        rest.iter().skip(2 * VALUES_AHEAD).take(count).for_each(|it| table.prefetch(it.slot, column));
-        for &Given { slot, key, .. } in rest.iter().skip(VALUES_AHEAD).take(count) {
-            let part = self.parts[slot.part as usize].as_deref().expect("it is held");
-            match table.words(slot, column)[MARK].get() & mark::HAS_VALUE {
-                0 => part.values.prefetch([key].into_iter()),
-                _ => prefetch_index(std::slice::from_ref(&part.outputs), 0),
+        let ahead = |distance: usize| &rest[distance.min(rest.len())..(distance + count).min(rest.len())];
+        let part_of = |it: &Given| self.parts[it.slot.part as usize].as_deref().expect("it is held");
+        for given in ahead(2 * VALUES_AHEAD) {
+            table.row(given.slot).prefetch(column);
+        }
+        if let Some(part) = ahead(VALUES_AHEAD).last().map(part_of) {
+            prefetch_index(std::slice::from_ref(&part.outputs), 0);
+        }
+        for given in ahead(VALUES_AHEAD).iter().take_while(|_| self.slots.has_cold_values) {
+            if table.words(given.slot, column)[MARK].get() & mark::HAS_VALUE == 0 {
+                part_of(given).values.prefetch([given.key].into_iter());
             }
         }
     }
@@ -111,23 +134,25 @@ impl KeyedSignal {
         };
         let (table, start) = (&tables[self.slots.table], delta.bytes().len());
         let part = self.parts[index as usize].as_deref_mut().expect("it is held");
-        let mut settling = Settling { part, lane: &mut self.slots.lanes[index as usize], delta, growth: None };
+        let mut settling =
+            Settling { part, lane: &mut self.slots.lanes[index as usize], delta, growth: None, is_cold: false };
         let row_of = |key| table.find(index, key).map(|slot| (slot, table.words(slot, column)));
         by_slots.sort_by_key(|it| it.key);
         keep_last(given);
-        let mut others = given.drain(..).peekable();
+        let mut others = given.drain(..);
         for (nth, &own @ Given { slot, key, int }) in by_slots.iter().enumerate() {
-            while let Some((other, value)) = others.next_if(|&(other, _)| other < key) {
-                settling.set(other, value, row_of(other));
+            let next_other = |others: &Drain<(u64, _)>| others.as_slice().first().map(|it| it.0);
+            while next_other(&others).is_some_and(|other| other < key) {
+                others.next().into_iter().for_each(|(other, value)| settling.set(other, value, row_of(other)));
             }
-            let is_last = by_slots.get(nth + 1).is_none_or(|next| next.key != key)
-                && others.peek().is_none_or(|&(other, _)| other != key);
+            let is_last = by_slots.get(nth + 1).is_none_or(|next| next.key != key) && next_other(&others) != Some(key);
             if is_last && !settling.set_int(own, table.words(slot, column)) {
                 settling.set(key, Some(Value::Int(int)), Some((slot, table.words(slot, column))));
             }
         }
         others.for_each(|(key, value)| settling.set(key, value, row_of(key)));
-        let Settling { part, growth, delta, .. } = settling;
+        let Settling { part, growth, delta, is_cold, .. } = settling;
+        self.slots.has_cold_values = is_cold;
         part.note_outputs(wave, &delta.bytes()[start..]);
         (part.is_unsaved, part.current_values) = (true, Default::default());
         self.slots.news.extend(growth.map(|growth| (index, growth)));
