@@ -7,7 +7,8 @@ use serde::de::{DeserializeOwned, Error as _};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cell::Cell;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use triomphe::Arc;
 
 /// A hash map, which clones share until one is written to. A checkpoint encodes only the rows that were opened for a
 /// change, so no cache may decide which those are.

@@ -1,7 +1,8 @@
 //! A hash map from keys to small rows, for maps of which a country's meters fill thousands.
 //!
 //! A row lies beside its key, so finding it takes one cache miss, which can be [started early](RowMap::prefetch). The
-//! map grows by quarters. The standard one takes two misses, and doubles.
+//! map grows by quarters. The standard one takes two misses, and doubles. Each step of a search among wide rows would be
+//! a further miss, so those have a byte each by which it goes.
 
 use prefetch_index::prefetch_index;
 use std::num::NonZeroU64;
@@ -11,13 +12,15 @@ use std::num::NonZeroU64;
 pub(crate) struct RowMap<T> {
     /// At least a fifth are free.
     slots: Box<[Option<(NonZeroU64, T)>]>,
+    /// If the rows are wide: a byte of each one's hash, or 0 where it is free.
+    tags: Box<[u8]>,
     filled: usize,
     of_zero: Option<Box<T>>,
 }
 
 impl<T> Default for RowMap<T> {
     fn default() -> Self {
-        Self { slots: Box::default(), filled: 0, of_zero: None }
+        Self { slots: Box::default(), tags: Box::default(), filled: 0, of_zero: None }
     }
 }
 
@@ -34,40 +37,64 @@ impl<T> RowMap<T> {
         self.filled + usize::from(self.of_zero.is_some())
     }
 
-    /// Each size has its own order. Else a map that is filled from a larger one would get all keys in one place.
-    #[inline]
-    fn home(&self, key: u64) -> usize {
+    const SLOT_BYTES: usize = size_of::<Option<(NonZeroU64, T)>>();
+    const IS_WIDE: bool = Self::SLOT_BYTES > 48;
+
+    /// With the key's tag. Each size has its own order. Else a map that is filled from a larger one would get all keys in
+    /// one place.
+    #[inline(always)]
+    fn home(&self, key: u64) -> (usize, u8) {
         let count = self.slots.len() as u64;
-        ((u128::from(mix(key, count)) * u128::from(count)) >> 64) as usize
+        let hash = mix(key, count);
+        (((u128::from(hash) * u128::from(count)) >> 64) as usize, (hash >> 24) as u8 | 1)
     }
 
-    #[inline]
+    #[inline(always)]
     fn after(&self, place: usize) -> usize {
         if place + 1 == self.slots.len() { 0 } else { place + 1 }
     }
 
-    /// The key's place, or else a free one for it if the map has any.
-    #[inline]
-    fn find(&self, key: u64) -> Result<usize, usize> {
-        let mut place = self.home(key);
-        while let Some(Some((other, _))) = self.slots.get(place) {
-            if other.get() == key {
-                return Ok(place);
-            }
+    /// The first place from this one on that is free or may have the tag.
+    #[inline(always)]
+    fn skip_others(&self, mut place: usize, tag: u8) -> usize {
+        while Self::IS_WIDE && self.tags.get(place).is_some_and(|&other| other != tag && other != 0) {
             place = self.after(place);
         }
-        Err(place)
+        place
+    }
+
+    /// The key's place, or else a free one for it if the map has any.
+    #[inline(always)]
+    fn find(&self, key: u64) -> Result<usize, usize> {
+        let (mut place, tag) = self.home(key);
+        loop {
+            place = self.skip_others(place, tag);
+            match self.slots.get(place) {
+                Some(Some((other, _))) if other.get() == key => return Ok(place),
+                Some(Some(_)) => place = self.after(place),
+                _ => return Err(place),
+            }
+        }
     }
 
     /// Brings these keys' rows into the processor's cache. Their misses overlap here, and would not in the work itself.
     #[inline]
     pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
-        // A search mostly ends within two rows. The hint takes any index, also one beyond its slice.
-        let start: &[u8] = &[];
-        let lines = (2 * size_of::<Option<(NonZeroU64, T)>>()).div_ceil(64).clamp(2, 6);
-        for home in keys.map(|key| self.home(key)).take_while(|_| self.filled > 0) {
-            let address = self.slots.as_ptr().wrapping_add(home).addr().wrapping_sub(start.as_ptr().addr());
-            (0..lines).for_each(|line| prefetch_index(start, address.wrapping_add(64 * line)));
+        // A search among narrow rows mostly ends within three. The hint takes any index, also one beyond its slice.
+        let (start, bytes): (&[u8], _) =
+            (&[], if Self::IS_WIDE { Self::SLOT_BYTES.min(320) } else { 3 * Self::SLOT_BYTES });
+        for (home, tag) in keys.map(|key| self.home(key)).take_while(|_| self.filled > 0) {
+            let row = self.slots.as_ptr().wrapping_add(self.skip_others(home, tag));
+            let address = row.addr().wrapping_sub(start.as_ptr().addr());
+            (0..=bytes.div_ceil(64))
+                .for_each(|line| prefetch_index(start, address.wrapping_add((64 * line).min(bytes - 1))));
+        }
+    }
+
+    /// For the row that is about to be there.
+    fn put_tag(&mut self, place: usize, key: u64) {
+        if Self::IS_WIDE {
+            self.tags[place] = self.home(key).1;
         }
     }
 
@@ -103,20 +130,23 @@ impl<T> RowMap<T> {
 
     /// Gives the place for a new key.
     #[inline(never)]
-    fn occupy(&mut self, key: u64, free: usize) -> usize {
+    fn occupy(&mut self, key: u64, mut free: usize) -> usize {
         self.filled += 1;
-        if 5 * self.filled <= 4 * self.slots.len() {
-            return free;
+        if 5 * self.filled > 4 * self.slots.len() {
+            self.make_room(self.filled + self.filled.div_ceil(4));
+            free = self.find(key).expect_err("it is new");
         }
-        self.make_room(self.filled + self.filled.div_ceil(4));
-        self.find(key).expect_err("it is new")
+        self.put_tag(free, key);
+        free
     }
 
     /// For so many rows, which are no fewer than it has.
     pub fn make_room(&mut self, len: usize) {
         let old = std::mem::replace(&mut self.slots, (0..len + len.div_ceil(4)).map(|_| None).collect());
+        self.tags = vec![0; if Self::IS_WIDE { self.slots.len() } else { 0 }].into();
         for (key, row) in old.into_iter().flatten() {
             let free = self.find(key.get()).expect_err("each key comes once");
+            self.put_tag(free, key.get());
             self.slots[free] = Some((key, row));
         }
     }
@@ -130,11 +160,13 @@ impl<T> RowMap<T> {
         // A search stops at a gap, so the rows that were pushed past this one move up.
         while let Some((other, _)) = &self.slots[place] {
             let steps_from = |start: usize| (place + count - start) % count;
-            if steps_from(self.home(other.get())) >= steps_from(gap) {
+            if steps_from(self.home(other.get()).0) >= steps_from(gap) {
+                Self::IS_WIDE.then(|| self.tags.swap(gap, place));
                 self.slots.swap(std::mem::replace(&mut gap, place), place);
             }
             place = self.after(place);
         }
+        Self::IS_WIDE.then(|| self.tags[gap] = 0);
         self.filled -= 1;
         removed.map(|(_, row)| row)
     }
@@ -154,16 +186,21 @@ mod tests {
 
     #[test]
     fn it_acts_as_a_map() {
+        acts_as_a_map::<1>();
+        acts_as_a_map::<9>();
+    }
+
+    fn acts_as_a_map<const WORDS: usize>() {
         let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1);
         for (count, shift) in [(2, 0), (9, 60), (70, 0), (900, 32)] {
             let (mut map, mut model) = (RowMap::default(), BTreeMap::new());
-            for step in 0..8000 {
+            for step in 0..8000_u64 {
                 let key = random.random_range(0..count) << shift;
                 map.prefetch([key].into_iter());
                 assert_eq!((map.get(key), map.len()), (model.get(&key), model.len()));
                 match random.random_ratio(1, 3) {
                     true => assert_eq!(map.remove(key), model.remove(&key)),
-                    false => assert_eq!(map.insert(key, step), model.insert(key, step)),
+                    false => assert_eq!(map.insert(key, [step; WORDS]), model.insert(key, [step; WORDS])),
                 }
             }
             assert_eq!(BTreeMap::from_iter(map.iter().map(|(key, &row)| (key, row))), model);

@@ -273,6 +273,17 @@ impl Amounts {
         self.add_head(like, start);
     }
 
+    /// The same, given the first apart.
+    #[inline(always)]
+    pub fn push_after(&mut self, like: Run, first: i64, more: impl ExactSizeIterator<Item = i64>) {
+        let start = self.ints.len();
+        self.ints.push(first);
+        if more.len() > 0 {
+            self.ints.extend(more);
+        }
+        self.add_head(like, start);
+    }
+
     /// For the values from `start` on.
     #[inline(always)]
     fn add_head(&mut self, Run { key, start_ms, step_ms, shape, is_taken_back, .. }: Run, start: usize) {

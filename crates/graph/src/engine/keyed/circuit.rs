@@ -3,7 +3,7 @@
 use super::lapses;
 use super::operator::AnyOperator;
 use super::part::{Body, HeldPart};
-use super::queue::WriteQueue;
+use super::queue::{WRITES_AHEAD, WriteQueue, Writes, sort_by_part};
 use super::slots::{Declined, Given, Invariant, RowTable, SignalSlots, lay_out};
 use super::source::{SlotWriting, SourceRules, Writing};
 use super::{KeyDelta, KeyMap, KeyedWave, News, Output, PartView, Reach, Run, Shape, SourcePart, Starts, Told};
@@ -35,6 +35,8 @@ pub(crate) struct KeyedCircuit {
     time: WaveTime,
     given: Vec<(u64, Option<Value>)>,
     queue: WriteQueue,
+    /// The place of the source that has had the last run.
+    written: usize,
     /// By signal, the bars of all its parts. Empty until it is needed, and after a quarantine.
     bars: Vec<Option<Barred>>,
     /// By space. There are none before the first wave, in an edit's wave, and while it `declines_slots`.
@@ -184,7 +186,7 @@ impl KeyedSignal {
 
     /// The values that runs have left by slots, part by part.
     fn take_given(&mut self) -> Vec<Given> {
-        self.slots.given.sort_by_key(|it| it.slot.part);
+        sort_by_part(&mut self.slots.given, |it| it.slot.part);
         std::mem::take(&mut self.slots.given)
     }
 
@@ -454,7 +456,11 @@ impl KeyedCircuit {
     }
 
     pub fn write_run(&mut self, id: SignalId, run: Run, revision: u64, sender: Sender) {
-        if let Some(place) = KeyedSignal::place(&self.signals, id, false).filter(|_| !run.ints.is_empty()) {
+        let known = Some(self.written).filter(|&place| self.signals.get(place).is_some_and(|it| it.id == id));
+        if let Some(place) =
+            known.or_else(|| KeyedSignal::place(&self.signals, id, false)).filter(|_| !run.ints.is_empty())
+        {
+            self.written = place;
             self.queue.push(place, self.signals[place].space.part_of(run.key), run, revision, sender);
         }
         if self.queue.is_full() {
@@ -467,24 +473,30 @@ impl KeyedCircuit {
             return;
         }
         let mut queue = std::mem::take(&mut self.queue);
-        for some in queue.by_part().chunks(PARTS_AHEAD) {
-            for writes in some {
-                let signal = &self.signals[writes.signal()];
-                if let Some(HeldPart { body: Body::Source(part), .. }) = signal.parts[writes.part() as usize].as_deref()
-                {
-                    part.prefetch(*writes);
-                    if !signal.slots.supplies.is_empty() {
-                        self.tables[signal.slots.table]
-                            .prefetch_keys(writes.part(), writes.iter().map(|(run, ..)| run.key));
-                    }
-                }
+        let all = queue.by_part();
+        let (mut later, mut fetched) = (all.iter(), 0);
+        for &writes in &all {
+            while let Some(&ahead) = (fetched < 2 * WRITES_AHEAD).then(|| later.next()).flatten() {
+                self.prefetch(ahead);
+                fetched += ahead.iter().len();
             }
-            for &writes in some {
-                self.write_part(writes.signal(), writes.part(), |part, writing| part.write_runs(writes, writing));
-            }
+            fetched -= writes.iter().len();
+            let write =
+                |part: &mut SourcePart, writing: Writing| keeping_pages_open(|| part.write_runs(writes, writing));
+            self.write_part(writes.signal(), writes.part(), write);
         }
         queue.clear();
         self.queue = queue;
+    }
+
+    fn prefetch(&self, writes: Writes) {
+        let signal = &self.signals[writes.signal()];
+        if let Some(HeldPart { body: Body::Source(part), .. }) = signal.parts[writes.part() as usize].as_deref() {
+            part.prefetch(writes);
+            if !signal.slots.supplies.is_empty() {
+                self.tables[signal.slots.table].prefetch_keys(writes.part(), writes.keys());
+            }
+        }
     }
 
     /// Takes what another engine has reported, as far as it concerns the parts that are mirrored here.

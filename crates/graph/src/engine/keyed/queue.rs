@@ -2,11 +2,13 @@
 
 use super::Run;
 use crate::Sender;
-use crate::types::amounts::empty_for_like_wave;
+use crate::types::amounts::{empty_for_like_wave, extend_ints};
 use std::ops::Range;
 
 /// So many ints still fit the processor's cache.
 const INTS_MAX: usize = 1 << 16;
+/// And so do the rows of twice as many writes.
+pub(super) const WRITES_AHEAD: usize = 48;
 
 #[derive(Default)]
 pub(super) struct WriteQueue {
@@ -41,6 +43,11 @@ impl<'a> Writes<'a> {
         self.order[0].1
     }
 
+    #[inline]
+    pub fn keys(self) -> impl Iterator<Item = u64> + Clone {
+        self.order.iter().map(move |&(.., place)| self.queue.writes[place as usize].run.key)
+    }
+
     /// Each with its revision.
     #[inline]
     pub fn iter(self) -> impl ExactSizeIterator<Item = (Run<'a>, u64, Sender)> + Clone {
@@ -64,16 +71,17 @@ impl WriteQueue {
     pub fn push(&mut self, signal: usize, part: u32, run: Run, revision: u64, sender: Sender) {
         let Run { key, start_ms, step_ms, shape, is_taken_back, ints } = run;
         let (run, start) = (Run { key, start_ms, step_ms, shape, is_taken_back, ints: &[] }, self.ints.len());
-        self.ints.extend_from_slice(ints);
+        extend_ints(&mut self.ints, ints);
         self.order.push((signal as u32, part, self.writes.len() as u32));
         self.writes.push(Write { run, ints: start..self.ints.len(), revision, sender });
     }
 
+    /// A part's may come in several lots.
     pub fn by_part(&mut self) -> Vec<Writes<'_>> {
         // A source may judge a write by the same part of another source, so those stay in order too.
-        self.order.sort_by_key(|&(_, part, _)| part);
+        sort_by_part(&mut self.order, |&(_, part, _)| part);
         let alike = self.order.chunk_by(|one, next| (one.0, one.1) == (next.0, next.1));
-        alike.map(|order| Writes { queue: self, order }).collect()
+        alike.flat_map(|order| order.chunks(WRITES_AHEAD)).map(|order| Writes { queue: self, order }).collect()
     }
 
     pub fn clear(&mut self) {
@@ -81,4 +89,23 @@ impl WriteQueue {
         empty_for_like_wave(&mut self.ints);
         empty_for_like_wave(&mut self.order);
     }
+}
+
+/// A stable sort, by counting where that is quicker.
+pub(super) fn sort_by_part<T: Copy>(items: &mut Vec<T>, part: impl Fn(&T) -> u32) {
+    if items.is_sorted_by_key(&part) {
+        return;
+    }
+    let part_count = items.iter().map(&part).max().map_or(0, |last| last as usize + 1);
+    if part_count > 8 * items.len() {
+        return items.sort_by_key(part);
+    }
+    let (mut places, mut sorted) = (vec![0; part_count], items.clone());
+    items.iter().for_each(|item| places[part(item) as usize] += 1);
+    places.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+    for item in &*items {
+        let place = &mut places[part(item) as usize];
+        (sorted[*place], *place) = (*item, *place + 1);
+    }
+    *items = sorted;
 }

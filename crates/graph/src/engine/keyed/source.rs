@@ -302,9 +302,8 @@ impl SourcePart {
     }
 
     pub(super) fn prefetch(&self, writes: Writes) {
-        let keys = writes.iter().map(|(run, ..)| run.key);
-        self.book.series.dated.prefetch(keys.clone());
-        self.tracks.prefetch(keys);
+        self.book.series.dated.prefetch(writes.keys());
+        self.tracks.prefetch(writes.keys());
     }
 
     pub(super) fn write_runs(&mut self, writes: Writes, mut writing: Writing) {
@@ -357,15 +356,18 @@ impl SourcePart {
             *self.late_runs.entry(run.key).or_default() += 1;
         }
         let arrival = Arrival::new(*wave, *time);
-        self.turns
-            .extend((self.followed < news.changes.len()).then(|| (news.amounts.step_count(), news.changes.len())));
-        self.follow(&news.changes, arrival);
+        if self.followed < news.changes.len() {
+            self.turns.push((news.amounts.step_count(), news.changes.len()));
+            self.follow(&news.changes, arrival);
+        }
         self.book.add_run(run, revision);
         let is_newest = arrived == Arrived::Newest;
         let value = if is_newest { run.ints.last().copied().map(Value::Int) } else { self.newest(run.key) };
         let tracked = slots.as_mut().map_or(&mut self.tracked, |it| &mut it.slots.feed.tracked);
         let is_sure = self.tracks.add_run(&self.book.series, run, is_newest, arrival, tracked);
-        self.unsure.extend((!is_sure || !revision.quality.is_actual()).then_some(run.key));
+        if !is_sure || !revision.quality.is_actual() {
+            self.unsure.insert(run.key);
+        }
         let Some(SlotWriting { index, table, slots }) = slots else {
             news.amounts.push(run);
             self.given.push((run.key, value));
@@ -374,7 +376,7 @@ impl SourcePart {
         let slot = table.slot(*index, run.key);
         slots.feed.note_tracked(slot);
         for ((_, own), (_, fed)) in self.tracked.iter_mut().zip(&mut slots.feed.tracked) {
-            own.pieces.append(&mut fed.pieces);
+            (!fed.pieces.is_empty()).then(|| own.pieces.append(&mut fed.pieces));
         }
         if slots.supplies.iter().any(|supply| matches!(supply, Supply::Own)) {
             slots.feed.push_own(run, slot);

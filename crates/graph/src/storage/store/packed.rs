@@ -118,7 +118,7 @@ impl Packed {
     }
 
     /// Takes a later column that was split off, if that goes on regularly.
-    #[inline]
+    #[inline(always)]
     pub fn lengthen(&mut self, next: Column) -> bool {
         let step_ms = next.start_ms - self.last_ms();
         let is_regular = (self.len == 1 || step_ms == u64::from(self.step_ms))
@@ -140,8 +140,17 @@ impl Packed {
         true
     }
 
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, more: &[i64]) {
+        match *more {
+            [only] if rises::put_one(&mut self.rises, self.width, self.last, only) => {
+                (self.len, self.last) = (self.len + 1, only)
+            }
+            _ => self.push_any(more),
+        }
+    }
+
+    fn push_any(&mut self, more: &[i64]) {
         let width = rises::width_of(self.last, more);
         if width > self.width || self.rises.len() + more.len() * usize::from(self.width) > self.rises.capacity() {
             self.make_room(width.max(self.width), self.len() + more.len());

@@ -1,8 +1,12 @@
 //! A column of ints: each one's rise from the one before, in as many whole bytes as the largest needs.
 
-#[inline]
+#[inline(always)]
+fn zigzag(before: i64, int: i64) -> u64 {
+    (int.wrapping_sub(before) << 1 ^ int.wrapping_sub(before) >> 63) as u64
+}
+
+#[inline(always)]
 fn zigzags(first: i64, more: &[i64]) -> (u64, impl ExactSizeIterator<Item = u64> + Clone) {
-    let zigzag = |before: i64, int: i64| (int.wrapping_sub(before) << 1 ^ int.wrapping_sub(before) >> 63) as u64;
     (zigzag(first, more[0]), more.iter().zip(&more[1..]).map(move |(&before, &int)| zigzag(before, int)))
 }
 
@@ -38,6 +42,17 @@ pub(super) fn put_as(out: &mut Vec<u8>, width: u8, first: i64, more: &[i64]) {
     }
 }
 
+/// The same for one, if that is narrow and has room. Tells whether it is so.
+#[inline(always)]
+pub(super) fn put_one(out: &mut Vec<u8>, width: u8, before: i64, int: i64) -> bool {
+    match (width, zigzag(before, int), out.capacity() - out.len()) {
+        (1, rise @ ..0x100, 1..) => out.push(rise as u8),
+        (2, rise @ ..0x1_0000, 2..) => out.extend_from_slice(&(rise as u16).to_le_bytes()),
+        _ => return false,
+    }
+    true
+}
+
 #[inline]
 fn put_in<const WIDTH: usize>(out: &mut Vec<u8>, first: u64, rises: impl ExactSizeIterator<Item = u64>) {
     out.extend_from_slice(&first.to_le_bytes()[..WIDTH]);
@@ -67,11 +82,13 @@ pub(super) fn add_up(first: i64, (width, bytes): (u8, &[u8]), out: &mut Vec<i64>
 }
 
 fn add_up_in<const WIDTH: usize>(mut int: i64, bytes: &[u8], out: &mut Vec<i64>) {
-    out.extend(bytes.as_chunks::<WIDTH>().0.iter().map(move |bytes| {
+    let (all, start) = (bytes.as_chunks::<WIDTH>().0, out.len());
+    out.resize(start + all.len(), 0);
+    for (bytes, out) in all.iter().zip(&mut out[start..]) {
         let mut word = [0; 8];
         word[..WIDTH].copy_from_slice(bytes);
         let rise = u64::from_le_bytes(word);
         int = int.wrapping_add_unsigned(rise >> 1 ^ (rise & 1).wrapping_neg());
-        int
-    }));
+        *out = int;
+    }
 }

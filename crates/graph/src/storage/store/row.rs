@@ -3,7 +3,7 @@
 use super::datum::Datum;
 use super::keyed::KeyHead;
 use super::neighbours::Neighbours;
-use super::packed::{Column, Packed};
+use super::packed::{Column, DAY_MS, Packed};
 use super::run::Extent;
 use super::stretch::Stretch;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -30,8 +30,21 @@ fn take_list<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SmallVec<[Pac
 
 impl Row {
     /// Takes data of free places, unless it is full or has any among them. Tells `note` the day and the length of each part.
-    #[inline]
-    pub fn insert(&mut self, mut column: Column, mut note: impl FnMut(u64, usize)) -> bool {
+    #[inline(always)]
+    pub fn insert(&mut self, column: Column, mut note: impl FnMut(u64, usize)) -> bool {
+        if self.stretches.len() < STRETCHES_MAX
+            && let Some(last) = self.stretches.last_mut()
+            && (last.last_ms() < column.start_ms && column.last_ms() / DAY_MS == last.day())
+            && last.lengthen(column)
+        {
+            note(last.day(), column.ints.len());
+            return true;
+        }
+        self.insert_anywhere(column, &mut note)
+    }
+
+    #[inline(never)]
+    fn insert_anywhere(&mut self, mut column: Column, note: &mut dyn FnMut(u64, usize)) -> bool {
         let mut place = self.count_before(column.start_ms);
         let is_among = self.stretches.get(place).is_some_and(|next| next.start_ms <= column.last_ms());
         if is_among || self.stretches.len() >= STRETCHES_MAX {

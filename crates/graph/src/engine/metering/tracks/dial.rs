@@ -6,7 +6,7 @@ use super::walk::stamp;
 use crate::storage::store::Sample;
 use crate::types::amounts::Run;
 use crate::types::piece::{Arrival, Piece, Scalar};
-use crate::{ExactSum, Number, Value};
+use crate::{ExactSum, Number};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -312,6 +312,27 @@ impl<N: Number> Dial<N> {
     }
 }
 
+/// Given the greatest rise, and the first reading that is off the dial.
+#[inline(always)]
+fn is_steady(before: i64, int: i64, (rise_max, end): (i64, i64)) -> bool {
+    int != 0 && int < end && int.checked_sub(before).is_some_and(|rise| (0..=rise_max).contains(&rise))
+}
+
+/// How many in a row are.
+fn count_steady(mut from: i64, ints: &[i64], limits @ (rise_max, end): (i64, i64)) -> usize {
+    const AT_ONCE: usize = 32;
+    for (nth, some) in ints.chunks(AT_ONCE).enumerate() {
+        let (mut before, last) = (from, some[some.len() - 1]);
+        if !(from > 0 && last < end && rises_within(from, some, rise_max))
+            && let Some(odd) = some.iter().position(|&int| !is_steady(std::mem::replace(&mut before, int), int, limits))
+        {
+            return nth * AT_ONCE + odd;
+        }
+        from = last;
+    }
+    ints.len()
+}
+
 /// Whether none is negative, and each is up to so much above the one before. This takes several at a time.
 #[inline]
 fn rises_within(from: i64, ints: &[i64], rise_max: i64) -> bool {
@@ -323,6 +344,8 @@ fn rises_within(from: i64, ints: &[i64], rise_max: i64) -> bool {
 
 impl<N: Number> Rule for Dial<N> {
     type Params = Face;
+
+    const CAN_BE_STEADY: bool = N::IS_EXACT;
 
     fn step(&mut self, face: &Face, sample: &Sample, made: &mut Made) {
         (made.own, made.own_ms) = (0, 0);
@@ -353,6 +376,7 @@ impl<N: Number> Rule for Dial<N> {
         }
     }
 
+    #[inline(always)]
     fn steady_len(&self, face: &Face, run: Run) -> Steady {
         let (Self { verdict: Verdict::Believed, high: Some(high), pace, doubt: None, former: None }, true) =
             (self, N::IS_EXACT)
@@ -363,7 +387,7 @@ impl<N: Number> Rule for Dial<N> {
         let (quarters, ints) =
             ((step_ms / QUARTER_MS).max(1), if step_ms == run.step_ms { run.ints } else { &run.ints[..1] });
         let is_timely = high.arrival.is_none() && step_ms > 0 && pace.interval.is_some_and(|it| it <= quarters);
-        let (Ok(Value::Int(from)), true) = (high.value.into_value(), is_timely) else {
+        let (Scalar::Int(from), true) = (high.value.into(), is_timely) else {
             return Steady::default();
         };
         // Such a rise is within reach, and changes no pace. A dial at 0 may be blank.
@@ -371,15 +395,11 @@ impl<N: Number> Rule for Dial<N> {
         let rise_max = pace.rise_max(quarters).min(half - 1);
         // A steady dial rises, and so meets the code for no meter only if that lies ahead.
         let end = face.no_meter.code().filter(|&code| code >= from).map_or(end, |code| code.min(end));
-        if from > 0 && ints[ints.len() - 1] < end && rises_within(from, ints, rise_max) {
-            return Steady { len: ints.len(), from, step_ms };
-        }
-        let mut before = from;
-        let is_odd = |&int: &i64| {
-            let rise = int.checked_sub(std::mem::replace(&mut before, int));
-            int == 0 || int >= end || !rise.is_some_and(|rise| (0..=rise_max).contains(&rise))
+        let len = match *ints {
+            [only] => usize::from(is_steady(from, only, (rise_max, end))),
+            _ => count_steady(from, ints, (rise_max, end)),
         };
-        Steady { len: ints.iter().position(is_odd).unwrap_or(ints.len()), from, step_ms }
+        Steady { len, from, step_ms }
     }
 
     #[inline]
@@ -404,7 +424,7 @@ impl<N: Number> Rule for Dial<N> {
         Some([int as u64, high.at_ms, pace.fastest.to_bits(), pace.interval?])
     }
 
-    #[inline]
+    #[inline(always)]
     fn of_tip([int, at_ms, fastest, interval]: Tip) -> Option<Self> {
         let high = Some(Shown { value: N::from_int(int as i64), at_ms, arrival: None });
         Some(Self {

@@ -138,6 +138,7 @@ impl Tracks {
     /// amounts to the list of its place. All earlier changes must have been followed, and the key has none undated.
     ///
     /// Tells whether every dial is known to believe its newest reading, before and after them.
+    #[inline]
     pub fn add_run(
         &mut self,
         series: &Series,
@@ -146,21 +147,22 @@ impl Tracks {
         arrival: Arrival,
         out: &mut [(Tracking, Amounts)],
     ) -> bool {
-        let mut is_sure = true;
+        let (mut is_sure, mut has_others) = (true, false);
         for (track, (_, out)) in self.0.iter_mut().zip(out) {
             if let Notes::IntDial(marks) = &mut track.notes {
                 is_sure &= marks.add_run(series, run, is_newest, out);
+                let has_left_out = !marks.left_out.is_empty();
                 if marks.params.no_meter.code().is_some_and(|code| !is_newest || run.ints.contains(&code)) {
                     track.note_ended(run.key, run.start_ms);
                 }
-                track.note_restarts();
+                has_left_out.then(|| track.note_restarts());
                 continue;
             }
             is_sure &= !matches!(track.notes, Notes::FloatDial(_));
-            let changes = Vec::from_iter(run.changes());
-            track.follow(series, &changes, &Entry::all_of(&changes, arrival), arrival);
+            has_others = true;
+            track.follow_run(series, run, arrival);
         }
-        self.note_added(series, [run.key].into_iter(), |_, _, _| true);
+        has_others.then(|| self.note_added(series, [run.key].into_iter(), |_, _, _| true));
         is_sure
     }
 
@@ -335,6 +337,12 @@ impl Tracks {
 impl Track {
     fn note_ended(&mut self, key: u64, from_ms: u64) {
         self.ended.entry(key).and_modify(|first_ms| *first_ms = from_ms.min(*first_ms)).or_insert(from_ms);
+    }
+
+    #[inline(never)]
+    fn follow_run(&mut self, series: &Series, run: Run, arrival: Arrival) {
+        let changes = Vec::from_iter(run.changes());
+        self.follow(series, &changes, &Entry::all_of(&changes, arrival), arrival);
     }
 
     #[inline]

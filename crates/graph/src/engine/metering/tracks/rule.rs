@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) trait Rule: Clone + Default + PartialEq + Serialize + DeserializeOwned {
     type Params: Clone + Serialize + DeserializeOwned;
 
+    /// Whether its [`steady_len`](Self::steady_len) is ever above 0.
+    const CAN_BE_STEADY: bool = false;
+
     fn step(&mut self, params: &Self::Params, sample: &Sample, made: &mut Made);
 
     /// Goes on over a run of samples of which each was taken like the one before it, given only the last. Coasting
@@ -55,6 +58,7 @@ pub(crate) trait Rule: Clone + Default + PartialEq + Serialize + DeserializeOwne
     }
 }
 
+/// The last reading and its time, and two words that coasting leaves alone.
 pub(crate) type Tip = [u64; 4];
 
 #[derive(Default)]

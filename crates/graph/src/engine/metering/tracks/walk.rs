@@ -42,6 +42,18 @@ fn give_difference(was: &mut Made, is: &mut Made, out: &mut dyn FnMut(Piece)) {
     [was, is].into_iter().for_each(|made| made.pieces.clear());
 }
 
+/// The times of the rises that some steady readings make.
+#[inline(always)]
+fn rising<'a>(readings: Run<'a>, &Steady { step_ms, .. }: &Steady) -> Run<'a> {
+    Run { start_ms: readings.start_ms - step_ms, step_ms, shape: Shape::Rise, ..readings }
+}
+
+#[inline(always)]
+fn push_rises(readings: Run, steady: &Steady, out: &mut Amounts) {
+    let ints = &readings.ints[..steady.len];
+    out.push_after(rising(readings, steady), ints[0] - steady.from, ints.windows(2).map(|pair| pair[1] - pair[0]));
+}
+
 /// A sample that the open wave has added or removed.
 pub(super) struct Entry {
     pub sample: Sample,
@@ -84,9 +96,9 @@ pub(super) struct Landmarks<R: Rule> {
     marks: Table<(u64, u64), R>,
     /// The most by which an undated sample's date has been before its place in the order.
     lag_ms: u64,
-    /// For some keys, the state after the last sample. It only spares looking that up.
+    /// For some keys, the state after the last sample, and a stamp after which they have no mark. It only spares searches.
     #[serde(skip)]
-    tips: RowMap<Tip>,
+    tips: RowMap<(Tip, u64)>,
     /// The keys and stamps that have been marked with a state that [has left something out](Rule::has_left_out).
     #[serde(skip)]
     pub left_out: Vec<(u64, u64)>,
@@ -146,7 +158,10 @@ impl<R: Rule> Landmarks<R> {
     /// Steps through a group, and leaves a mark there only if it needs one.
     fn pass(&mut self, state: &mut R, place: (u64, u64), may_be_marked: bool, group: &[Sample], made: &mut Made) {
         match Self::steps_beyond_coasting(&self.params, state, group, made) {
-            true => _ = self.marks.insert(place, state.clone()),
+            true => {
+                self.marks.insert(place, state.clone());
+                self.tips.get_mut(place.0).into_iter().for_each(|(_, marked)| *marked = place.1.max(*marked));
+            }
             false if may_be_marked => _ = self.marks.remove(place),
             false => {}
         }
@@ -185,19 +200,37 @@ impl<R: Rule> Landmarks<R> {
 
     /// Gives what readings add and take back that the series has just taken. Tells whether they are the newest, and the
     /// rule [is sure](Rule::is_sure) before and after them.
+    #[inline(always)]
     pub fn add_run(&mut self, series: &Series, run: Run, is_newest: bool, out: &mut Amounts) -> bool {
-        let tip = self.tips.get(run.key).filter(|_| is_newest).and_then(|&tip| R::of_tip(tip));
-        let mut state = tip.unwrap_or_else(|| self.state_before(series, run.key, run.start_ms << 1));
+        if is_newest
+            && let Some((tip, _)) = self.tips.get_mut(run.key)
+            && let Some(steady) = R::of_tip(*tip).map(|state| state.steady_len(&self.params, run))
+            && steady.len == run.ints.len()
+        {
+            push_rises(run, &steady, out);
+            (tip[0], tip[1]) = (run.ints[steady.len - 1].cast_unsigned(), run.time_ms(steady.len - 1));
+            return true;
+        }
+        self.add_any_run(series, run, is_newest, out)
+    }
+
+    #[inline(never)]
+    fn add_any_run(&mut self, series: &Series, run: Run, is_newest: bool, out: &mut Amounts) -> bool {
+        let tip =
+            self.tips.get(run.key).filter(|_| is_newest).and_then(|&(tip, marked)| Some((R::of_tip(tip)?, marked)));
+        let (mut state, mut marked) =
+            tip.unwrap_or_else(|| (self.state_before(series, run.key, run.start_ms << 1), run.start_ms << 1));
         let (old, was_sure) = ((!is_newest).then(|| state.clone()), state.is_sure());
         Self::step_through(&self.params, &mut state, run, out, |state, sample, made| {
             let place = (run.key, stamp(&sample));
             if Self::steps_beyond_coasting(&self.params, state, &[sample], made) {
                 self.marks.insert_new(place, state.to_mark());
                 self.left_out.extend(state.has_left_out().then_some(place));
+                marked = place.1;
             }
         });
         match state.to_tip().filter(|_| is_newest) {
-            Some(tip) => self.tips.insert(run.key, tip),
+            Some(tip) => self.tips.insert(run.key, (tip, marked)),
             None => self.tips.remove(run.key),
         };
         let Some(old) = old else { return was_sure && state.is_sure() };
@@ -246,14 +279,12 @@ impl<R: Rule> Landmarks<R> {
     ) {
         let mut made = Made::default();
         while !run.ints.is_empty() {
-            let Steady { len, from, step_ms } = state.steady_len(params, run);
+            let steady @ Steady { len, .. } = state.steady_len(params, run);
             if len == 0 {
                 step(state, run.sample(0), &mut made);
                 made.pieces.drain(..).for_each(|piece| out.push_piece(piece));
             } else {
-                let later = run.ints.iter().zip(&run.ints[1..len]).map(|(before, int)| int - before);
-                let rises = std::iter::once(run.ints[0] - from).chain(later);
-                out.push_with(Run { start_ms: run.start_ms - step_ms, step_ms, shape: Shape::Rise, ..run }, rises);
+                push_rises(run, &steady, out);
                 state.coast(&run.sample(len - 1));
             }
             run = run.steps(len.max(1)..run.ints.len());
