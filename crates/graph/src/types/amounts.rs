@@ -1,7 +1,7 @@
 //! The dated amounts of many keys: columns of ints where they are regular, and pieces where they are not.
 
 use crate::types::calendar::QUARTER_HOUR_MS;
-use crate::types::piece::{Factor, Original, Piece, Scalar};
+use crate::types::piece::{Factor, Original, Phase, Piece, Scalar};
 use crate::{Change, ExactSum, Fact, IntSum, Number, Reading, Value};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -302,15 +302,34 @@ impl Amounts {
 
     /// Adds a piece, as a step of a run if it is a whole rise of ints.
     pub fn push_piece(&mut self, piece: Piece) {
-        let &Piece { key, at_ms: start_ms, until_ms, is_taken_back, .. } = &piece;
-        if let Original::Even(Scalar::Int(int)) = piece.original {
-            let run =
-                Run { key, start_ms, step_ms: until_ms - start_ms, shape: Shape::Rise, is_taken_back, ints: &[int] };
-            if run.piece(0) == (Piece { final_ms: 0, ..piece.clone() }) {
-                return self.push(run);
+        match piece {
+            Piece {
+                key,
+                original: Original::Even(Scalar::Int(int)),
+                at_ms: start_ms,
+                until_ms,
+                from_ms,
+                to_ms,
+                arrival: None,
+                factor,
+                is_taken_back,
+                phase: Phase::Now,
+                via: 0,
+                final_ms: _,
+                is_rise: true,
+                is_rest: false,
+            } if (from_ms, to_ms, factor) == (start_ms, until_ms, Factor::ONE) && start_ms < until_ms => {
+                self.push(Run {
+                    key,
+                    start_ms,
+                    step_ms: until_ms - start_ms,
+                    shape: Shape::Rise,
+                    is_taken_back,
+                    ints: &[int],
+                })
             }
+            other => self.pieces.push(other),
         }
-        self.pieces.push(piece);
     }
 
     pub fn clear(&mut self) {

@@ -221,6 +221,10 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         *self.end_ms.get_or_init(|| self.heads().map(|(_, head)| head.end_ms()).max().unwrap_or(0))
     }
 
+    pub(super) fn has_expired(&self) -> bool {
+        self.expired.is_some()
+    }
+
     pub fn floor(&self, key: u64) -> Option<Datum> {
         self.expired.as_ref()?.floors.get(key)
     }

@@ -532,7 +532,17 @@ impl PageReader {
     }
 
     /// As [`count_before`](Self::count_before), given the rows of the place's key.
-    pub fn search(&mut self, rows: Range<u64>, place: Place, is_included: bool) -> u64 {
+    pub fn search(&mut self, mut rows: Range<u64>, place: Place, is_included: bool) -> u64 {
+        // Regular times leave one row in question.
+        if (3..=SEGMENT_DATA_MAX as u64).contains(&rows.end.saturating_sub(rows.start)) {
+            let (elapsed_ms, line) =
+                (place.time_ms.saturating_sub(self.time_ms(rows.start)), &self.segment.lines[TIME]);
+            let step_ms = line.slope.wrapping_mul(self.scales[TIME].1);
+            if line.width == 0 && step_ms > 0 && rows.end <= self.segment.rows.end {
+                let row = rows.start.saturating_add(elapsed_ms.div_ceil(step_ms)).min(rows.end);
+                rows = row..rows.end.min(row + 1);
+            }
+        }
         partition_point(rows, |row| {
             let order = self.time_ms(row).cmp(&place.time_ms).then_with(|| self.get(row).place().cmp(&place));
             order.is_lt() || (is_included && order.is_eq())

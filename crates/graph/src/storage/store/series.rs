@@ -1,7 +1,7 @@
 //! The updates of one signal that count, by key and time.
 
 use super::datum::{Datum, Direction, KnownBy};
-use super::keyed::{KeyedStore, include};
+use super::keyed::{KeyHead, KeyedStore, include};
 use super::neighbours::Neighbours;
 use super::straddlers;
 use super::stretch::Stretch;
@@ -106,15 +106,27 @@ impl Series {
     /// The last sample before this time, the time up to which the same read has found the next ones, and the key's
     /// sequence from this time on. `None` unless the key has only readings there, which are points and count.
     pub fn around(&self, key: u64, time_ms: u64) -> Option<(Sample, u64, impl Iterator<Item = Sample> + use<'_>)> {
-        let head = Some(self.dated.head(key)).filter(|_| !self.has_undated_of(key))?;
-        let Neighbours { before, own, after, .. } = self.dated.neighbours((key, head), time_ms)?;
-        [&before, &own, &after].into_iter().flatten().all(|it| it.count == 1 && it.value.is_some()).then_some(())?;
-        let before = Sample::of(before.filter(|it| it.time_ms >= self.whole_from_ms(key))?)?;
+        let head = self.dated.head(key);
+        let (before, own, after) = self.neighbours((key, head), time_ms)?;
         let (rest_ms, mut rest) = (after.as_ref().map_or(time_ms, |it| it.time_ms).checked_add(1)?, None);
         let rest = std::iter::from_fn(move || {
             (rest_ms < head.end_ms()).then(|| rest.get_or_insert_with(|| Box::new(self.since(key, rest_ms))).next())?
         });
         Some((before, rest_ms - 1, own.into_iter().chain(after).filter_map(Sample::of).chain(rest)))
+    }
+
+    /// Likewise the samples just before and after one that it has.
+    pub fn beside(&self, key: u64, time_ms: u64) -> Option<[Sample; 2]> {
+        let (before, own, after) = self.neighbours((key, self.dated.head(key)), time_ms)?;
+        Some([before, Sample::of(own.and(after)?)?])
+    }
+
+    #[inline]
+    fn neighbours(&self, (key, head): (u64, KeyHead), time_ms: u64) -> Option<(Sample, Option<Datum>, Option<Datum>)> {
+        (!self.has_undated_of(key)).then_some(())?;
+        let Neighbours { before, own, after, .. } = self.dated.neighbours((key, head), time_ms)?;
+        [&before, &own, &after].into_iter().flatten().all(|it| it.count == 1 && it.value.is_some()).then_some(())?;
+        Some((Sample::of(before.filter(|it| it.time_ms >= self.whole_from_ms(key))?)?, own, after))
     }
 
     /// The key's sequence before this time, newest first.
@@ -168,7 +180,16 @@ impl Series {
         self.start(key).0
     }
 
+    #[inline]
     fn start(&self, key: u64) -> (u64, Option<Sample>) {
+        if self.undated.is_none() && !self.dated.has_expired() {
+            (self.gap_ms, None)
+        } else {
+            self.start_by_floors(key)
+        }
+    }
+
+    fn start_by_floors(&self, key: u64) -> (u64, Option<Sample>) {
         let floor = self.dated.floor(key).into_iter().chain(self.undated().floor(key)).max_by_key(|it| it.time_ms);
         match floor.filter(|floor| floor.time_ms + 1 >= self.gap_ms) {
             Some(floor) => (floor.time_ms + 1, Sample::of(floor)),

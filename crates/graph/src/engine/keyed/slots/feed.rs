@@ -35,8 +35,11 @@ impl Feed {
         }
     }
 
-    #[inline]
-    pub fn push(&mut self, supply: Supply, run: Run, slot: KeySlot) {
+    /// Takes the runs among these.
+    pub(super) fn extend(&mut self, supply: Supply, more: &Amounts, mut slot_of: impl FnMut(u64) -> KeySlot) {
+        if more.step_count() == 0 {
+            return;
+        }
         let (amounts, slots) = match supply {
             Supply::Track(of) => {
                 let place = self.place(of).expect("it has each track that is read");
@@ -44,8 +47,13 @@ impl Feed {
             }
             _ => (&mut self.own, &mut self.own_slots),
         };
-        amounts.push(run);
-        slots.resize(amounts.run_keys().len(), slot);
+        let mut last = None::<(u64, KeySlot)>;
+        for run in more.runs() {
+            let (_, slot) =
+                *last.insert(last.filter(|it| it.0 == run.key).unwrap_or_else(|| (run.key, slot_of(run.key))));
+            amounts.push(run);
+            slots.extend((slots.len() < amounts.run_keys().len()).then_some(slot));
+        }
     }
 
     #[inline(always)]

@@ -157,10 +157,7 @@ impl KeyedSignal {
                     (Supply::Track(_), _) => None,
                     _ => Some(&part.news.amounts),
                 };
-                amounts
-                    .into_iter()
-                    .flat_map(|it| it.runs())
-                    .for_each(|run| feed.push(supply, run, table.slot(index, run.key)));
+                amounts.into_iter().for_each(|amounts| feed.extend(supply, amounts, |key| table.slot(index, key)));
             }
             for (change, column) in part.news.changes.iter().zip(mapping.iter().cycle()) {
                 let slot = table.slot(index, change.key);

@@ -190,7 +190,9 @@ impl<R: Rule> Landmarks<R> {
         let first = floor.as_ref().map_or(whole_from_ms << 1, |floor| stamp(floor) + 1);
         let mut entries = &entries[entries.partition_point(|entry| stamp(&entry.sample) < first)..];
         while !entries.is_empty() {
-            if !self.follow_stretch(series, &mut entries, out) {
+            if R::CAN_BE_STEADY && self.follow_steady(series, entries, out).is_some() {
+                entries = &entries[2..];
+            } else if !self.follow_stretch(series, &mut entries, out) {
                 self.tips.remove(key);
             }
         }
@@ -321,6 +323,45 @@ impl<R: Rule> Landmarks<R> {
             }
             out.spill();
         }
+    }
+
+    /// The usual correction, which the first two entries are: one int takes another's place between two readings, and
+    /// the rule is steady over either. It gives what [`follow_stretch`](Self::follow_stretch) would.
+    fn follow_steady(&self, series: &Series, entries: &[Entry], out: &mut Vec<Piece>) -> Option<()> {
+        let [Entry { sample: old, is_removed: true }, Entry { sample: new, is_removed: false }, later @ ..] = entries
+        else {
+            return None;
+        };
+        let reading = |sample: &Sample| match *sample {
+            Sample { time_ms, value: Value::Int(int), until_ms: None, arrival: None, .. } => Some((time_ms, int)),
+            _ => None,
+        };
+        let (key, own) = (new.key, [reading(old)?, reading(new)?]);
+        let [before, after] = series.beside(key, Some(new.time_ms).filter(|&it| it == old.time_ms)?)?;
+        later.first().is_none_or(|next| stamp(&next.sample) > stamp(&after)).then_some(())?;
+        let tip = self.tips.get(key).filter(|&&(_, marked)| marked <= stamp(&before));
+        let mut state = match tip.and_then(|&(tip, _)| R::of_tip(tip)) {
+            Some(state) => state,
+            None => self.mark_up_to(key, stamp(&after)).filter(|&(marked, _)| marked <= stamp(&before))?.1,
+        };
+        state.coast(&before);
+        // Each has the run of its times, and its int.
+        let rise = |state: &R, (start_ms, int): (u64, i64)| {
+            let run = Run { key, start_ms, step_ms: 1, shape: Shape::Point, is_taken_back: false, ints: &[] };
+            let steady = state.steady_len(&self.params, Run { ints: &[int], ..run });
+            (steady.len == 1).then(|| (rising(run, &steady), int - steady.from))
+        };
+        let rises = |own, sample| {
+            let mut next = state.clone();
+            next.coast(sample);
+            Some([rise(&state, own)?, rise(&next, reading(&after)?)?])
+        };
+        for (was, is) in rises(own[0], old)?.into_iter().zip(rises(own[1], new)?).filter(|(was, is)| was != is) {
+            for ((run, int), is_taken_back) in [(was, true), (is, false)] {
+                (int != 0).then(|| out.push(Run { is_taken_back, ints: &[int], ..run }.piece(0)));
+            }
+        }
+        Some(())
     }
 
     /// Goes on from the first entry until the entries make no more difference, and takes those that it passes.
