@@ -333,8 +333,7 @@ impl Amounts {
     }
 
     pub fn clear(&mut self) {
-        self.heads.clear();
-        self.ints.clear();
+        self.clear_runs();
         self.pieces.clear();
         self.doubts.clear();
         self.numerators.clear();
@@ -346,10 +345,10 @@ impl Amounts {
         (self.pieces, self.doubts, self.numerators) = Default::default();
     }
 
-    /// For a list of all parts, which the next wave is likely to fill again.
-    pub fn empty_for_like_wave(&mut self) {
-        empty_for_like_wave(&mut self.heads);
-        empty_for_like_wave(&mut self.ints);
+    #[inline]
+    pub fn clear_runs(&mut self) {
+        self.heads.clear();
+        self.ints.clear();
     }
 
     pub fn extend(&mut self, other: &Self) {
@@ -377,7 +376,7 @@ pub(crate) fn empty_for_next_wave<T>(list: &mut Vec<T>) {
     if list.capacity() * size_of::<T>() <= KEPT_BYTES_MAX { list.clear() } else { *list = Vec::new() }
 }
 
-/// Keeps room for a few times as much.
+/// For a list of all parts, which the next wave is likely to fill again. Keeps room for a few times as much.
 pub(crate) fn empty_for_like_wave<T>(list: &mut Vec<T>) {
     list.shrink_to(4 * list.len());
     list.clear();

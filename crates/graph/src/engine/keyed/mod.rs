@@ -35,7 +35,7 @@ pub(crate) use operator::{Operator, Output, Reach};
 pub use operator::{Operators, Site};
 pub(crate) use part::{News, Told};
 pub(crate) use saved::{convert_part, has_grown, kept_by_part};
-pub(crate) use slots::{NewestMappings, Offer, PlacedKey, SlotPlan, Slotted};
+pub(crate) use slots::{FedRun, NewestMappings, Offer, PlacedKey, SlotPlan, Slotted};
 pub(crate) use source::SourcePart;
 pub(crate) use starts::Starts;
 pub(crate) use view::{KeyedWave, PartView};

@@ -374,12 +374,9 @@ impl SourcePart {
             return true;
         };
         let slot = table.slot(*index, run.key);
-        slots.feed.note_tracked(slot);
-        for ((_, own), (_, fed)) in self.tracked.iter_mut().zip(&mut slots.feed.tracked) {
-            (!fed.pieces.is_empty()).then(|| own.pieces.append(&mut fed.pieces));
-        }
+        slots.feed.take_tracked(slot, &mut self.tracked);
         if slots.supplies.iter().any(|supply| matches!(supply, Supply::Own)) {
-            slots.feed.push_own(run, slot);
+            slots.feed.push(run, slot);
         }
         if slots.news.last().is_none_or(|last| last.0 != *index) {
             slots.news.push((*index, 0));

@@ -57,13 +57,17 @@ impl Grouping {
     pub fn run_slots<N: Number>(&self, offer: Offer<impl Slotted>, report: &mut Report<N>) {
         let mut summing = self.grain.summing(offer.wave());
         let standing = if let Routing::Mapped(it, _) = &self.routing { Some(it.standing(offer.wave())) } else { None };
-        offer.each(&self.intake, |run, key, _, _| {
+        let takes_all = matches!(self.routing, Routing::All);
+        offer.each(&self.intake, |fed, key, _, _| {
             let group = match &standing {
-                Some(mapping) => mapping.of(key, run.start_ms)?.try_into().unwrap_or(NO_GROUP),
-                None => matches!(self.routing, Routing::All).then_some(0)?,
+                Some(mapping) => mapping.of(key, fed.times().start)?.try_into().unwrap_or(NO_GROUP),
+                None => takes_all.then_some(0)?,
             };
-            let sums = summing.of(key, run, |steps| Some(run.steps(steps).total()))?;
-            for &(time_ms, sum) in sums {
+            if let Some((since_ms, total)) = summing.uncut_since(key, fed.times())?.zip(fed.total()) {
+                report.add_int(group, since_ms, total);
+                return Some(());
+            }
+            for &(time_ms, sum) in summing.of_ints(key, fed)? {
                 report.add_int(group, self.grain.stretch(time_ms).start, sum);
             }
             Some(())

@@ -117,7 +117,7 @@ impl<'a> UsualCosts<'a> {
             return None;
         }
         let prices = plan.column(&self.wave, run, false)?;
-        self.summing.of(key, run, |steps| run.steps(steps.clone()).weighed(&prices[steps]))
+        self.summing.of(key, run, |run, steps| run.steps(steps.clone()).weighed(&prices[steps]))
     }
 
     /// As [`Setup::reprice`], for a key whose mappings the wave has left alone.
@@ -131,7 +131,8 @@ impl<'a> UsualCosts<'a> {
         {
             let mut add = |run: Run| {
                 let changes = plan.column(&wave, run, true)?;
-                self.sums.extend(self.summing.of(key, run, |steps| run.steps(steps.clone()).weighed(&changes[steps]))?);
+                self.sums
+                    .extend(self.summing.of(key, run, |run, steps| run.steps(steps.clone()).weighed(&changes[steps]))?);
                 Some(())
             };
             let mut is_usual = true;
@@ -336,14 +337,15 @@ impl<N: Number> Slotted for KeyedBill<N> {
         let (mut usual, moved_ms) = (UsualCosts::new(wave, plans, &setup.grain), self.moved_ms);
         let is_plain = |id| wave.graph().space(id).is_none();
         let has_good_price = setup.shown_price.is_none_or(|id| is_plain(id) && !wave.facts.value(id).is_error());
-        offer.each(&setup.intake, |run, key, [owed, start_ms, end_ms, early_ms], out| {
+        offer.each(&setup.intake, |fed, key, [owed, start_ms, end_ms, early_ms], out| {
+            let (run, times) = (fed.run(), fed.times());
             // A run whose price may have moved needs its key to be visited.
-            (run.times().end <= moved_ms && early_ms.cast_unsigned() <= run.start_ms).then_some(())?;
+            (times.end <= moved_ms && early_ms.cast_unsigned() <= run.start_ms).then_some(())?;
             (has_good_price || setup.check_price(wave.part(key.part), key.key).is_ok()).then_some(())?;
             let costs = usual.of(key, run, !self.is_full[key.part as usize])?;
             *owed = costs.iter().try_fold(*owed, |owed, &(_, cost)| owed.checked_add(cost))?;
             let mut account = Account { owed: (), times: start_ms.cast_unsigned()..end_ms.cast_unsigned() };
-            account.reach(run.times(), &mut self.until_ms[key.part as usize]);
+            account.reach(times, &mut self.until_ms[key.part as usize]);
             (*start_ms, *end_ms) = (account.times.start.cast_signed(), account.times.end.cast_signed());
             setup.grain.is_wanted.then(|| out.push_sums(costs));
             out.set(*owed);

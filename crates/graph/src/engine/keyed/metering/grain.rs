@@ -2,7 +2,7 @@
 
 use super::Mapping;
 use super::mapping::Standing;
-use crate::engine::keyed::{Amounts, KeyedWave, PlacedKey, Run};
+use crate::engine::keyed::{Amounts, FedRun, KeyedWave, PlacedKey, Run};
 use crate::engine::metering::periods::Calendar;
 use crate::engine::metering::pile::quarter_hour_of;
 use crate::engine::metering::prices::Version;
@@ -58,20 +58,36 @@ impl Summing<'_> {
         &mut self,
         key: PlacedKey,
         run: Run,
-        sum: impl Fn(Range<usize>) -> Option<i128>,
+        sum: impl Fn(Run, Range<usize>) -> Option<i128>,
     ) -> Option<&[(u64, i64)]> {
+        if self.uncut_since(key, run.times())?.is_none() {
+            return self.by_stretches(run, &sum);
+        }
+        self.only = [(run.start_ms, sum(run, 0..run.ints.len())?.try_into().ok()?)];
+        Some(&self.only)
+    }
+
+    /// The same for its own ints.
+    #[inline(always)]
+    pub fn of_ints(&mut self, key: PlacedKey, fed: FedRun) -> Option<&[(u64, i64)]> {
+        let Some((_, total)) = self.uncut_since(key, fed.times())?.zip(fed.total()) else {
+            return self.by_stretches(fed.run(), &|run, steps| Some(run.steps(steps).total()));
+        };
+        self.only = [(fed.times().start, total)];
+        Some(&self.only)
+    }
+
+    /// `None` if the key's mappings take a search. Else the start of the last stretch, if the times lie in that.
+    #[inline(always)]
+    pub fn uncut_since(&self, key: PlacedKey, times: Range<u64>) -> Option<Option<u64>> {
         for mapping in &self.mappings {
-            mapping.of(key, run.start_ms)?;
+            mapping.of(key, times.start)?;
         }
-        if self.stretch.start <= run.start_ms && run.times().end <= self.stretch.end {
-            self.only = [(run.start_ms, sum(0..run.ints.len())?.try_into().ok()?)];
-            return Some(&self.only);
-        }
-        self.by_stretches(run, &sum)
+        Some((self.stretch.start <= times.start && times.end <= self.stretch.end).then_some(self.stretch.start))
     }
 
     #[inline(never)]
-    fn by_stretches(&mut self, run: Run, sum: &dyn Fn(Range<usize>) -> Option<i128>) -> Option<&[(u64, i64)]> {
+    fn by_stretches(&mut self, run: Run, sum: &dyn Fn(Run, Range<usize>) -> Option<i128>) -> Option<&[(u64, i64)]> {
         (!self.grain.is_each).then_some(())?;
         self.sums.clear();
         let mut step = 0;
@@ -79,7 +95,7 @@ impl Summing<'_> {
             let time_ms = run.time_ms(step);
             self.stretch = self.grain.stretch(time_ms);
             let end = Some(run.steps_in(&(0..self.stretch.end)).end).filter(|&end| end > step)?;
-            self.sums.push((time_ms, sum(step..end)?.try_into().ok()?));
+            self.sums.push((time_ms, sum(run, step..end)?.try_into().ok()?));
             step = end;
         }
         Some(&self.sums)

@@ -17,9 +17,9 @@ impl Standing<'_> {
     /// What the mapping says from this time on, before the open wave and after it. `None` if that takes a search.
     #[inline(always)]
     pub fn of(&self, key: PlacedKey, start_ms: u64) -> Option<i64> {
-        let (newest, from_ms) = self.0?;
+        let (newest, from_ms) = self.0.as_ref()?;
         let (since_ms, to) = newest.of(key);
-        (since_ms.max(from_ms) <= start_ms).then_some(to)
+        (since_ms <= start_ms && *from_ms <= start_ms).then_some(to)
     }
 }
 

@@ -159,7 +159,7 @@ impl Row {
         (self.closings > 0 && amounts.pieces.is_empty() && amounts.doubts.is_empty()).then_some(())?;
         let sum = amounts
             .runs()
-            .try_fold(i128::from(self.sum), |sum, run| lies_in(run, &self.open).then(|| sum + run.total()))?;
+            .try_fold(i128::from(self.sum), |sum, run| lies_in(run.times(), &self.open).then(|| sum + run.total()))?;
         let has_grown = std::mem::replace(&mut self.sum, sum.try_into().ok()?) != self.sum;
         self.closings += u64::from(has_grown);
         Some(has_grown)
@@ -167,8 +167,8 @@ impl Row {
 }
 
 #[inline(always)]
-fn lies_in(run: Run, period: &Range<u64>) -> bool {
-    period.start <= run.start_ms && run.times().end <= period.end
+fn lies_in(times: Range<u64>, period: &Range<u64>) -> bool {
+    period.start <= times.start && times.end <= period.end
 }
 
 /// Of the reactor that runs. A doubt without a beginning covers each period since 1970, and issues no first statement
@@ -266,10 +266,10 @@ impl<N: Number, K: PeriodKind<N>> Slotted for ByPeriods<N, K> {
     fn run_slots(&mut self, offer: Offer<Self>) {
         let (intake, _) = self.setup.as_ref().expect("the wave has begun");
         let clock_ms = offer.wave().facts.arrival().clock_ms();
-        offer.each(intake, |run, _, [sum, start_ms, end_ms, due_ms], out| {
+        offer.each(intake, |fed, _, [sum, start_ms, end_ms, due_ms], out| {
             let open = start_ms.cast_unsigned()..end_ms.cast_unsigned();
-            (clock_ms < due_ms.cast_unsigned() && lies_in(run, &open)).then_some(())?;
-            *sum = (i128::from(*sum) + run.total()).try_into().ok()?;
+            (clock_ms < due_ms.cast_unsigned() && lies_in(fed.times(), &open)).then_some(())?;
+            *sum = fed.added_to(*sum)?;
             K::grown(*sum).into_iter().for_each(|int| out.set(int));
             Some(())
         });

@@ -56,12 +56,12 @@ impl<N: Number> Slotted for KeyedTotal<N> {
     fn run_slots(&mut self, offer: Offer<Self>) {
         let (intake, grain) = self.setup.as_ref().expect("the wave has begun");
         let mut summing = grain.summing(offer.wave());
-        offer.each(intake, |run, key, [sum], out| {
+        offer.each(intake, |fed, key, [sum], out| {
             if grain.is_each || !grain.is_wanted {
-                *sum = (i128::from(*sum) + run.total()).try_into().ok()?;
-                grain.is_each.then(|| out.push(run));
+                *sum = fed.added_to(*sum)?;
+                grain.is_each.then(|| out.pass_on());
             } else {
-                let sums = summing.of(key, run, |steps| Some(run.steps(steps).total()))?;
+                let sums = summing.of_ints(key, fed)?;
                 *sum = sums.iter().try_fold(*sum, |sum, &(_, more)| sum.checked_add(more))?;
                 out.push_sums(sums);
             }

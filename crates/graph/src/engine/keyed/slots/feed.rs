@@ -2,83 +2,167 @@
 
 use super::KeySlot;
 use crate::Tracking;
-use crate::engine::keyed::{Amounts, Run};
+use crate::engine::keyed::{Amounts, Run, Shape};
 use crate::engine::plain::taps::Supply;
+use crate::types::amounts::{empty_for_like_wave, extend_ints};
+use std::ops::Range;
 
 /// Of all parts. A key's runs are in their order. Pieces and doubts stay in the news of their parts.
 #[derive(Default)]
 pub(crate) struct Feed {
-    own: Amounts,
-    own_slots: Vec<KeySlot>,
-    /// Of a source.
+    own: Runs,
+    /// Of a source: what its tracks make of one write, until that is [fed](Self::take_tracked),
     pub tracked: Vec<(Tracking, Amounts)>,
-    tracked_slots: Vec<Vec<KeySlot>>,
+    /// and in the same order all that they have made.
+    of_tracks: Vec<Runs>,
+}
+
+#[derive(Default)]
+pub(super) struct Runs {
+    pub heads: Vec<Head>,
+    ints: Vec<i64>,
+}
+
+/// A run without its ints. Most readers need only its times and its total, so those are worked out once.
+pub(super) struct Head {
+    pub slot: KeySlot,
+    pub key: u64,
+    times: Range<u64>,
+    step_ms: u64,
+    /// With its sign, or [`HUGE`].
+    total: i64,
+    ints: Range<u32>,
+    shape: Shape,
+    is_taken_back: bool,
+}
+
+const HUGE: i64 = i64::MIN;
+
+#[derive(Clone, Copy)]
+pub(crate) struct FedRun<'a> {
+    pub(super) head: &'a Head,
+    all: &'a Runs,
+}
+
+impl<'a> FedRun<'a> {
+    #[inline(always)]
+    pub fn times(self) -> Range<u64> {
+        self.head.times.clone()
+    }
+
+    /// `None` only if that is huge.
+    #[inline(always)]
+    pub fn total(self) -> Option<i64> {
+        (self.head.total != HUGE).then_some(self.head.total)
+    }
+
+    #[inline(always)]
+    pub fn run(self) -> Run<'a> {
+        let &Head { key, ref times, step_ms, ref ints, shape, is_taken_back, .. } = self.head;
+        let ints = &self.all.ints[ints.start as usize..ints.end as usize];
+        Run { key, start_ms: times.start, step_ms, shape, is_taken_back, ints }
+    }
+
+    /// Its total added to an int. `None` if that fits none.
+    #[inline(always)]
+    pub fn added_to(self, int: i64) -> Option<i64> {
+        match self.total() {
+            Some(total) => int.checked_add(total),
+            None => (i128::from(int) + self.run().total()).try_into().ok(),
+        }
+    }
+}
+
+impl Runs {
+    const NONE: &Self = &Self { heads: Vec::new(), ints: Vec::new() };
+
+    #[inline(always)]
+    pub fn iter(&self) -> impl Iterator<Item = FedRun<'_>> {
+        self.heads.iter().map(move |head| FedRun { head, all: self })
+    }
+
+    /// It joins runs as [`Amounts`] does.
+    #[inline(always)]
+    fn push(&mut self, run: Run, total: Option<i64>, slot: KeySlot) {
+        let (start, times, total) = (self.ints.len() as u32, run.times(), total.unwrap_or(HUGE));
+        extend_ints(&mut self.ints, run.ints);
+        let end = u32::try_from(self.ints.len()).expect("a wave's amounts fit memory");
+        let Run { key, step_ms, shape, is_taken_back, .. } = run;
+        if let Some(last) = self.heads.last_mut()
+            && last.key == key
+            && (last.step_ms, last.shape, last.is_taken_back) == (step_ms, shape, is_taken_back)
+            && last.times.start + last.ints.len() as u64 * step_ms == times.start
+        {
+            let sum = last.total.checked_add(total).filter(|_| last.total != HUGE && total != HUGE);
+            return (last.times.end, last.ints.end, last.total) = (times.end, end, sum.unwrap_or(HUGE));
+        }
+        self.heads.push(Head { slot, key, times, step_ms, total, ints: start..end, shape, is_taken_back });
+    }
+
+    #[inline(always)]
+    fn add(&mut self, run: Run, slot: KeySlot) {
+        self.push(run, run.total().try_into().ok(), slot);
+    }
 }
 
 impl Feed {
     pub(super) fn of_tracks(sorts: impl Iterator<Item = Tracking>) -> Self {
         let tracked = Vec::from_iter(sorts.map(|of| (of, Amounts::default())));
-        Self { tracked_slots: vec![Vec::new(); tracked.len()], tracked, ..Self::default() }
+        Self { of_tracks: tracked.iter().map(|_| Runs::default()).collect(), tracked, ..Self::default() }
     }
 
     fn place(&self, of: Tracking) -> Option<usize> {
         self.tracked.iter().position(|&(other, _)| other == of)
     }
 
-    /// With the slot of each run.
-    pub(super) fn runs(&self, supply: Supply) -> (&Amounts, &[KeySlot]) {
+    pub(super) fn runs(&self, supply: Supply) -> &Runs {
         match supply {
-            Supply::Track(of) => {
-                self.place(of).map_or((Amounts::NONE, &[]), |it| (&self.tracked[it].1, &self.tracked_slots[it]))
-            }
-            _ => (&self.own, &self.own_slots),
+            Supply::Track(of) => self.place(of).map_or(Runs::NONE, |place| &self.of_tracks[place]),
+            _ => &self.own,
         }
     }
 
     /// Takes the runs among these.
     pub(super) fn extend(&mut self, supply: Supply, more: &Amounts, mut slot_of: impl FnMut(u64) -> KeySlot) {
-        if more.step_count() == 0 {
-            return;
-        }
-        let (amounts, slots) = match supply {
-            Supply::Track(of) => {
-                let place = self.place(of).expect("it has each track that is read");
-                (&mut self.tracked[place].1, &mut self.tracked_slots[place])
-            }
-            _ => (&mut self.own, &mut self.own_slots),
-        };
-        let mut last = None::<(u64, KeySlot)>;
         for run in more.runs() {
-            let (_, slot) =
-                *last.insert(last.filter(|it| it.0 == run.key).unwrap_or_else(|| (run.key, slot_of(run.key))));
-            amounts.push(run);
-            slots.extend((slots.len() < amounts.run_keys().len()).then_some(slot));
+            let runs = match supply {
+                Supply::Track(of) => {
+                    let place = self.place(of).expect("it has each track that is read");
+                    &mut self.of_tracks[place]
+                }
+                _ => &mut self.own,
+            };
+            let known = runs.heads.last().filter(|last| last.key == run.key).map(|last| last.slot);
+            runs.add(run, known.unwrap_or_else(|| slot_of(run.key)));
         }
     }
 
     #[inline(always)]
-    pub fn push_own(&mut self, run: Run, slot: KeySlot) {
-        self.own.push(run);
-        if self.own_slots.len() < self.own.run_keys().len() {
-            self.own_slots.push(slot);
-        }
+    pub fn push(&mut self, run: Run, slot: KeySlot) {
+        self.own.add(run, slot);
     }
 
-    /// The runs that have been added to `tracked` are of this slot.
-    #[inline]
-    pub fn note_tracked(&mut self, slot: KeySlot) {
-        for ((_, amounts), slots) in self.tracked.iter().zip(&mut self.tracked_slots) {
-            while slots.len() < amounts.run_keys().len() {
-                slots.push(slot);
+    #[inline(always)]
+    pub(super) fn pass_on(&mut self, fed: FedRun) {
+        self.own.push(fed.run(), fed.total(), fed.head.slot);
+    }
+
+    /// Feeds the runs in `tracked`, which are of this slot, and moves the rest to the part's own lists.
+    #[inline(always)]
+    pub fn take_tracked(&mut self, slot: KeySlot, of_part: &mut [(Tracking, Amounts)]) {
+        for (((_, made), runs), (_, rest)) in self.tracked.iter_mut().zip(&mut self.of_tracks).zip(of_part) {
+            for run in made.runs() {
+                runs.add(run, slot);
             }
+            made.clear_runs();
+            (!made.pieces.is_empty()).then(|| rest.pieces.append(&mut made.pieces));
         }
     }
 
     pub(super) fn clear(&mut self) {
-        let tracked = self.tracked.iter_mut().map(|(_, amounts)| amounts).zip(&mut self.tracked_slots);
-        for (amounts, slots) in tracked.chain([(&mut self.own, &mut self.own_slots)]) {
-            amounts.empty_for_like_wave();
-            crate::types::amounts::empty_for_like_wave(slots);
+        for Runs { heads, ints } in self.of_tracks.iter_mut().chain([&mut self.own]) {
+            empty_for_like_wave(heads);
+            empty_for_like_wave(ints);
         }
     }
 }

@@ -53,7 +53,7 @@ impl<'a> PartView<'a> {
 impl NewestMappings<'_> {
     /// The key's, with the time from which it holds. That is `u64::MAX` if it has none, or if the open wave has written it.
     #[inline(always)]
-    pub fn of(self, key: PlacedKey) -> (u64, i64) {
+    pub fn of(&self, key: PlacedKey) -> (u64, i64) {
         // Each key that the open wave has written has a slot.
         let Some(row) = key.row else { return self.find(key.key, key.part) };
         let cells @ [since, to] = row.words(self.column.of_len(MAPPING_WORDS)) else {
@@ -66,7 +66,7 @@ impl NewestMappings<'_> {
     }
 
     #[cold]
-    fn find(self, key: u64, part: u32) -> (u64, i64) {
+    fn find(&self, key: u64, part: u32) -> (u64, i64) {
         match self.signal.parts[part as usize].as_deref().map(|part| &part.body) {
             Some(Body::Source(source)) => source.newest.of(source.series(), key),
             _ => unreachable!("what a part uses is held"),

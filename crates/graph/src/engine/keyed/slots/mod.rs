@@ -15,6 +15,7 @@ mod table;
 mod values;
 mod write_back;
 
+pub(crate) use feed::FedRun;
 pub(super) use feed::Feed;
 pub(super) use layout::{Lane, SignalSlots, lay_out};
 pub(crate) use mappings::{NewestMappings, PlacedKey};

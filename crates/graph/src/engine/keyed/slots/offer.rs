@@ -2,7 +2,7 @@
 
 use super::layout::Gate;
 use super::table::{MARK, WORDS, mark};
-use super::{Column, Feed, Given, KeySlot, Lane, PlacedKey, RowTable, SignalSlots};
+use super::{Column, FedRun, Feed, Given, KeySlot, Lane, PlacedKey, RowTable, SignalSlots};
 use crate::SignalId;
 use crate::engine::keyed::circuit::{KeyedSignal, Role};
 use crate::engine::keyed::metering::{Intake, Lead};
@@ -123,8 +123,7 @@ struct Offered<'a, 'w> {
 
 /// What a run that is taken makes.
 pub(crate) struct SlotOutput<'a> {
-    key: u64,
-    slot: KeySlot,
+    taken: FedRun<'a>,
     feed: &'a mut Feed,
     given: &'a mut Vec<Given>,
     has_told: bool,
@@ -134,27 +133,24 @@ impl SlotOutput<'_> {
     /// The last value that a key is given in a wave stands.
     #[inline(always)]
     pub fn set(&mut self, int: i64) {
-        Given { slot: self.slot, key: self.key, int }.add_to(self.given);
+        Given { slot: self.taken.head.slot, key: self.taken.head.key, int }.add_to(self.given);
     }
 
+    /// Tells the run as it is.
     #[inline(always)]
-    pub fn push(&mut self, run: Run) {
-        self.feed.push_own(run, self.slot);
+    pub fn pass_on(&mut self) {
+        self.feed.pass_on(self.taken);
         self.has_told = true;
     }
 
     /// Tells ints that have no span, each with its time.
     #[inline(always)]
     pub fn push_sums(&mut self, sums: &[(u64, i64)]) {
+        let (key, slot) = (self.taken.head.key, self.taken.head.slot);
         for &(start_ms, int) in sums.iter().filter(|&&(_, int)| int != 0) {
-            self.push(Run {
-                key: self.key,
-                start_ms,
-                step_ms: 1,
-                shape: Shape::Point,
-                is_taken_back: false,
-                ints: &[int],
-            });
+            self.feed
+                .push(Run { key, start_ms, step_ms: 1, shape: Shape::Point, is_taken_back: false, ints: &[int] }, slot);
+            self.has_told = true;
         }
     }
 }
@@ -176,7 +172,7 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
     pub fn each(
         self,
         intake: &Intake,
-        mut take: impl FnMut(Run, PlacedKey, &mut O::Words, &mut SlotOutput) -> Option<()>,
+        mut take: impl FnMut(FedRun, PlacedKey, &mut O::Words, &mut SlotOutput) -> Option<()>,
     ) {
         self.each_with_watched(intake, |_, run, key, words, out| take(run, key, words, out));
     }
@@ -186,7 +182,7 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
     pub fn each_with_watched(
         self,
         intake: &Intake,
-        mut take: impl FnMut(bool, Run, PlacedKey, &mut O::Words, &mut SlotOutput) -> Option<()>,
+        mut take: impl FnMut(bool, FedRun, PlacedKey, &mut O::Words, &mut SlotOutput) -> Option<()>,
     ) {
         let Offered { wave, parts, slots: SignalSlots { table, column, plan, lanes, feed, given, news, .. }, declined } =
             self.0;
@@ -198,22 +194,21 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
             (plan.and_then(|plan| plan.watched).map(|source| Lead::whole(source, true)), &mut lanes[..]);
         let leads = intake.leads(wave).iter().enumerate().map(|(place, lead)| (Some(place), lead));
         for (place, lead) in watched.iter().map(|lead| (None, lead)).chain(leads) {
-            let (amounts, slots) = wave.signal(lead.input).slots.feed.runs(lead.tap.supply);
-            let (whole, mut cold_until) = (lead.whole_times(), 0);
-            for (nth, (run, &slot)) in amounts.runs().zip(slots).enumerate() {
-                if let Some(&ahead) = slots.get(nth + RUNS_AHEAD) {
-                    table.row(ahead).prefetch(mappings);
-                    has_words.then(|| table.row(ahead).prefetch(column));
+            let runs = wave.signal(lead.input).slots.feed.runs(lead.tap.supply);
+            let (whole, heads, mut cold_until) = (lead.whole_times(), &runs.heads[..], 0);
+            for (nth, fed) in runs.iter().enumerate() {
+                if let Some(ahead) = heads.get(nth + RUNS_AHEAD).map(|it| table.row(it.slot)) {
+                    ahead.prefetch(mappings);
+                    has_words.then(|| ahead.prefetch(column));
                 }
                 if has_words && nth < cold_until {
-                    slots
-                        .get(nth + RUNS_AHEAD / 2)
-                        .into_iter()
-                        .for_each(|&it| prefetch_state::<O>(parts, (table, column), it));
+                    let ahead = heads.get(nth + RUNS_AHEAD / 2);
+                    ahead.into_iter().for_each(|it| prefetch_state::<O>(parts, (table, column), it.slot));
                 }
-                let (key, lane, row) = (run.key, &mut lanes[slot.part as usize], table.row(slot));
+                let (key, slot) = (fed.head.key, fed.head.slot);
+                let (lane, row) = (&mut lanes[slot.part as usize], table.row(slot));
                 let is_usual = lane.gate == Gate::Offered
-                    && (whole.start <= run.start_ms && run.times().end <= whole.end)
+                    && (whole.start <= fed.times().start && fed.times().end <= whole.end)
                     && (!has_errors || is_sound(intake, &wave, slot, key));
                 let cells = if has_words { row.words(column) } else { &[] };
                 let marks = if has_words { cells[MARK].get() } else { 0 };
@@ -227,11 +222,11 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
                     }
                     _ => None,
                 };
-                let mut out = SlotOutput { key, slot, feed, given, has_told: false };
+                let mut out = SlotOutput { taken: fed, feed, given, has_told: false };
                 if let Some(mut words) = words
                     && take(
                         place.is_none(),
-                        run,
+                        fed,
                         PlacedKey { key, part: slot.part, row: Some(row) },
                         &mut words,
                         &mut out,
@@ -247,7 +242,7 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
                     }
                 } else if lane.gate != Gate::Shut {
                     has_words.then(|| cells[MARK].set(marks | mark::DECLINED));
-                    declined.push(Declined { slot, lead: place, run });
+                    declined.push(Declined { slot, lead: place, run: fed.run() });
                 }
             }
         }
@@ -412,9 +407,8 @@ impl KeyedSignal {
     /// Moves the runs that it has made from its feed to its parts' news.
     fn tell_parts(&mut self) {
         let mut feed = std::mem::take(&mut self.slots.feed);
-        let (amounts, slots) = feed.runs(Supply::Own);
-        for (run, slot) in amounts.runs().zip(slots) {
-            self.touch(slot.part).expect("it is owned").news.amounts.push(run);
+        for fed in feed.runs(Supply::Own).iter() {
+            self.touch(fed.head.slot.part).expect("it is owned").news.amounts.push(fed.run());
         }
         feed.clear();
         self.slots.feed = feed;

@@ -37,7 +37,8 @@ where
         let (wave, meter) = (offer.wave(), self.terms().ok().and_then(|terms| terms.present_meter()));
         let (arrival, (_, intake)) = (wave.facts.arrival(), &self.intakes(wave)[0]);
         let (clock_ms, skew_ms) = (arrival.clock_ms(), arrival.behind_ms.unsigned_abs());
-        offer.each_with_watched(intake, |is_watched, run, key, words, _| {
+        offer.each_with_watched(intake, |is_watched, fed, key, words, _| {
+            let run = fed.run();
             // A part must note a greater skew.
             (skew_ms == 0 || self.skews_ms.get(&key.part).is_some_and(|&known_ms| skew_ms <= known_ms)).then_some(())?;
             match is_watched {
