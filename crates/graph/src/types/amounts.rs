@@ -1,7 +1,7 @@
 //! The dated amounts of many keys: columns of ints where they are regular, and pieces where they are not.
 
 use crate::types::calendar::QUARTER_HOUR_MS;
-use crate::types::piece::{Factor, Original, Phase, Piece, Scalar};
+use crate::types::piece::{Factor, Original, Phase, Piece, Scalar, int_part};
 use crate::{Change, ExactSum, Fact, IntSum, Number, Reading, Value};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -101,6 +101,26 @@ impl<'a> Run<'a> {
             (each + i64::from(has_carry)) * whole.signum()
         }));
         Some(Self { key, start_ms, step_ms, shape: Shape::Span, is_taken_back, ints })
+    }
+
+    /// What it has in each quarter hour that it touches. `None` if those are many more than its steps, or overflow.
+    pub(crate) fn by_quarters<'b>(&self, ints: &'b mut Vec<i64>) -> Option<Run<'b>> {
+        const QUARTERS_PER_STEP_MAX: u64 = 100;
+        let (first, times) = (self.start_ms / QUARTER_HOUR_MS, self.times());
+        let count = Some(times.end.div_ceil(QUARTER_HOUR_MS) - first);
+        ints.clear();
+        ints.resize(count.filter(|&it| it <= QUARTERS_PER_STEP_MAX * self.ints.len() as u64)? as usize, 0);
+        let length_ms = if self.shape == Shape::Point { 1 } else { self.step_ms };
+        for (step, &whole) in self.ints.iter().enumerate() {
+            let (at_ms, mut before) = (self.time_ms(step), 0);
+            for quarter in at_ms / QUARTER_HOUR_MS..(at_ms + length_ms).div_ceil(QUARTER_HOUR_MS) {
+                let elapsed_ms = (quarter + 1) * QUARTER_HOUR_MS - at_ms;
+                let part = if elapsed_ms < length_ms { int_part(whole, elapsed_ms, length_ms) } else { whole };
+                let int = &mut ints[(quarter - first) as usize];
+                *int = int.checked_add(part - std::mem::replace(&mut before, part))?;
+            }
+        }
+        Some(Run { start_ms: first * QUARTER_HOUR_MS, step_ms: QUARTER_HOUR_MS, shape: Shape::Rise, ints, ..*self })
     }
 
     /// The steps that lie wholly in these times.
@@ -386,6 +406,25 @@ pub(crate) fn empty_for_like_wave<T>(list: &mut Vec<T>) {
 mod tests {
     use super::*;
     use rand::{Rng, SeedableRng};
+
+    #[test]
+    fn a_run_has_in_each_quarter_hour_the_parts_of_its_pieces() {
+        let (mut random, mut room) = (rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1), Vec::new());
+        for shape in [Shape::Point, Shape::Span, Shape::Rise].repeat(300) {
+            let ints = Vec::from_iter(
+                (0..random.random_range(1..6)).map(|_| random.random::<i64>() >> random.random_range(3..64)),
+            );
+            let [start_ms, step_ms] =
+                [0, 1].map(|least| random.random_range(0..9) * 450_000 + random.random_range(least..3));
+            let run = Run { key: 1, start_ms, step_ms, shape, is_taken_back: false, ints: &ints };
+            let quarters = run.by_quarters(&mut room).unwrap();
+            assert_eq!(quarters.total(), run.total());
+            for (step, &int) in quarters.ints.iter().enumerate() {
+                let parts = run.pieces().filter_map(|piece| piece.clip(quarters.steps(step..step + 1).times()));
+                assert_eq!(parts.map(|part| part.sum::<i64>().get().unwrap()).sum::<i64>(), int, "{run:?}");
+            }
+        }
+    }
 
     #[test]
     fn the_quarters_of_a_span_are_its_parts() {

@@ -312,11 +312,18 @@ impl Piece {
         }
         let (elapsed_ms, length_ms) = (time_ms - self.at_ms, self.until_ms - self.at_ms);
         match whole {
-            Scalar::Int(whole) => {
-                Scalar::Int((i128::from(whole) * i128::from(elapsed_ms) / i128::from(length_ms)) as i64)
-            }
+            Scalar::Int(whole) => Scalar::Int(int_part(whole, elapsed_ms, length_ms)),
             Scalar::Float(whole) => Scalar::Float(whole * elapsed_ms as f64 / length_ms as f64),
         }
+    }
+}
+
+/// What lies in the beginning of an int's span. It rounds toward zero.
+#[inline]
+pub(crate) fn int_part(whole: i64, elapsed_ms: u64, length_ms: u64) -> i64 {
+    match u64::try_from(whole).ok().and_then(|whole| whole.checked_mul(elapsed_ms)) {
+        Some(product) => (product / length_ms) as i64,
+        None => (i128::from(whole) * i128::from(elapsed_ms) / i128::from(length_ms)) as i64,
     }
 }
 

@@ -101,23 +101,25 @@ struct UsualCosts<'a> {
     mapping: Option<Standing<'a>>,
     summing: Summing<'a>,
     sums: Vec<(u64, i64)>,
+    quarters: Vec<i64>,
 }
 
 impl<'a> UsualCosts<'a> {
     fn new(wave: KeyedWave<'a>, plans: &'a mut Plans, grain: &'a Grain) -> Self {
         let (mapping, summing) = (plans.mapping().map(|it| it.standing(wave)), grain.summing(wave));
-        Self { wave, plans, mapping, summing, sums: Vec::new() }
+        Self { wave, plans, mapping, summing, sums: Vec::new(), quarters: Vec::new() }
     }
 
-    /// By the former prices. If the part `keeps_early` amounts, it leaves those alone.
+    /// By the former prices. If the run `may_be_early`, it leaves it alone where that is so.
     #[inline(always)]
-    fn of(&mut self, key: PlacedKey, run: Run, keeps_early: bool) -> Option<&[(u64, i64)]> {
-        let plan = self.plans.of_key(&self.wave, self.mapping.as_ref(), key, run.start_ms)?;
-        if keeps_early && plan.column(&self.wave, run, false).is_some() && plan.borrows(&self.wave, run.start_ms) {
+    fn of(&mut self, key: PlacedKey, run: Run, may_be_early: bool) -> Option<&[(u64, i64)]> {
+        let (wave, start_ms) = (&self.wave, run.start_ms);
+        let plan = self.plans.of_key(wave, self.mapping.as_ref(), key, start_ms)?;
+        let run = plan.fit(wave, run, &mut self.quarters)?;
+        if may_be_early && plan.column(wave, run, false).is_some() && plan.borrows(wave, start_ms) {
             return None;
         }
-        let prices = plan.column(&self.wave, run, false)?;
-        self.summing.of(key, run, |run, steps| run.steps(steps.clone()).weighed(&prices[steps]))
+        weigh(&mut self.summing, key, (run, start_ms), plan.column(wave, run, false)?)
     }
 
     /// As [`Setup::reprice`], for a key whose mappings the wave has left alone.
@@ -130,9 +132,13 @@ impl<'a> UsualCosts<'a> {
             plan.moved(wave).iter().map(|it| common(it.clone(), sought.times.clone())).filter(|it| !it.is_empty())
         {
             let mut add = |run: Run| {
-                let changes = plan.column(&wave, run, true)?;
-                self.sums
-                    .extend(self.summing.of(key, run, |run, steps| run.steps(steps.clone()).weighed(&changes[steps]))?);
+                let fitted = plan.fit(&wave, run, &mut self.quarters)?;
+                self.sums.extend(weigh(
+                    &mut self.summing,
+                    key,
+                    (fitted, run.start_ms),
+                    plan.column(&wave, fitted, true)?,
+                )?);
                 Some(())
             };
             let mut is_usual = true;
@@ -143,6 +149,19 @@ impl<'a> UsualCosts<'a> {
         }
         Some(&self.sums)
     }
+}
+
+/// Gives the costs of a run that is [fitted](super::plans::Plan::fit) to its prices, none of them before its own start.
+#[inline(always)]
+fn weigh<'s>(
+    summing: &'s mut Summing,
+    key: PlacedKey,
+    (run, start_ms): (Run, u64),
+    prices: &[i64],
+) -> Option<&'s [(u64, i64)]> {
+    let sums = summing.of(key, run, |run, steps| run.steps(steps.clone()).weighed(&prices[steps]))?;
+    sums[0].0 = start_ms;
+    Some(sums)
 }
 
 impl<S> Account<S> {
@@ -335,6 +354,7 @@ impl<N: Number> Slotted for KeyedBill<N> {
         let (setup, plans) = self.setup.as_mut().expect("the wave has begun");
         let wave = offer.wave();
         let (mut usual, moved_ms) = (UsualCosts::new(wave, plans, &setup.grain), self.moved_ms);
+        let asks_each = wave.graph().rule_set() < RuleSet::Six;
         let is_plain = |id| wave.graph().space(id).is_none();
         let has_good_price = setup.shown_price.is_none_or(|id| is_plain(id) && !wave.facts.value(id).is_error());
         offer.each(&setup.intake, |fed, key, [owed, start_ms, end_ms, early_ms], out| {
@@ -342,7 +362,9 @@ impl<N: Number> Slotted for KeyedBill<N> {
             // A run whose price may have moved needs its key to be visited.
             (times.end <= moved_ms && early_ms.cast_unsigned() <= run.start_ms).then_some(())?;
             (has_good_price || setup.check_price(wave.part(key.part), key.key).is_ok()).then_some(())?;
-            let costs = usual.of(key, run, !self.is_full[key.part as usize])?;
+            // Only a key's first amount can begin its early ones. Version 5 asks each.
+            let is_first = asks_each || start_ms == end_ms || run.start_ms <= start_ms.cast_unsigned();
+            let costs = usual.of(key, run, is_first && !self.is_full[key.part as usize])?;
             *owed = costs.iter().try_fold(*owed, |owed, &(_, cost)| owed.checked_add(cost))?;
             let mut account = Account { owed: (), times: start_ms.cast_unsigned()..end_ms.cast_unsigned() };
             account.reach(times, &mut self.until_ms[key.part as usize]);

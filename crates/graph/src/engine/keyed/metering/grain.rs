@@ -59,22 +59,22 @@ impl Summing<'_> {
         key: PlacedKey,
         run: Run,
         sum: impl Fn(Run, Range<usize>) -> Option<i128>,
-    ) -> Option<&[(u64, i64)]> {
+    ) -> Option<&mut [(u64, i64)]> {
         if self.uncut_since(key, run.times())?.is_none() {
             return self.by_stretches(run, &sum);
         }
         self.only = [(run.start_ms, sum(run, 0..run.ints.len())?.try_into().ok()?)];
-        Some(&self.only)
+        Some(&mut self.only)
     }
 
     /// The same for its own ints.
     #[inline(always)]
-    pub fn of_ints(&mut self, key: PlacedKey, fed: FedRun) -> Option<&[(u64, i64)]> {
+    pub fn of_ints(&mut self, key: PlacedKey, fed: FedRun) -> Option<&mut [(u64, i64)]> {
         let Some((_, total)) = self.uncut_since(key, fed.times())?.zip(fed.total()) else {
             return self.by_stretches(fed.run(), &|run, steps| Some(run.steps(steps).total()));
         };
         self.only = [(fed.times().start, total)];
-        Some(&self.only)
+        Some(&mut self.only)
     }
 
     /// `None` if the key's mappings take a search. Else the start of the last stretch, if the times lie in that.
@@ -87,7 +87,7 @@ impl Summing<'_> {
     }
 
     #[inline(never)]
-    fn by_stretches(&mut self, run: Run, sum: &dyn Fn(Run, Range<usize>) -> Option<i128>) -> Option<&[(u64, i64)]> {
+    fn by_stretches(&mut self, run: Run, sum: &dyn Fn(Run, Range<usize>) -> Option<i128>) -> Option<&mut [(u64, i64)]> {
         (!self.grain.is_each).then_some(())?;
         self.sums.clear();
         let mut step = 0;
@@ -98,7 +98,7 @@ impl Summing<'_> {
             self.sums.push((time_ms, sum(run, step..end)?.try_into().ok()?));
             step = end;
         }
-        Some(&self.sums)
+        Some(&mut self.sums)
     }
 }
 

@@ -4,7 +4,7 @@ use super::Mapping;
 use super::costs::subtract;
 use super::mapping::Standing;
 use crate::engine::keyed::{KeyedWave, PlacedKey, Run, Shape};
-use crate::engine::metering::prices::{IRREGULAR, Price, Schedule, Version};
+use crate::engine::metering::prices::{IRREGULAR, Price, Schedule, Version, is_on_a_grid};
 use crate::{RuleSet, SignalId};
 use std::ops::Range;
 use std::sync::Arc;
@@ -34,16 +34,28 @@ pub(super) struct Plan {
     /// The last time of which it was asked whether that takes a later price, and the answer.
     start_ms: Option<u64>,
     borrows: bool,
+    /// A run at times of its own may have the prices of its quarter hours. Version 5 prices each of its pieces.
+    goes_by_quarters: Option<bool>,
 }
 
 impl Plan {
     fn new(schedule: Arc<Schedule>) -> Self {
         let (moved, asked, column, start_ms) = Default::default();
-        Self { schedule, wave: 0, moved, asked, column, is_regular: false, start_ms, borrows: false }
+        Self {
+            schedule,
+            wave: 0,
+            moved,
+            asked,
+            column,
+            is_regular: false,
+            start_ms,
+            borrows: false,
+            goes_by_quarters: None,
+        }
     }
 
     fn forget(&mut self) {
-        (self.moved, self.asked, self.start_ms) = (None, None, None);
+        (self.moved, self.asked, self.start_ms, self.goes_by_quarters) = Default::default();
     }
 
     /// The times for which the open wave may have changed it.
@@ -61,6 +73,18 @@ impl Plan {
         };
         let column = &self.column[first..][..run.ints.len()];
         (self.is_regular || !column.contains(&IRREGULAR)).then_some(column)
+    }
+
+    /// The run, or else one that costs the same and may have a column.
+    #[inline(always)]
+    pub fn fit<'a>(&mut self, wave: &KeyedWave, run: Run<'a>, room: &'a mut Vec<i64>) -> Option<Run<'a>> {
+        if is_on_a_grid(run) {
+            return Some(run);
+        }
+        let holds = || {
+            wave.graph().rule_set() >= RuleSet::Six && Price::new(wave.facts, &self.schedule).holds_between_changes()
+        };
+        self.goes_by_quarters.get_or_insert_with(holds).then(|| run.by_quarters(room))?
     }
 
     /// Whether an amount of this time takes a later price.

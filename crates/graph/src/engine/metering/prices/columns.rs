@@ -20,6 +20,12 @@ const BORROWING_MAX: usize = 1 << 16;
 /// Meters with shorter steps, or with steps that begin at times of their own, would seldom share an entry.
 const STEP_MS_MIN: u64 = 1000;
 
+/// Whether its steps have entries.
+#[inline]
+pub(crate) fn is_on_a_grid(run: Run) -> bool {
+    run.step_ms >= STEP_MS_MIN && run.start_ms.is_multiple_of(run.step_ms)
+}
+
 /// By schedule.
 #[derive(Default)]
 pub(super) struct Columns(FxHashMap<usize, Blocks>);
@@ -132,7 +138,7 @@ impl Price<'_> {
     /// The same after what the column has.
     pub fn extend_with(&self, run: Run, version: Version, column: &mut Vec<i64>) {
         let (first, mut time_ms) = (column.len(), run.start_ms);
-        while time_ms < run.times().end && run.step_ms >= STEP_MS_MIN && run.start_ms.is_multiple_of(run.step_ms) {
+        while time_ms < run.times().end && is_on_a_grid(run) {
             time_ms = self.with_plain(time_ms, version, |plain, until_ms| {
                 let steps = run.steps_in(&(time_ms..until_ms));
                 if !steps.is_empty() {

@@ -19,7 +19,7 @@ mod source;
 
 pub(crate) use account::{Account, Pricing, Pull, is_nothing, parts, priced};
 pub use bar::{BarMark, BarredKeys, PriceBar};
-pub(crate) use columns::IRREGULAR;
+pub(crate) use columns::{IRREGULAR, is_on_a_grid};
 pub(crate) use formula::{Barred, Unworked, add_bar, barred, barring, run_afresh};
 pub(crate) use held::Holding;
 pub(crate) use keyed::{KeyedFacts, KeyedSource, Mapped, NewestReadings};

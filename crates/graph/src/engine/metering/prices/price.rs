@@ -443,7 +443,7 @@ impl<'a> Price<'a> {
     }
 
     /// Whether every moment of a [step](Self::cost) has its cost. A user's kind may read the time without saying so.
-    pub(super) fn holds_between_changes(&self) -> bool {
+    pub fn holds_between_changes(&self) -> bool {
         let has_authors = |basis: &Basis| basis.formula.as_ref().is_some_and(Formula::has_authors);
         let is_plain = self.inherited.is_none() && self.key.is_none() && !self.facts.is_edit_wave();
         is_plain && !self.schedule.stretches().any(|(basis, _)| has_authors(basis))
