@@ -5,6 +5,7 @@ use crate::model::graph::SourceSetup;
 use crate::storage::store::{Direction, Sample, Series};
 use crate::types::piece::Scalar;
 use crate::{Change, ExactSum, Merge, Number, SignalId, Spell, Value};
+use itertools::Itertools;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
@@ -26,6 +27,10 @@ pub(super) struct Undone(BTreeMap<(u64, Stamp), Option<Standing>>);
 
 fn stamp_of(sample: &Sample) -> Stamp {
     sample.arrival.map_or(Stamp::start_of(sample.time_ms), Stamp::from)
+}
+
+fn standing_of(key: u64, sample: Sample) -> Standing {
+    ((stamp_of(&sample), if sample.arrival.is_some() { sample.number } else { key }), sample.value)
 }
 
 /// Gives the stretches for which these keys and stamps, which rise, hold: each until its key's next update. Those that
@@ -101,7 +106,7 @@ impl Undone {
         let kept = series.sequence(key, times, Direction::Falling).find(|sample| stamp_of(sample) <= stamp);
         match change {
             Some((&(_, changed), before)) if kept.as_ref().is_none_or(|it| stamp_of(it) <= changed) => before.clone(),
-            _ => kept.map(|it| ((stamp_of(&it), if it.arrival.is_some() { it.number } else { key }), it.value)),
+            _ => kept.map(|sample| standing_of(key, sample)),
         }
     }
 
@@ -155,9 +160,29 @@ impl LastKeyTerms {
 
 impl KeyTerms {
     pub fn at(&mut self, series: &Series, undone: &Undone, key: u64, stamp: Stamp) -> KeyTerm {
-        match self.0.range((key, Stamp::default())..=(key, stamp)).next_back() {
-            Some((_, term)) if term.next.is_none_or(|next| stamp < next) => term.clone(),
-            _ => self.0.entry((key, stamp)).or_insert(KeyTerm::at(series, undone, key, stamp)).clone(),
+        match self.0.range((key, Stamp::default())..=(key, stamp)).next_back().map(|(_, term)| (term, term.next)) {
+            Some((term, next)) if next.is_none_or(|next| stamp < next) => return term.clone(),
+            // Whoever asks for the very next time goes on like that.
+            Some((_, Some(next))) if next.time_ms == stamp.time_ms && undone.stamps_of(key).next().is_none() => {
+                self.read_ahead(series, key, next);
+                let known = self.0.range((key, next)..=(key, stamp)).next_back().map(|(_, term)| term);
+                if let Some(term) = known.filter(|term| term.next.is_none_or(|next| stamp < next)) {
+                    return term.clone();
+                }
+            }
+            _ => {}
+        }
+        self.0.entry((key, stamp)).or_insert(KeyTerm::at(series, undone, key, stamp)).clone()
+    }
+
+    /// Notes the next terms from a stamp on, of a key that the wave has not changed. One search takes as long as all these.
+    fn read_ahead(&mut self, series: &Series, key: u64, from: Stamp) {
+        const SAMPLES: usize = 48;
+        let samples = series.since(key, from.time_ms).map(|sample| standing_of(key, sample)).take(SAMPLES);
+        for (own @ ((since, _), _), ((next, _), _)) in samples.tuple_windows() {
+            if from <= since && since < next {
+                self.0.insert((key, since), KeyTerm { own: Some(own), since, next: Some(next) });
+            }
         }
     }
 }
