@@ -8,6 +8,7 @@ mod edited;
 mod first_prices;
 mod frame;
 mod groups;
+mod irregular;
 mod joined;
 mod jumps;
 mod kinds;
