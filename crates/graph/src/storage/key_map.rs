@@ -136,6 +136,11 @@ impl<'a, T> RowsMut<'a, T> {
         self.all.get(key)
     }
 
+    /// Comes before the changes of so many different keys.
+    pub fn expect(&mut self, count: usize) {
+        self.saved.expect(count);
+    }
+
     /// For a change of this key.
     #[inline]
     pub fn at(&mut self, key: u64) -> &mut RowMap<T> {

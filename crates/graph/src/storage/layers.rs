@@ -62,6 +62,19 @@ impl Layers {
         }
     }
 
+    /// So many different keys are about to change.
+    pub fn expect(&mut self, count: usize) {
+        match self.are_outdated_by(count) {
+            true => *self = Self::default(),
+            false => self.changed.reserve(if self.layers.is_empty() { 0 } else { count }),
+        }
+    }
+
+    /// Whether so many changed keys have the next save write all rows.
+    fn are_outdated_by(&self, count: usize) -> bool {
+        self.layers.first().is_some_and(|all| 2 * count >= all.len)
+    }
+
     #[cold]
     fn note_beyond_room(&mut self, key: u64) {
         self.changed.push(key);
@@ -72,7 +85,7 @@ impl Layers {
     fn sort_changed(&mut self) {
         self.changed.sort();
         self.changed.dedup();
-        if self.layers.first().is_some_and(|all| 2 * self.changed.len() >= all.len) {
+        if self.are_outdated_by(self.changed.len()) {
             *self = Self::default();
         }
     }
@@ -191,14 +204,42 @@ impl Layer {
 
 #[inline]
 fn put_after(out: &mut Vec<u8>, row: &[u8], before: &[u8]) -> Result<()> {
-    let are_alike = |(one, other): &(&u8, &u8)| one == other;
-    let start = row.iter().zip(before).take_while(are_alike).count();
-    let end = row[start..].iter().rev().zip(before[start..].iter().rev()).take_while(are_alike).count();
+    let start = alike_at_start(row, before);
+    let end = alike_at_end(&row[start..], &before[start..]);
     let own = if start + end > 2 { &row[start..row.len() - end] } else { row };
-    match own.len() < row.len() {
-        true => append(out, &(2 * own.len() + 3, start, end))?,
-        false => append(out, &(2 * own.len() + 2))?,
+    match (own.len() < row.len(), 2 * own.len() + 3) {
+        // Such a number is its own byte.
+        (true, number) if number | start | end < 0x80 => {
+            out.extend_from_slice(&[number, start, end].map(|it| it as u8))
+        }
+        (true, number) => append(out, &(number, start, end))?,
+        (false, number) => append(out, &(number - 1))?,
     }
     out.extend_from_slice(own);
     Ok(())
+}
+
+#[inline]
+fn alike_at_start(one: &[u8], other: &[u8]) -> usize {
+    let mut len = 0;
+    for (&one, &other) in one.as_chunks().0.iter().zip(other.as_chunks().0) {
+        match u64::from_le_bytes(one) ^ u64::from_le_bytes(other) {
+            0 => len += 8,
+            differing => return len + differing.trailing_zeros() as usize / 8,
+        }
+    }
+    len + one[len..].iter().zip(&other[len..]).take_while(|(one, other)| one == other).count()
+}
+
+#[inline]
+fn alike_at_end(one: &[u8], other: &[u8]) -> usize {
+    let mut len = 0;
+    for (&one, &other) in one.as_rchunks().1.iter().rev().zip(other.as_rchunks().1.iter().rev()) {
+        match u64::from_le_bytes(one) ^ u64::from_le_bytes(other) {
+            0 => len += 8,
+            differing => return len + differing.leading_zeros() as usize / 8,
+        }
+    }
+    let [one, other] = [one, other].map(|bytes| bytes[..bytes.len() - len].iter().rev());
+    len + one.zip(other).take_while(|(one, other)| one == other).count()
 }

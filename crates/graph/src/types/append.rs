@@ -23,9 +23,18 @@ pub fn take_if_any<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(des
     Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
-const VARINT_BYTES_MAX: usize = 10;
-
 struct Appender<'a>(&'a mut Vec<u8>);
+
+impl Appender<'_> {
+    /// Two copies of a fixed length, which may overlap.
+    #[inline(always)]
+    fn extend_by_ends<const LEN: usize>(&mut self, bytes: &[u8]) {
+        let second = self.0.len() + bytes.len() - LEN;
+        self.0.extend_from_slice(&bytes[..LEN]);
+        self.0.truncate(second);
+        self.0.extend_from_slice(&bytes[bytes.len() - LEN..]);
+    }
+}
 
 impl Flavor for Appender<'_> {
     type Output = ();
@@ -42,7 +51,9 @@ impl Flavor for Appender<'_> {
         match *bytes {
             [only] => self.0.push(only),
             [first, second] => self.0.extend_from_slice(&[first, second]),
-            _ if bytes.len() <= VARINT_BYTES_MAX => bytes.iter().for_each(|&byte| self.0.push(byte)),
+            [first, second, third] => self.0.extend_from_slice(&[first, second, third]),
+            _ if (4..8).contains(&bytes.len()) => self.extend_by_ends::<4>(bytes),
+            _ if (8..=16).contains(&bytes.len()) => self.extend_by_ends::<8>(bytes),
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())

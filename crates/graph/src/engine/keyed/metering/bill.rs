@@ -337,6 +337,10 @@ impl<N: Number> Slotted for KeyedBill<N> {
         accounts.all.prefetch([key].into_iter());
     }
 
+    fn expect(accounts: &mut Accounts<N>, count: usize) {
+        accounts.all.rows_mut().expect(count);
+    }
+
     fn unpack(accounts: &mut Accounts<N>, key: u64, words: Words) {
         accounts.all.entry(key).unpack::<N>(words, &mut accounts.until_ms);
     }

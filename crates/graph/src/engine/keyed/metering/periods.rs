@@ -250,6 +250,10 @@ impl<N: Number, K: PeriodKind<N>> Slotted for ByPeriods<N, K> {
         rows.all.prefetch([key].into_iter());
     }
 
+    fn expect(rows: &mut Rows, count: usize) {
+        rows.all.rows_mut().expect(count);
+    }
+
     fn unpack(rows: &mut Rows, key: u64, [sum, ..]: Self::Words) {
         rows.all.entry(key).sum = sum;
     }

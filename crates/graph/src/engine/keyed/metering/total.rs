@@ -49,6 +49,10 @@ impl<N: Number> Slotted for KeyedTotal<N> {
         totals.sums.prefetch([key].into_iter());
     }
 
+    fn expect(totals: &mut Totals<N>, count: usize) {
+        totals.sums.rows_mut().expect(count);
+    }
+
     fn unpack(totals: &mut Totals<N>, key: u64, [sum]: Self::Words) {
         totals.sums.insert(key, sum_of::<N>(sum));
     }

@@ -32,6 +32,9 @@ pub(crate) trait Slotted: Operator<State: Clone> + Sized {
     /// Fetches what packing or unpacking the key will touch.
     fn prefetch_key(_: &Self::State, _key: u64) {}
 
+    /// So many keys are about to be unpacked.
+    fn expect(_: &mut Self::State, _count: usize) {}
+
     /// Takes back words that have changed since they were packed.
     fn unpack(state: &mut Self::State, key: u64, words: Self::Words);
 
@@ -52,14 +55,16 @@ pub(crate) trait Slotted: Operator<State: Clone> + Sized {
     fn note_skipped(_: &mut Self::State, _clock_ms: u64) {}
 }
 
+/// A key, with one signal's column of its row.
+pub(super) type KeyColumn<'a> = (u64, &'a [Cell<i64>]);
+
 /// A [`Slotted`] operator with its type erased.
 #[derive(Clone, Copy)]
 pub(crate) struct SlotPlan {
     pub(super) word_count: usize,
     /// A source of which it takes the readings too, though no lead brings them.
     pub(super) watched: Option<SignalId>,
-    pub(super) unpack: fn(&mut AnyState, u64, &[Cell<i64>]),
-    pub(super) prefetch_key: fn(&AnyState, u64),
+    pub(super) unpack: fn(&mut AnyState, &[KeyColumn]),
     /// Whether the state packs to these words.
     pub(super) packs_to: fn(&AnyState, u64, &[Cell<i64>]) -> bool,
     pub(super) copy: fn(&AnyState) -> AnyState,
@@ -85,8 +90,14 @@ impl SlotPlan {
         Self {
             watched: None,
             word_count: O::Words::default().as_ref().len(),
-            unpack: |own, key, cells| O::unpack(state::<O>(own), key, load::<O>(cells)),
-            prefetch_key: |own, key| O::prefetch_key(own.downcast_ref().expect(OWN), key),
+            unpack: |own, all| {
+                let state = state::<O>(own);
+                (!all.is_empty()).then(|| O::expect(state, all.len()));
+                for (nth, &(key, cells)) in all.iter().enumerate() {
+                    all.get(nth + RUNS_AHEAD).into_iter().for_each(|&(key, _)| O::prefetch_key(state, key));
+                    O::unpack(state, key, load::<O>(cells));
+                }
+            },
             packs_to: |own, key, cells| O::pack(own.downcast_ref().expect(OWN), key) == Some(load::<O>(cells)),
             copy: |own| Box::new(own.downcast_ref::<O::State>().expect(OWN).clone()),
             note_skipped: |own, clock_ms| O::note_skipped(state::<O>(own), clock_ms),

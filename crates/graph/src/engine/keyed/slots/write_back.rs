@@ -1,5 +1,6 @@
 //! Brings what the rows hold back into the parts' maps, or into copies of those.
 
+use super::offer::KeyColumn;
 use super::table::{MARK, VALUE, mark};
 use super::{Invariant, NewestMappings, OwnWords, RowTable, holds};
 use crate::Value;
@@ -14,13 +15,16 @@ use std::collections::BTreeSet;
 /// The rows of so many slots are on their way from memory.
 const SLOTS_AHEAD: usize = 8;
 
-impl OwnWords<'_> {
+impl<'a> OwnWords<'a> {
     /// Visits the columns that have this mark, and takes it away if they are now `written_back`.
-    pub(super) fn each_new(self, new: i64, written_back: bool, mut each: impl FnMut(u64, &[Cell<i64>])) {
+    pub(super) fn each_new(self, new: i64, written_back: bool, mut each: impl FnMut(u64, &'a [Cell<i64>])) {
         let Self { table, column: Some(column), changed } = self else { return };
         let is_saved = saved_keys();
         for (nth, &slot) in changed.iter().enumerate().filter(|&(_, &slot)| is_saved(table.key(slot))) {
-            changed.get(nth + SLOTS_AHEAD).into_iter().for_each(|&ahead| table.prefetch_row(ahead));
+            changed.get(nth + SLOTS_AHEAD).into_iter().for_each(|&ahead| {
+                table.row(ahead).prefetch(table.mappings());
+                table.row(ahead).prefetch(column)
+            });
             let cells = table.words(slot, column);
             if cells[MARK].get() & new != 0 {
                 each(table.key(slot), cells);
@@ -29,14 +33,26 @@ impl OwnWords<'_> {
         }
     }
 
-    fn put_values(self, values: &mut KeyMap<Value>, written_back: bool) {
-        let mut new = Vec::new();
-        self.each_new(mark::NEW_VALUE, written_back, |key, cells| new.push((key, cells[VALUE].get())));
-        if !new.is_empty() {
-            values.prefetch(new.iter().map(|&(key, _)| key));
-            let mut rows = values.rows_mut();
-            new.into_iter().for_each(|(key, int)| _ = rows.at(key).insert(key, Value::Int(int)));
-        }
+    /// The keys whose rows have newer values, and those that have newer words, each with its column.
+    fn newer(self) -> [Vec<KeyColumn<'a>>; 2] {
+        let mut newer = [0; 2].map(|_| Vec::with_capacity(self.changed.len()));
+        self.each_new(mark::LISTED, false, |key, cells| {
+            for (list, new) in newer.iter_mut().zip([mark::NEW_VALUE, mark::NEW_WORDS]) {
+                (cells[MARK].get() & new != 0).then(|| list.push((key, cells)));
+            }
+        });
+        newer
+    }
+}
+
+fn put_values(new: &[KeyColumn], values: &mut KeyMap<Value>) {
+    if !new.is_empty() {
+        values.prefetch(new.iter().map(|&(key, _)| key));
+        let mut rows = values.rows_mut();
+        rows.expect(new.len());
+        new.iter().for_each(|&(key, cells)| {
+            *rows.at(key).get_mut(key).expect("the maps have all keys") = Value::Int(cells[VALUE].get())
+        });
     }
 }
 
@@ -50,13 +66,16 @@ impl KeyedSignal {
             }
             let part = self.parts[index as usize].as_deref_mut().expect("only a part that is held changes");
             let own = self.slots.own(tables, index).expect("it has lanes");
-            own.put_values(&mut part.values, true);
+            let [values, words] = own.newer();
+            put_values(&values, &mut part.values);
             (part.is_unsaved, part.current_values) = (true, Default::default());
             if let (Some(plan), Body::Reactor(running)) = (self.slots.plan, &mut part.body) {
-                own.each_new(mark::NEW_WORDS, false, |key, _| (plan.prefetch_key)(&running.state, key));
-                own.each_new(mark::NEW_WORDS, true, |key, cells| (plan.unpack)(&mut running.state, key, cells));
+                (plan.unpack)(&mut running.state, &words);
             }
-            own.each_new(mark::LISTED, true, |_, _| {});
+            for (column, &slot) in own.column.iter().cycle().zip(own.changed) {
+                let marks = &own.table.words(slot, *column)[MARK];
+                marks.set(marks.get() & !(mark::LISTED | mark::NEW_VALUE | mark::NEW_WORDS));
+            }
             if let Body::Reactor(running) = &mut part.body {
                 self.slots.catch_up(index, &mut running.state);
             }
@@ -71,7 +90,7 @@ impl KeyedSignal {
     /// A copy of a part's values as they stand, if its own may lag.
     pub(crate) fn patched_values(&self, tables: &[RowTable], index: u32, part: &HeldPart) -> Option<KeyMap<Value>> {
         let (own, mut values) = (self.lagging(tables, index).filter(|_| self.slots.is_quiet)?, part.values.clone());
-        own.put_values(&mut values, false);
+        put_values(&own.newer()[0], &mut values);
         Some(values)
     }
 
@@ -80,7 +99,7 @@ impl KeyedSignal {
         let (plan, lane) = (self.slots.plan?, &self.slots.lanes[index as usize]);
         let mut state = (lane.is_behind || !lane.changed.is_empty()).then(|| (plan.copy)(state))?;
         lane.is_behind.then(|| (plan.note_skipped)(&mut state, lane.clock_ms));
-        self.slots.own(tables, index)?.each_new(mark::NEW_WORDS, false, |key, it| (plan.unpack)(&mut state, key, it));
+        (plan.unpack)(&mut state, &self.slots.own(tables, index)?.newer()[1]);
         Some(state)
     }
 
