@@ -10,7 +10,7 @@ use std::num::NonZeroU64;
 /// Linear probing.
 #[derive(Clone, Debug)]
 pub(crate) struct RowMap<T> {
-    /// At least a fifth are free.
+    /// Some are always free.
     slots: Box<[Option<(NonZeroU64, T)>]>,
     /// If the rows are wide: a byte of each one's hash, or 0 where it is free.
     tags: Box<[u8]>,
@@ -132,7 +132,7 @@ impl<T> RowMap<T> {
     #[inline(never)]
     fn occupy(&mut self, key: u64, mut free: usize) -> usize {
         self.filled += 1;
-        if 5 * self.filled > 4 * self.slots.len() {
+        if Self::slots_for(self.filled) > self.slots.len() {
             self.make_room(self.filled + self.filled.div_ceil(4));
             free = self.find(key).expect_err("it is new");
         }
@@ -140,9 +140,14 @@ impl<T> RowMap<T> {
         free
     }
 
+    /// A search by tags may be longer.
+    fn slots_for(len: usize) -> usize {
+        len + len.div_ceil(if Self::IS_WIDE { 8 } else { 4 })
+    }
+
     /// For so many rows, which are no fewer than it has.
     pub fn make_room(&mut self, len: usize) {
-        let old = std::mem::replace(&mut self.slots, (0..len + len.div_ceil(4)).map(|_| None).collect());
+        let old = std::mem::replace(&mut self.slots, (0..Self::slots_for(len)).map(|_| None).collect());
         self.tags = vec![0; if Self::IS_WIDE { self.slots.len() } else { 0 }].into();
         for (key, row) in old.into_iter().flatten() {
             let free = self.find(key.get()).expect_err("each key comes once");

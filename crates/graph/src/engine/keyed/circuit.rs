@@ -24,6 +24,8 @@ use std::sync::Arc;
 
 /// A part often has only a key or two in a wave, so the rows of this many are fetched together.
 const PARTS_AHEAD: usize = 16;
+/// A mapping's part that is not written for so long gives up its index, which has 140 bytes for a key and takes up to 0.2 ms to make.
+const REST_MS: u64 = 2000;
 
 #[derive(Default)]
 pub(crate) struct KeyedCircuit {
@@ -125,6 +127,15 @@ impl KeyedSignal {
                 && !part.has_followed_clocks(source, time)
             {
                 self.touch(index);
+            }
+        }
+    }
+
+    fn rest(&mut self) {
+        let is_mapping = matches!(&self.role, Role::Source(rules) if rules.is_mapping);
+        for part in self.parts.iter_mut().flatten().take_while(|_| is_mapping) {
+            if let Body::Source(source) = &mut part.body {
+                source.rest();
             }
         }
     }
@@ -399,8 +410,12 @@ impl KeyedCircuit {
         }
         let before_ms = self.time.clock_ms();
         let is_same_day = (before_ms..(before_ms + 1).next_multiple_of(DAY_MS)).contains(&time.clock_ms());
+        let is_rest_due = time.time_ms / REST_MS != self.time.time_ms / REST_MS;
         (self.next, self.wave, self.time) = (0, wave, time);
         for source in self.signals.iter_mut().take_while(|it| matches!(it.role, Role::Source(_))) {
+            if is_rest_due {
+                source.rest();
+            }
             if !is_same_day {
                 source.follow_clocks(time);
             }

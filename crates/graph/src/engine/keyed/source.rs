@@ -37,6 +37,7 @@ pub(super) struct SourceRules {
     retain_ms: Option<u64>,
     /// The sources whose amounts it prices or maps, rising.
     pub meters: Vec<SignalId>,
+    pub is_mapping: bool,
     /// Each value of a mapping holds until the next, so none waits for its end.
     drops_ends: bool,
     /// A key's first name stands for good.
@@ -52,10 +53,24 @@ impl SourceRules {
         let retain_ms = graph.retain_ms(id).filter(|_| !graph.is_price_source(id));
         let (merge, initial, name) = (graph.merge(id), graph.initial(id).clone(), graph.name(id).into());
         let meters = graph.meters_of_price(id).to_vec();
-        let drops_ends = graph.is_mapping(id) && graph.rule_set() >= RuleSet::Five;
+        let is_mapping = graph.is_mapping(id);
+        let drops_ends = is_mapping && graph.rule_set() >= RuleSet::Five;
         let edit = graph.settlement().map(|it| Settlement { judgement: Default::default(), ..*it }.into());
         let (keeps_first, rule_set) = (graph.keeps_names(id), graph.rule_set());
-        Self { rules, merge, initial, name, tracks, retain_ms, meters, drops_ends, keeps_first, rule_set, edit }
+        Self {
+            rules,
+            merge,
+            initial,
+            name,
+            tracks,
+            retain_ms,
+            meters,
+            is_mapping,
+            drops_ends,
+            keeps_first,
+            rule_set,
+            edit,
+        }
     }
 
     /// Those who read prices and mappings go by their changes.
@@ -129,6 +144,9 @@ pub(crate) struct SourcePart {
     /// The keys of a `sum` source whose values still have a former `initial`.
     #[serde(skip)]
     retuned: Vec<u64>,
+    /// Since it was last told to [rest](Self::rest).
+    #[serde(skip)]
+    is_written: bool,
     /// The rest is of the open wave: what it has added to each track and taken back,
     #[serde(skip)]
     tracked: Vec<(Tracking, Amounts)>,
@@ -493,7 +511,15 @@ impl SourcePart {
         dated.into_iter().chain(self.undated.get(key).cloned()).max_by_key(|&(stamp, _)| stamp).map(|(_, value)| value)
     }
 
+    /// For a mapping. That is seldom written, and its readers know each key's newest value without its series.
+    pub(super) fn rest(&mut self) {
+        if !std::mem::take(&mut self.is_written) {
+            self.book.series.dated.rest();
+        }
+    }
+
     pub(super) fn end_wave(&mut self, source: &SourceRules, time: WaveTime) {
+        self.is_written = true;
         self.tracked.iter_mut().for_each(|(_, amounts)| amounts.end_wave());
         self.followed = 0;
         self.turns.clear();

@@ -196,6 +196,11 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         head.unwrap_or_default()
     }
 
+    /// Gives back the memory that only spares work.
+    pub fn rest(&mut self) {
+        self.open.drop_index();
+    }
+
     /// Fetches the heads of keys that are about to be written.
     pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
         match &self.days {

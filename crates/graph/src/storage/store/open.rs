@@ -234,6 +234,12 @@ impl OpenLog {
         self.index.get_or_init(|| self.read_index(heads))
     }
 
+    /// The next read or write makes it again.
+    pub fn drop_index(&mut self) {
+        self.index.take();
+        self.tail.shrink_to_fit();
+    }
+
     #[cold]
     fn read_index(&self, heads: &Heads) -> Box<Index> {
         let (mut index, mut end) = (Box::<Index>::default(), 0);
