@@ -96,7 +96,7 @@ impl<T> KeyMap<T> {
 
     /// See [`RowMap::prefetch`].
     #[inline]
-    pub(crate) fn prefetch(&self, keys: impl Iterator<Item = u64>) {
+    pub(crate) fn prefetch(&self, keys: impl Iterator<Item = u64> + Clone) {
         if let Some(rows) = &self.0 {
             rows.all.prefetch(keys);
         }

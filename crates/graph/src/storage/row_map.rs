@@ -38,7 +38,7 @@ impl<T> RowMap<T> {
     }
 
     const SLOT_BYTES: usize = size_of::<Option<(NonZeroU64, T)>>();
-    const IS_WIDE: bool = Self::SLOT_BYTES > 48;
+    const IS_WIDE: bool = Self::SLOT_BYTES > 40;
 
     /// With the key's tag. Each size has its own order. Else a map that is filled from a larger one would get all keys in
     /// one place.
@@ -79,10 +79,10 @@ impl<T> RowMap<T> {
 
     /// Brings these keys' rows into the processor's cache. Their misses overlap here, and would not in the work itself.
     #[inline]
-    pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
-        // A search among narrow rows mostly ends within three. The hint takes any index, also one beyond its slice.
-        let (start, bytes): (&[u8], _) =
-            (&[], if Self::IS_WIDE { Self::SLOT_BYTES.min(320) } else { 3 * Self::SLOT_BYTES });
+    pub fn prefetch(&self, keys: impl Iterator<Item = u64> + Clone) {
+        keys.clone().take_while(|_| Self::IS_WIDE).for_each(|key| prefetch_index(&self.tags, self.home(key).0));
+        // A search among narrow rows mostly ends within a line. The hint takes any index, also one beyond its slice.
+        let (start, bytes): (&[u8], _) = (&[], if Self::IS_WIDE { Self::SLOT_BYTES.min(320) } else { 64 });
         for (home, tag) in keys.map(|key| self.home(key)).take_while(|_| self.filled > 0) {
             let row = self.slots.as_ptr().wrapping_add(self.skip_others(home, tag));
             let address = row.addr().wrapping_sub(start.as_ptr().addr());

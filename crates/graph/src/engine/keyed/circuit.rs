@@ -185,14 +185,24 @@ impl KeyedSignal {
         for nth in 0..self.touched.len() {
             let index = self.touched[nth];
             for &ahead in self.touched[nth..].iter().take(PARTS_AHEAD).take_while(|_| nth.is_multiple_of(PARTS_AHEAD)) {
-                if let Some(HeldPart { values, news, .. }) = self.parts[ahead as usize].as_deref() {
-                    values.prefetch(news.amounts.run_keys().chain(news.changes.iter().map(|change| change.key)));
-                }
+                self.prefetch_news(ahead, tables);
             }
             self.write(index, wave, time, (&[], &mut []), |part, writing| part.settle(writing, given));
             self.settle(index, (self.split_part(tables, &mut rest, index), given), (tables, wave), delta);
         }
         self.return_given(by_slots);
+    }
+
+    /// Fetches what settling a source's part will touch.
+    fn prefetch_news(&self, index: u32, tables: &[RowTable]) {
+        if let Some(HeldPart { values, news, body: Body::Source(source), .. }) = self.parts[index as usize].as_deref()
+            && news.has_dated()
+        {
+            let changed = news.changes.iter().map(|change| change.key);
+            values.prefetch(news.amounts.run_keys().chain(changed.clone()));
+            source.prefetch_keys(changed.clone());
+            tables.get(self.slots.table).into_iter().for_each(|table| table.prefetch_keys(index, changed.clone()));
+        }
     }
 
     /// The values that runs have left by slots, part by part.

@@ -1,6 +1,6 @@
 //! Readings that wait to be written part by part, so that the cache misses of a part's keys overlap.
 
-use super::Run;
+use super::{Run, Shape};
 use crate::Sender;
 use crate::types::amounts::{empty_for_like_wave, extend_ints};
 use std::ops::Range;
@@ -14,16 +14,22 @@ pub(super) const WRITES_AHEAD: usize = 48;
 pub(super) struct WriteQueue {
     writes: Vec<Write>,
     ints: Vec<i64>,
+    senders: Vec<Sender>,
     /// For each write: the place of its signal, the number of its part, and its own place.
     order: Vec<(u32, u32, u32)>,
 }
 
+/// It fills one line of the processor's cache.
+#[repr(align(64))]
 struct Write {
-    /// Without its ints.
-    run: Run<'static>,
+    key: u64,
+    start_ms: u64,
+    step_ms: u64,
+    shape: Shape,
     ints: Range<usize>,
     revision: u64,
-    sender: Sender,
+    /// Its place among the `senders`.
+    sender: usize,
 }
 
 /// Writes to one part, as they came.
@@ -45,15 +51,21 @@ impl<'a> Writes<'a> {
 
     #[inline]
     pub fn keys(self) -> impl Iterator<Item = u64> + Clone {
-        self.order.iter().map(move |&(.., place)| self.queue.writes[place as usize].run.key)
+        self.order.iter().map(move |&(.., place)| self.queue.writes[place as usize].key)
+    }
+
+    pub fn revised_keys(self) -> impl Iterator<Item = u64> + Clone {
+        let writes = self.order.iter().map(move |&(.., place)| &self.queue.writes[place as usize]);
+        writes.filter(|write| write.revision > 0).map(|write| write.key)
     }
 
     /// Each with its revision.
     #[inline]
-    pub fn iter(self) -> impl ExactSizeIterator<Item = (Run<'a>, u64, Sender)> + Clone {
+    pub fn iter(self) -> impl ExactSizeIterator<Item = (Run<'a>, u64, &'a Sender)> + Clone {
         self.order.iter().map(move |&(.., place)| {
-            let Write { run, ints, revision, sender } = &self.queue.writes[place as usize];
-            (Run { ints: &self.queue.ints[ints.clone()], ..*run }, *revision, *sender)
+            let Write { key, start_ms, step_ms, shape, ref ints, revision, sender } = self.queue.writes[place as usize];
+            let run = Run { key, start_ms, step_ms, shape, is_taken_back: false, ints: &self.queue.ints[ints.clone()] };
+            (run, revision, &self.queue.senders[sender])
         })
     }
 }
@@ -69,11 +81,14 @@ impl WriteQueue {
 
     #[inline]
     pub fn push(&mut self, signal: usize, part: u32, run: Run, revision: u64, sender: Sender) {
-        let Run { key, start_ms, step_ms, shape, is_taken_back, ints } = run;
-        let (run, start) = (Run { key, start_ms, step_ms, shape, is_taken_back, ints: &[] }, self.ints.len());
+        let (Run { key, start_ms, step_ms, shape, ints, .. }, start) = (run, self.ints.len());
         extend_ints(&mut self.ints, ints);
+        if self.senders.last() != Some(&sender) {
+            self.senders.push(sender);
+        }
         self.order.push((signal as u32, part, self.writes.len() as u32));
-        self.writes.push(Write { run, ints: start..self.ints.len(), revision, sender });
+        let (ints, sender) = (start..self.ints.len(), self.senders.len() - 1);
+        self.writes.push(Write { key, start_ms, step_ms, shape, ints, revision, sender });
     }
 
     /// A part's may come in several lots.
@@ -87,6 +102,7 @@ impl WriteQueue {
     pub fn clear(&mut self) {
         empty_for_like_wave(&mut self.writes);
         empty_for_like_wave(&mut self.ints);
+        empty_for_like_wave(&mut self.senders);
         empty_for_like_wave(&mut self.order);
     }
 }

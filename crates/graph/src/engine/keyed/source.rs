@@ -320,8 +320,13 @@ impl SourcePart {
     }
 
     pub(super) fn prefetch(&self, writes: Writes) {
-        self.book.series.dated.prefetch(writes.keys());
-        self.tracks.prefetch(writes.keys());
+        self.prefetch_keys(writes.keys());
+        self.book.series.dated.prefetch_revised(writes.revised_keys());
+    }
+
+    pub(super) fn prefetch_keys(&self, keys: impl Iterator<Item = u64> + Clone) {
+        self.book.series.dated.prefetch(keys.clone());
+        self.tracks.prefetch(keys);
     }
 
     pub(super) fn write_runs(&mut self, writes: Writes, mut writing: Writing) {
@@ -334,7 +339,7 @@ impl SourcePart {
             lists.for_each(|amounts| amounts.reserve(runs, steps));
             self.given.reserve(runs);
         }
-        for (run, revision, sender) in writes.iter() {
+        for (run, revision, &sender) in writes.iter() {
             if !self.take_run(run, revision, &mut writing) {
                 run.facts(revision).for_each(|fact| self.take(fact, sender, &mut writing));
             }

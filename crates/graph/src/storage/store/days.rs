@@ -81,7 +81,7 @@ impl OpenDays {
         self.rows.get(key)
     }
 
-    pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
+    pub fn prefetch(&self, keys: impl Iterator<Item = u64> + Clone) {
         self.rows.prefetch(keys);
     }
 

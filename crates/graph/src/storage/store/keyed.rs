@@ -202,11 +202,16 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     }
 
     /// Fetches the heads of keys that are about to be written.
-    pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
+    pub fn prefetch(&self, keys: impl Iterator<Item = u64> + Clone) {
         match &self.days {
             Some(days) => days.prefetch(keys),
             None => self.open.prefetch(keys),
         }
+    }
+
+    /// Likewise where their earlier corrections are.
+    pub fn prefetch_revised(&self, keys: impl Iterator<Item = u64> + Clone) {
+        (self.days.is_some() && !self.open.is_empty()).then(|| self.open.prefetch(keys));
     }
 
     pub fn len(&self, key: Option<u64>) -> u64 {

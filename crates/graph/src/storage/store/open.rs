@@ -262,7 +262,7 @@ impl OpenLog {
         Some(index.tips.get(key)?.head)
     }
 
-    pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
+    pub fn prefetch(&self, keys: impl Iterator<Item = u64> + Clone) {
         if let Some(index) = self.index.get() {
             index.tips.prefetch(keys);
         }

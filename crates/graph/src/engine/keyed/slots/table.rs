@@ -157,7 +157,7 @@ impl RowTable {
 
     /// Fetches what finding these keys will touch.
     #[inline]
-    pub fn prefetch_keys(&self, part: u32, keys: impl Iterator<Item = u64>) {
+    pub fn prefetch_keys(&self, part: u32, keys: impl Iterator<Item = u64> + Clone) {
         self.numbers[part as usize].prefetch(keys);
     }
 

@@ -177,7 +177,7 @@ impl<R: Rule> Landmarks<R> {
     }
 
     /// Fetches the states of keys that are about to get readings.
-    pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
+    pub fn prefetch(&self, keys: impl Iterator<Item = u64> + Clone) {
         self.tips.prefetch(keys);
     }
 
