@@ -19,7 +19,7 @@ fn signals() -> Vec<Json> {
         per("meter", json!({"name": "drawn"})),
         per("meter", json!({"name": "plan_of"})),
         per("meter", json!({"name": "group_of"})),
-        json!({"name": "spot"}),
+        json!({"name": "spot", "starts_empty": true}),
         reactor("nights", "tariff", &[], nights),
         per("meter", of("used", "register", &["dial"])),
         per("meter", of("taken", "total", &["drawn"])),

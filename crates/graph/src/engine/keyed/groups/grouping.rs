@@ -67,7 +67,7 @@ impl Grouping {
                 report.add_int(group, since_ms, total);
                 return Some(());
             }
-            for &(time_ms, sum) in &*summing.of_ints(key, fed)? {
+            for &(time_ms, sum) in &*summing.of_ints(key, fed)?.all {
                 report.add_int(group, self.grain.stretch(time_ms).start, sum);
             }
             Some(())

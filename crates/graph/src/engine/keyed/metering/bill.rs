@@ -3,7 +3,7 @@
 use super::costs::{Charging, Costs, Unpriced};
 use super::doubts::{DoubtSums, doubt_in, doubts_of};
 use super::early::{Early, EarlyAmounts};
-use super::grain::{Summing, as_int, common, sum_of};
+use super::grain::{Summing, Sums, as_int, common, sum_of};
 use super::intake::{first_error, value_of};
 use super::mapping::Standing;
 use super::plans::Plans;
@@ -112,7 +112,7 @@ impl<'a> UsualCosts<'a> {
 
     /// By the former prices. If the run `may_be_early`, it leaves it alone where that is so.
     #[inline(always)]
-    fn of(&mut self, key: PlacedKey, run: Run, may_be_early: bool) -> Option<&[(u64, i64)]> {
+    fn of(&mut self, key: PlacedKey, run: Run, may_be_early: bool) -> Option<Sums<'_>> {
         let (wave, start_ms) = (&self.wave, run.start_ms);
         let plan = self.plans.of_key(wave, self.mapping.as_ref(), key, start_ms)?;
         let run = plan.fit(wave, run, &mut self.quarters)?;
@@ -133,12 +133,13 @@ impl<'a> UsualCosts<'a> {
         {
             let mut add = |run: Run| {
                 let fitted = plan.fit(&wave, run, &mut self.quarters)?;
-                self.sums.extend(weigh(
-                    &mut self.summing,
-                    key,
-                    (fitted, run.start_ms),
-                    plan.column(&wave, fitted, true)?,
-                )?);
+                let costs = weigh(&mut self.summing, key, (fitted, run.start_ms), plan.column(&wave, fitted, true)?)?;
+                // A key may have millions of runs. Version 5 tells a sum for each.
+                let last = self.sums.last_mut().filter(|_| wave.graph().rule_set() >= RuleSet::Six);
+                match last.and_then(|(time_ms, sum)| Some((sum.checked_add(costs.alike(*time_ms)?)?, sum))) {
+                    Some((joined, sum)) => *sum = joined,
+                    None => self.sums.extend_from_slice(costs.all),
+                }
                 Some(())
             };
             let mut is_usual = true;
@@ -158,9 +159,9 @@ fn weigh<'s>(
     key: PlacedKey,
     (run, start_ms): (Run, u64),
     prices: &[i64],
-) -> Option<&'s [(u64, i64)]> {
+) -> Option<Sums<'s>> {
     let sums = summing.of(key, run, |run, steps| run.steps(steps.clone()).weighed(&prices[steps]))?;
-    sums[0].0 = start_ms;
+    sums.all[0].0 = start_ms;
     Some(sums)
 }
 
@@ -369,7 +370,7 @@ impl<N: Number> Slotted for KeyedBill<N> {
             // Only a key's first amount can begin its early ones. Version 5 asks each.
             let is_first = asks_each || start_ms == end_ms || run.start_ms <= start_ms.cast_unsigned();
             let costs = usual.of(key, run, is_first && !self.is_full[key.part as usize])?;
-            *owed = costs.iter().try_fold(*owed, |owed, &(_, cost)| owed.checked_add(cost))?;
+            *owed = costs.added_to(*owed)?;
             let mut account = Account { owed: (), times: start_ms.cast_unsigned()..end_ms.cast_unsigned() };
             account.reach(times, &mut self.until_ms[key.part as usize]);
             (*start_ms, *end_ms) = (account.times.start.cast_signed(), account.times.end.cast_signed());

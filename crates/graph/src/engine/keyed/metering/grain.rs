@@ -51,30 +51,51 @@ pub(crate) struct Summing<'a> {
     sums: RefMut<'a, Vec<(u64, i64)>>,
 }
 
+/// Those of one run.
+pub(crate) struct Sums<'a> {
+    /// Each with the time of its first step.
+    pub all: &'a mut [(u64, i64)],
+    last_stretch: Range<u64>,
+}
+
+impl Sums<'_> {
+    /// Its only int, if no reader can tell that from a sum of the same key at this time.
+    #[inline(always)]
+    pub fn alike(&self, time_ms: u64) -> Option<i64> {
+        if let [(_, int)] = *self.all { self.last_stretch.contains(&time_ms).then_some(int) } else { None }
+    }
+
+    /// `None` if that overflows.
+    #[inline(always)]
+    pub fn added_to(&self, int: i64) -> Option<i64> {
+        self.all.iter().try_fold(int, |sum, &(_, more)| sum.checked_add(more))
+    }
+}
+
 impl Summing<'_> {
-    /// `sum` gives that of some steps. The result has each with the time of its first.
+    /// `sum` gives that of some steps.
     #[inline(always)]
     pub fn of(
         &mut self,
         key: PlacedKey,
         run: Run,
         sum: impl Fn(Run, Range<usize>) -> Option<i128>,
-    ) -> Option<&mut [(u64, i64)]> {
+    ) -> Option<Sums<'_>> {
         if self.uncut_since(key, run.times())?.is_none() {
             return self.by_stretches(run, &sum);
         }
         self.only = [(run.start_ms, sum(run, 0..run.ints.len())?.try_into().ok()?)];
-        Some(&mut self.only)
+        Some(Sums { all: &mut self.only, last_stretch: self.stretch.clone() })
     }
 
     /// The same for its own ints.
     #[inline(always)]
-    pub fn of_ints(&mut self, key: PlacedKey, fed: FedRun) -> Option<&mut [(u64, i64)]> {
+    pub fn of_ints(&mut self, key: PlacedKey, fed: FedRun) -> Option<Sums<'_>> {
         let Some((_, total)) = self.uncut_since(key, fed.times())?.zip(fed.total()) else {
             return self.by_stretches(fed.run(), &|run, steps| Some(run.steps(steps).total()));
         };
         self.only = [(fed.times().start, total)];
-        Some(&mut self.only)
+        Some(Sums { all: &mut self.only, last_stretch: self.stretch.clone() })
     }
 
     /// `None` if the key's mappings take a search. Else the start of the last stretch, if the times lie in that.
@@ -87,7 +108,7 @@ impl Summing<'_> {
     }
 
     #[inline(never)]
-    fn by_stretches(&mut self, run: Run, sum: &dyn Fn(Run, Range<usize>) -> Option<i128>) -> Option<&mut [(u64, i64)]> {
+    fn by_stretches(&mut self, run: Run, sum: &dyn Fn(Run, Range<usize>) -> Option<i128>) -> Option<Sums<'_>> {
         (!self.grain.is_each).then_some(())?;
         self.sums.clear();
         let mut step = 0;
@@ -98,7 +119,7 @@ impl Summing<'_> {
             self.sums.push((time_ms, sum(run, step..end)?.try_into().ok()?));
             step = end;
         }
-        Some(&mut self.sums)
+        Some(Sums { all: &mut self.sums, last_stretch: self.stretch.clone() })
     }
 }
 

@@ -66,7 +66,7 @@ impl<N: Number> Slotted for KeyedTotal<N> {
                 grain.is_each.then(|| out.pass_on());
             } else {
                 let sums = summing.of_ints(key, fed)?;
-                *sum = sums.iter().try_fold(*sum, |sum, &(_, more)| sum.checked_add(more))?;
+                *sum = sums.added_to(*sum)?;
                 out.push_sums(sums);
             }
             out.set(*sum);

@@ -142,6 +142,21 @@ impl Feed {
         self.own.add(run, slot);
     }
 
+    /// For a signal that tells only sums: adds to the last, if that is of this key and `more` gives an int for its time.
+    #[inline(always)]
+    pub(super) fn join_sum(&mut self, key: u64, more: impl FnOnce(u64) -> Option<i64>) -> Option<()> {
+        let Runs { heads, ints } = &mut self.own;
+        let last = heads.last_mut().filter(|last| last.key == key && last.ints.len() == 1)?;
+        let int = ints.last_mut().expect("a run has ints");
+        *int = int.checked_add(more(last.times.start)?)?;
+        last.total = *int;
+        if last.total == 0 {
+            heads.pop();
+            ints.pop();
+        }
+        Some(())
+    }
+
     #[inline(always)]
     pub(super) fn pass_on(&mut self, fed: FedRun) {
         self.own.push(fed.run(), fed.total(), fed.head.slot);

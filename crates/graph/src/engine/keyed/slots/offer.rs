@@ -3,13 +3,13 @@
 use super::layout::Gate;
 use super::table::{MARK, WORDS, mark};
 use super::{Column, FedRun, Feed, Given, KeySlot, Lane, PlacedKey, RowTable, SignalSlots};
-use crate::SignalId;
 use crate::engine::keyed::circuit::{KeyedSignal, Role};
-use crate::engine::keyed::metering::{Intake, Lead};
+use crate::engine::keyed::metering::{Intake, Lead, Sums};
 use crate::engine::keyed::operator::{AnyOperator, AnyState};
 use crate::engine::keyed::part::{Body, HeldPart, Running};
 use crate::engine::keyed::{KeyedWave, Operator, PartView, Run, Shape};
 use crate::engine::plain::taps::Supply;
+use crate::{RuleSet, SignalId};
 use std::any::Any;
 use std::cell::Cell;
 use std::marker::PhantomData;
@@ -137,6 +137,7 @@ pub(crate) struct SlotOutput<'a> {
     taken: FedRun<'a>,
     feed: &'a mut Feed,
     given: &'a mut Vec<Given>,
+    joins_sums: bool,
     has_told: bool,
 }
 
@@ -154,11 +155,15 @@ impl SlotOutput<'_> {
         self.has_told = true;
     }
 
-    /// Tells ints that have no span, each with its time.
+    /// Tells ints that have no span. From version 6 on, those of a key's runs that follow each other are joined, so a
+    /// correction tells one or none.
     #[inline(always)]
-    pub fn push_sums(&mut self, sums: &[(u64, i64)]) {
+    pub fn push_sums(&mut self, sums: Sums) {
         let (key, slot) = (self.taken.head.key, self.taken.head.slot);
-        for &(start_ms, int) in sums.iter().filter(|&&(_, int)| int != 0) {
+        if self.joins_sums && self.feed.join_sum(key, |time_ms| sums.alike(time_ms)).is_some() {
+            return;
+        }
+        for &(start_ms, int) in sums.all.iter().filter(|&&(_, int)| int != 0) {
             self.feed
                 .push(Run { key, start_ms, step_ms: 1, shape: Shape::Point, is_taken_back: false, ints: &[int] }, slot);
             self.has_told = true;
@@ -198,6 +203,7 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
         let Offered { wave, parts, slots: SignalSlots { table, column, plan, lanes, feed, given, news, .. }, declined } =
             self.0;
         let (table, column, has_errors) = (&wave.tables[*table], *column, intake.has_errors(wave));
+        let joins_sums = wave.graph().rule_set() >= RuleSet::Six;
         let word_count = size_of::<O::Words>() / size_of::<i64>();
         let (has_words, mappings) = (word_count > 0, table.mappings());
         let column = if has_words { column.expect("it has words").of_len(WORDS + word_count) } else { mappings };
@@ -233,7 +239,7 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
                     }
                     _ => None,
                 };
-                let mut out = SlotOutput { taken: fed, feed, given, has_told: false };
+                let mut out = SlotOutput { taken: fed, feed, given, joins_sums, has_told: false };
                 if let Some(mut words) = words
                     && take(
                         place.is_none(),
