@@ -22,10 +22,9 @@ fn signals() -> Vec<Json> {
         json!({"name": "spot", "starts_empty": true}),
         reactor("nights", "tariff", &[], nights),
         per("meter", of("used", "register", &["dial"])),
-        per("meter", of("taken", "total", &["drawn"])),
         per("meter", of("price", "lookup", &["plan_of", "spot", "nights"])),
         per("meter", of("bill", "bill", &["price", "used"])),
-        per("meter", of("fee", "bill", &["price", "taken"])),
+        per("meter", of("fee", "bill", &["price", "drawn"])),
         per("meter", reactor("invoice", "close", &["bill"], json!({"zone": "UTC", "period": "day"}))),
         per("group", of("group", "group_sum", &["group_of", "bill"])),
     ]
