@@ -4,7 +4,7 @@ use crate::Handle;
 use crate::access::censor::Censor;
 use crate::access::{Caller, Denial};
 use crate::scanning::{self, Scan};
-use crate::serving::aside_if;
+use crate::serving::{FEW_SIGNALS_MAX, aside_if};
 use crate::shares::{MEMORY, Place};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
@@ -19,6 +19,7 @@ const FEW_ROWS_MAX: usize = 4096;
 
 type Pages = BoxStream<'static, Result<RowPage, Refusal>>;
 
+#[derive(Clone)]
 pub struct Asked {
     pub signal: String,
     pub key: Option<u64>,
@@ -64,8 +65,10 @@ pub async fn read(handle: &Handle, asked: Asked) -> Result<Series, Refusal> {
     let mut tries = 0;
     loop {
         let program = handle.program()?;
-        let (graph, query) =
-            (program.graph(), handle.stand_by(&program, asked.query(&program, handle.censor.as_ref())).await?);
+        // It goes through all upstream of a level.
+        let (graph, (own, of, censor)) = (program.graph(), (asked.clone(), program.clone(), handle.censor.clone()));
+        let is_long = graph.len() > FEW_SIGNALS_MAX && graph.find(&asked.signal).is_some_and(|id| !graph.is_source(id));
+        let query = handle.stand_by(&program, aside_if(is_long, move || own.query(&of, censor.as_ref())).await).await?;
         let inquiry = Inquiry::Series(program.clone(), query.clone());
         let Some(Scan { wave, pages, .. }) = scanning::begin(handle, &program, inquiry, &mut tries).await? else {
             continue;

@@ -33,16 +33,17 @@ impl Tabulator {
         self.level.is_none() && self.playback.is_hungry()
     }
 
+    /// While a level has [more](Scanned::more), it gives empty pages, so that no client takes the work for silence.
     pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Option<Scanned>, String> {
-        let pages = match self.level.is_some() || self.reach_wave(blocks, bench)? {
-            true => self.pages(bench).map_err(|error| error.to_string())?,
-            false => None,
-        };
-        Ok(pages.zip(self.playback.state.as_ref()).map(|(pages, state)| Scanned {
+        if self.level.is_none() && !self.reach_wave(blocks, bench)? {
+            return Ok(None);
+        }
+        let pages = self.pages(bench).map_err(|error| error.to_string())?;
+        Ok(self.playback.state.as_ref().map(|state| Scanned {
             wave: state.wave,
             time_ms: state.time.time_ms,
             pages: pages.iter().map(|page| encode(page).into()).collect(),
-            more: None,
+            more: self.level.is_some().then_some(0),
         }))
     }
 
@@ -60,19 +61,17 @@ impl Tabulator {
         Ok(false)
     }
 
-    /// `None` while there is more to do.
-    fn pages(&mut self, bench: &mut Bench) -> Result<Option<Vec<RowPage>>, Error> {
+    fn pages(&mut self, bench: &mut Bench) -> Result<Vec<RowPage>, Error> {
         let engine = self.playback.state.as_ref().expect("it has run a wave").evaluator.engine();
         if !engine.graph().is_computed_level(self.query.signal) {
-            return Ok(Some(vec![engine.extract(&self.query).page(Default::default())?.0]));
+            return Ok(vec![engine.extract(&self.query).page(Default::default())?.0]);
         }
         let level = match &mut self.level {
             Some(level) => level,
             None => self.level.insert(LevelRows::new(engine, &self.query)?.into()),
         };
-        while bench.has_time() && !level.is_done() {
-            bench.work_ns += level.work(engine)?;
-        }
-        Ok(self.level.take_if(|level| level.is_done()).map(|level| level.into_pages()))
+        bench.work_ns += level.work(engine)?;
+        let done = self.level.take_if(|level| level.is_done());
+        Ok(done.map_or_else(|| vec![RowPage::default()], |level| level.into_pages()))
     }
 }

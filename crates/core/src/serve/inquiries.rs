@@ -50,6 +50,8 @@ struct Case {
     /// Nor has a series that a scan on this node wants, as the page of this cell.
     scan: Option<(NodeId, ScanId, CellId)>,
     opened_us: Micros,
+    /// It has given a part of a series, and last heard then of the client who is to ask for the rest.
+    paused_us: Option<Micros>,
     goal: Goal,
     replay: Option<Replay>,
     /// When to ask again for the checkpoint that ends an export.
@@ -161,11 +163,16 @@ impl Inquiries {
             }
             &Inquiry::Keep(token) => {
                 self.scans.keep(around.cx, token);
+                self.paused(token).into_iter().for_each(|case| case.paused_us = Some(around.cx.mono_us()));
                 return around.cx.reply(request, Reply::Done);
+            }
+            &Inquiry::GoOn(token) if let Some(case) = self.paused(token) => {
+                return (case.request, case.paused_us) = (Some(request), None);
             }
             &Inquiry::GoOn(token) => return self.scans.go_on(around.cx, request, token),
             &Inquiry::GiveUp(token) => {
                 self.scans.end(around.cx, token, None);
+                self.open.remove(&token);
                 return around.cx.reply(request, Reply::Done);
             }
             _ => {}
@@ -178,7 +185,12 @@ impl Inquiries {
     }
 
     fn is_full(&self) -> bool {
-        self.open.values().filter(|case| case.request.is_some() || case.scan.is_some()).count() >= OPEN_MAX
+        let has_client = |case: &&Case| case.request.is_some() || case.scan.is_some() || case.paused_us.is_some();
+        self.open.values().filter(has_client).count() >= OPEN_MAX
+    }
+
+    fn paused(&mut self, token: u64) -> Option<&mut Case> {
+        self.open.get_mut(&token).filter(|case| case.paused_us.is_some())
     }
 
     /// Takes an order for a series that no single cell can tell, and gives any other request back.
@@ -216,7 +228,17 @@ impl Inquiries {
         let (token, opened_us) = (cx.rng.random(), cx.mono_us());
         self.open.insert(
             token,
-            Case { token, request, scan: None, opened_us, goal, replay: None, seal_us: None, backup: None },
+            Case {
+                token,
+                request,
+                scan: None,
+                opened_us,
+                paused_us: None,
+                goal,
+                replay: None,
+                seal_us: None,
+                backup: None,
+            },
         );
         token
     }
@@ -548,6 +570,13 @@ impl Case {
         match (replayed?, &mut self.goal) {
             ((mut subject, Yield::Explanation(explanation)), _) => self.on_explained(around, &mut subject, explanation),
             ((_, Yield::SetAside(report)), _) => found(Finding::SetAside(report)),
+            ((subject, Yield::Series(scanned @ Scanned { more: Some(_), .. })), _) => {
+                let part = Reply::Found(Finding::Scanned(Scanned { more: Some(self.token), ..scanned }));
+                self.request.take().into_iter().for_each(|request| around.cx.reply(request, part.clone()));
+                self.paused_us = Some(around.cx.mono_us());
+                self.replay.as_mut().expect("the job was this replay's").resume(subject);
+                Ok(None)
+            }
             ((_, Yield::Series(scanned)), _) => found(Finding::Scanned(scanned)),
             ((_, Yield::Page(page)), _) => found(Finding::Page(page)),
             ((_, Yield::Probed(probed)), Goal::Seek(_, bracket)) => {
@@ -562,6 +591,10 @@ impl Case {
     }
 
     fn flush(&mut self, around: &mut Surroundings) -> Step {
+        if let Some(paused_us) = self.paused_us {
+            let is_left = around.cx.since(paused_us) > OPERATION_US;
+            return if is_left { Err(Refusal::Unavailable("the read was given up".into())) } else { Ok(None) };
+        }
         if let Goal::Seal { from, to } = self.goal
             && self.seal_us.take_if(|due_us| *due_us <= around.cx.mono_us()).is_some()
         {

@@ -91,3 +91,25 @@ fn a_feeders_day_follows_late_readings_and_edits_and_outlasts_a_node_and_a_backu
     let restored = Http(eventually("the cluster", || ClusterFile::load(dir.path()).ok()).nodes.remove(0).http);
     assert_eq!(restored.get(&ask("loading&key=0", 4))["rows"], expected);
 }
+
+#[test]
+fn a_series_of_several_stretches_comes_whole_and_one_that_is_left_frees_its_place() {
+    const STEPS: u64 = 1300;
+    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&graph()), &[]);
+    let (node, t) = (cluster.node(0), start_ms());
+    let meter = |key| json!({"source": "p", "key": key, "at_ms": t, "step_ms": 600_000, "values": [1, 2, 3]});
+    assert_eq!(node.try_write(1, (0..400).map(meter).collect()).0, 200);
+    let expected = Value::from_iter((0..STEPS).map(|step| json!([t + step * 1000, 400 * (1 + step / 600)])));
+    run(async {
+        let client = Client::connect([&cluster.nodes()[0].http]).await.unwrap();
+        let ask = || client.series("all", t..t + STEPS * 1000).step_ms(1000).read();
+        // A node has 16 places.
+        for _ in 0..17 {
+            drop(ask().await.unwrap());
+        }
+        let (_, rows) = ask().await.unwrap().next().await.unwrap().unwrap();
+        assert_eq!(json!(Vec::from_iter(rows.iter().map(|row| row.as_json()))), expected);
+    });
+    let ask = format!("/v1/series?signal=all&from_ms={t}&to_ms={}&step_ms=1000", t + STEPS * 1000);
+    assert_eq!(node.get(&ask)["rows"], expected);
+}

@@ -200,10 +200,10 @@ fn dense_readings_and_intervals_count_when_they_are_due() {
 #[test]
 fn a_long_series_is_the_same_in_each_of_its_stretches() {
     let mut rig = KeyedRig::new(&grid(1000, 999)).uncut();
-    (0..300).for_each(|key| _ = rig.series("p", key, START + key, 1000, &Vec::from_iter(0..700)));
+    (0..400).for_each(|key| _ = rig.series("p", key, START + key, 1000, &Vec::from_iter(0..700)));
     rig.wave(START + DAY);
     let rows = series(&rig, "feeder/now", None, [START + 999, START + 710_000], 1000).unwrap();
-    let expected = (0..706).map(|step| ((u64::MAX, START + 999 + step * 1000), json!(300 * step.min(699))));
+    let expected = (0..706).map(|step| ((u64::MAX, START + 999 + step * 1000), json!(400 * step.min(699))));
     assert_eq!(rows, Rows::from_iter(expected));
 }
 
@@ -238,6 +238,7 @@ fn a_refusal_names_the_signal_or_the_limit() {
         ("of_level", HOUR, "it is a `fresh_sum` of a reactor"),
         ("both", 1, "100000 steps"),
         ("now", DAY / 100_000, "more than 50000000"),
+        ("now", DAY / 4000, "more than 2000000 rows"),
     ] {
         let refusal = series(&rig, name, None, [START, START + DAY], step_ms).unwrap_err();
         assert!(refusal.contains(cause), "{refusal}");

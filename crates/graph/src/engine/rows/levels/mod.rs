@@ -1,7 +1,7 @@
 //! What a level would have shown at each step, had every reading arrived when it was due.
 //!
-//! A scratch engine runs the level's [`upstream`] with one wave for each step. Nothing in it has state, so each stretch
-//! of steps gets a new one.
+//! A scratch engine runs the level's [`upstream`] with one wave for each step. The sources are read for a stretch of
+//! steps at a time.
 
 mod keys;
 mod past;
@@ -12,7 +12,7 @@ pub(crate) use past::{KeyPast, SourcePast};
 use super::sheet::{PAGE_ROWS, RowPage, SeriesRow};
 use super::{SeriesQuery, extract::past_rules};
 use crate::engine::plain::ByRules;
-use crate::{Engine, Error, Merge, Result, SignalId, Value};
+use crate::{Engine, Error, Graph, Merge, Result, SignalId, Value};
 use keys::Keys;
 use past::{Order, Report};
 use std::collections::BTreeMap;
@@ -22,13 +22,18 @@ use upstream::{Inlet, Upstream};
 /// Of steps times the keys of the sources.
 const WORK_MAX: u64 = 50_000_000;
 /// The same for one stretch.
-const STRETCH_WORK: u64 = 100_000;
+const STRETCH_WORK: u64 = 250_000;
 const WORK_NS: u64 = 300;
 const UNKEPT: &str = "the updates of this time are not kept";
 
 /// The rows of a level, made stretch by stretch from an engine that has its sources and stays at one wave.
 pub struct LevelRows {
     upstream: Upstream,
+    scratch: Engine,
+    /// How many steps it has run.
+    wave: u64,
+    /// By inlet: that of a plain `last` source's value, which the newest of all its keys gives.
+    orders: Vec<Option<Order>>,
     keys: Keys,
     /// The only one that is asked for.
     key: Option<u64>,
@@ -38,7 +43,6 @@ pub struct LevelRows {
     /// Of all sources.
     key_count: u64,
     rows: BTreeMap<u64, Vec<SeriesRow>>,
-    row_count: usize,
 }
 
 /// What one stretch tells the scratch engine of a source's key.
@@ -66,11 +70,15 @@ impl LevelRows {
         let pasts = BTreeMap::from_iter(pasts.map(|(id, source)| (id, circuit.source_past(source))));
         let keys = Keys::new(&upstream.graph, upstream.level, query.key, &pasts, times.start);
         let key_count = upstream.inlets.iter().map(|inlet| inlet.keys(&keys).len().max(1) as u64).sum();
-        if times.end.saturating_sub(times.start).div_ceil(step_ms).saturating_mul(key_count) > WORK_MAX {
+        let step_count = times.end.saturating_sub(times.start).div_ceil(step_ms);
+        if step_count.saturating_mul(key_count) > WORK_MAX {
             let problem = format!("the steps times the keys of its sources come to more than {WORK_MAX}");
             return Err(Error::new(format!("{problem}: ask for one key, longer steps or a shorter time")));
         }
-        Ok(Self { upstream, keys, key: query.key, times, step_ms, key_count, rows: BTreeMap::new(), row_count: 0 })
+        RowPage::check_count(step_count as usize * keys.of(upstream.level).len())?;
+        let scratch = Engine::new(upstream.graph.clone(), &Vec::from_iter(upstream.graph.units()), &mut |_| None)?;
+        let (key, orders, rows) = (query.key, vec![None; upstream.inlets.len()], BTreeMap::new());
+        Ok(Self { upstream, scratch, wave: 0, orders, keys, key, times, step_ms, key_count, rows })
     }
 
     pub fn is_done(&self) -> bool {
@@ -94,21 +102,19 @@ impl LevelRows {
             }
         }
         unkept.retain(|(.., times)| steps.first().is_some_and(|&first| first < times.end));
-        let graph = self.upstream.graph.clone();
-        let mut scratch = Engine::new(graph.clone(), &Vec::from_iter(graph.units()), &mut |_| None)?;
-        let mut orders = vec![None; self.upstream.inlets.len()];
-        for (wave, (&time_ms, news)) in (1..).zip(steps.iter().zip(news)) {
-            scratch.begin(wave, time_ms);
-            news.into_iter().for_each(|news| self.write(&mut scratch, &mut orders, news));
-            scratch.run(&mut |_, _| {});
+        for (&time_ms, news) in steps.iter().zip(news) {
+            self.wave += 1;
+            self.scratch.begin(self.wave, time_ms);
+            news.into_iter().for_each(|news| self.write(news));
+            self.scratch.run(&mut |_, _| {});
             let unkept = unkept.iter().filter(|(.., times)| times.contains(&time_ms));
-            self.add_rows(&scratch, time_ms, unkept.map(|&(inlet, key, _)| (inlet, key)), engine)?;
+            self.add_rows(time_ms, unkept.map(|&(inlet, key, _)| (inlet, key)), engine.graph());
         }
         Ok(WORK_NS * self.key_count * steps.len() as u64)
     }
 
-    /// `orders` has that of each plain `last` source's value, which the newest of all its keys gives.
-    fn write(&self, scratch: &mut Engine, orders: &mut [Option<Order>], News { inlet, key, report }: News) {
+    fn write(&mut self, News { inlet, key, report }: News) {
+        let Self { scratch, orders, .. } = self;
         let (graph, Inlet { shown, heard, .. }) = (&self.upstream.graph, self.upstream.inlets[inlet]);
         let slot = |id| scratch.slot(id).expect("it holds all");
         let [shown_slot, heard_slot] = [shown, heard].map(|id| id.map(slot));
@@ -126,14 +132,8 @@ impl LevelRows {
     }
 
     /// `unkept` has the inlets and keys of which nobody knows what they showed then.
-    fn add_rows(
-        &mut self,
-        scratch: &Engine,
-        at_ms: u64,
-        unkept: impl Iterator<Item = (usize, u64)>,
-        engine: &Engine,
-    ) -> Result<()> {
-        let Upstream { graph, level, inlets } = &self.upstream;
+    fn add_rows(&mut self, at_ms: u64, unkept: impl Iterator<Item = (usize, u64)>, real: &Graph) {
+        let (Upstream { graph, level, inlets }, scratch) = (&self.upstream, &self.scratch);
         let errors = Vec::from_iter(unkept.flat_map(|(inlet, key)| {
             let Inlet { source, shown, heard } = inlets[inlet];
             shown.into_iter().chain(heard).map(move |id| (id, key, source))
@@ -148,13 +148,11 @@ impl LevelRows {
             }
         });
         for (key, source) in unknown.into_iter().filter(|&(key, _)| self.key.is_none_or(|own| own == key)) {
-            values.insert(key, Error::new(UNKEPT).into_value(engine.graph().name(source)));
+            values.insert(key, Error::new(UNKEPT).into_value(real.name(source)));
         }
         for (key, value) in values.into_iter().filter(|(_, value): &(_, Value)| !Error::is_missing(value)) {
             self.rows.entry(key).or_default().push(SeriesRow { at_ms, value, statement: None, details: None });
-            self.row_count += 1;
         }
-        RowPage::check_count(self.row_count)
     }
 
     /// Once it is done. There is at least one.

@@ -320,3 +320,14 @@ fn polars_ints_of_128_bits_are_read_and_leave_the_other_columns_their_types() {
     let rows = understood(file, "--source live --ignore took --ignore wide").unwrap();
     assert_eq!(rows, ["live 7 5", "live 18446744073709551615 -2"]);
 }
+
+#[test]
+fn damage_to_a_file_of_polars_causes_no_panic() {
+    let (file, mut random) = (include_bytes!("polars.parquet"), rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1));
+    let is_refused = |_: &u32| {
+        let mut damaged = *file;
+        damaged[random.random_range(0..file.len())] ^= 1 << random.random_range(0..8);
+        understood(&damaged, "--source live --ignore took --ignore wide").is_err()
+    };
+    assert!((1..3000).contains(&(0..3000).filter(is_refused).count()));
+}
