@@ -2,10 +2,72 @@
 
 ## The problem
 With the express lane and 18 cells of feeders, 150 one-core machines [loaded 5.6 million readings a second](where-the-time-goes.md), where they had loaded 7.7. Half of every core was idle.
-The feeders' cells missed 3,000 to 7,000 frames a second, and gateways refused four batches in five.
+The feeders' cells missed 3,000 to 7,000 frames a second, and gateways refused four batches in five. Two guesses had been wrong or idle: a backlog that overtakes a relay, and the slow start for bulk.
+
+## A model that shows it
+The simulator's oracle is far too slow for millions of readings. `tried/national-in-the-simulator.patch` takes it out, and adds the bench's loaders, each with one batch of 50,000 readings under way.
+Jobs and the node's own turns take the time that they really took, and packets 80 µs and 10 ns a byte. The graph and the storm are those of the trial, but only a million of the meters are loaded.
+A simulated second takes 20 s, and a run 17 GB. It checks no value, and no two runs are the same.
+
+Its first run loaded 3.4 million readings a second, missed 1,000 to 3,000 frames a second, and had the alarms' p99 at 250 ms. Real machines had 4.5 million and 273 ms.
 
 ## The cause
 1. Each meters' cell sent its whole report of a `group_sum` to every cell of the feeders. With 18 of those in place of 2, that was nine times the bytes.
 2. With 20 readers a meters' cell counts as a hub, so all of that went through two relays in each site, as did all shares and all fragments of blobs.
 3. The leader called each such relay slow within a second. Its duty passed to the next member, which was idle, and overtook what the old one still held. So each stream through it had a gap, and was pulled and sent again.
 4. The feeders' cells were then over 450 ms behind, for which gateways refuse large batches.
+
+## Each change's gain
+One run each, over 8 to 16 s of the load. Each row has the changes above it. Bytes are all that the nodes sent, the storm's 80 MB a second included.
+
+| | Million readings a second | Frames missed a second | Bytes a reading | Packets for 1,000 readings | Alarms' p99 in each 2 s, ms |
+|---|---|---|---|---|---|
+| before | 3.4 | 1,000 to 3,100 | 150 | 31 | 157 to 337 |
+| a report is dealt to the cells that own its groups | 7.2 | 700 to 2,000 | 70 | 14 | 128 to 382 |
+| keyed cells send their frames in strides of 100 ms | 9.2 | 370 to 1,160 | 46 | 9 | 120 to 441 |
+| each sender of bulk has its own relay, among the keyed cells' nodes | 13.2 | 0 to 220 | 45 | 13 | 103 to 343 |
+| the six changes below | 15.8 | 0 to 270 | 37 | 9 | 97 to 122 |
+| the same with 256 batches under way, in place of 128 | 26.3 | 100 to 250 | 33 | 6 | 109 to 132, but 736 as the load begins |
+
+The six were measured only together, apart from what is said of each.
+
+- **Relays hold keyed frames for 25 ms more.** Frames of one stride come from five sites at five times, and each had a packet to itself. Relayed packets of frames fell from 70,000 a second to 45,000.
+- **Admission allows for distance.** A blob takes nearly 300 ms across these sites with no queue, and a wave 300 ms to be reported by the last cell. Primaries took the first for a queue, and the leader 450 ms of the second. Refusals fell from 25 to 550 a second to under 10.
+- **Loans stay put.** A throttled writer looked light and was recalled. Now none is while any lane was full in the last 5 s, and new ones then spread over all shards. Recalls fell from 2 to 12 a second to 0 to 2.
+- **The first checkpoint of a load takes turns.** A state counted as heavy by its last size, so 105 states of 5 MB were written at once, at 900 MB a second. That was the 343 ms.
+- **A segment of bulk is at least a sixteenth of the window.** A state's fragment was two segments and two acknowledgements.
+- **Blobs wait for a slow region** until they have 24 KiB for each member, and not 256 KiB in all.
+
+**With 128 batches under way, the client is the limit.** A receipt takes 340 ms: 40 to the gateway, 25 to the primary, 50 for the blob to close, 95 to save it, 45 to its wave, 55 to save that, and 55 back. Those parts are counted, and only their sum was measured.
+So 6.4 million readings under way give 19 million a second at most.
+
+## What failed
+- **No relays for bulk:** 11.3 million a second, against 13.2. Each feeders' runner then has 2,100 packets a second and as many acknowledgements, and the mean core was 44% busy in place of 35%.
+- **A site without keyed nodes borrowed the next site's relays,** which loaded that site twice. A sender now takes one in its own.
+
+## The cost
+`scenarios/lanes/many-cells-feed-many.toml` has a light load, and a sink of a sum that is two hops behind the meters.
+
+| | That sink's p50, p99, ms | The busiest core | Its packets a wave | All packets a wave |
+|---|---|---|---|---|
+| before | 123, 137 | 51% | 71 | 1,020 |
+| now | 195, 301 | 21% | 29 | 1,130 |
+| but no strides | 134, 171 | 26% | 34 | 2,490 |
+| but two relays for each site | 186, 298 | 21% | 29 | 530 |
+| but no longer hold | 150, 255 | 21% | 29 | 1,220 |
+
+So sums over keys come 70 ms later from 64 nodes up. A sink of the keys' own values waits for no stride.
+
+## The roofline
+At 25 million readings a second, with 1.5 bytes a reading and the model's costs:
+
+| | MB a second, with relays | Cores |
+|---|---|---|
+| batches to primaries and their twins | 120 | 2.4 |
+| their fragments | 320 | 6.4 |
+| shares and reports | 290 | 5.8 |
+| states, at 480 bytes for a meter's day | 500 while one is written | 10 |
+| 160,000 packets, of which the storm has half | | 26 |
+| computing, and the nodes' own turns | | 21 |
+
+That is 70 of 150 cores, and bulk may use 112. So these machines end near 50 million, and the next gains are in packets and in the bytes of states.

@@ -707,6 +707,8 @@ pub enum Question {
     /// Asks for an early checkpoint that is not before this wave, or the present one. If there is none yet, one is
     /// taken, and the answer is `Fresh`, with the wave to ask for again.
     Seal(Option<Wave>),
+    /// A writer has a batch of so many bytes. The answer is `Moved`, with its owner once the leader has weighed that.
+    Owner(Bytes, usize),
     /// With the holder of the token that asked for it. Since version 6.
     ApplyBy(Apply, String),
     /// Since version 6.

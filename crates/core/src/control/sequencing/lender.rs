@@ -9,6 +9,7 @@ use crate::program::batch;
 use crate::protocol::block::LogCommand;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::loans::{ByWriter, Handover, Loan, LoanNews, Step, Tally, Traffic};
+use crate::protocol::message::Question;
 use crate::protocol::sharding::Shard;
 use crate::types::timeout::{MEMORY_US, OPERATION_US, OVERDUE, RETRY, REVIEW_US, TICK_US};
 use crate::types::{Micros, Wave, planted};
@@ -29,6 +30,8 @@ const RECEIPTS_MAX: usize = 24_000;
 const RECALLS_MAX: usize = 256;
 /// A leader that is full for this long has more than a backlog.
 const CROWDED_US: Micros = 3 * REVIEW_US / 4;
+/// Such a leader keeps this part of what it was asked for. It cannot tell how much of that it could have carried.
+const CROWDED_PART: u64 = 8;
 /// A shard's writers have by then told their new rates.
 const SETTLING_US: Micros = 3 * REVIEW_US / 2;
 
@@ -180,21 +183,29 @@ impl Lender {
     }
 
     /// Counts batches as they come, since what a full leader lets in would hide the need.
-    pub fn on_asked(&mut self, cx: &Context, loans: &ByWriter<Loan>, entries: &[u8]) {
-        let span = &mut self.span;
-        for entry in batch::entries(entries).filter(|entry| loans.is_empty() || !loans.contains_key(entry.writer)) {
-            span.bytes += entry.whole.len() as u64;
-            if Size::of(span.tally.count(entry.writer, entry.whole.len())) == Size::Large {
-                span.large_bytes += entry.whole.len() as u64;
-                span.large_batches += 1;
-                if span.large_bytes > cx.settings.lane_bytes_per_s / BULK_PARTS.0
-                    && span.large_batches >= BULK_BATCHES_MIN
-                {
-                    let mut traffic = span.tally.of(entry.writer, span.ms(cx));
-                    traffic.bytes = traffic.bytes.max(BULK_BATCHES_PER_S * entry.whole.len() as u64);
-                    self.leaving.insert(Bytes::copy_from_slice(entry.writer), (traffic, None));
-                }
+    pub fn on_asked(&mut self, cx: &Context, loans: &ByWriter<Loan>, question: &Question) {
+        let is_own = |writer: &[u8]| loans.is_empty() || !loans.contains_key(writer);
+        if let Question::Owner(writer, bytes) = question
+            && is_own(writer)
+        {
+            self.on_large(cx, writer, (*bytes).min(u32::MAX as usize));
+        }
+        for entry in batch::entries(question.entries()).filter(|entry| is_own(entry.writer)) {
+            self.span.bytes += entry.whole.len() as u64;
+            if Size::of(self.span.tally.count(entry.writer, entry.whole.len())) == Size::Large {
+                self.on_large(cx, entry.writer, entry.whole.len());
             }
+        }
+    }
+
+    fn on_large(&mut self, cx: &Context, writer: &[u8], batch_bytes: usize) {
+        let span = &mut self.span;
+        (span.large_bytes, span.large_batches) = (span.large_bytes + batch_bytes as u64, span.large_batches + 1);
+        if span.large_bytes > cx.settings.lane_bytes_per_s / BULK_PARTS.0 && span.large_batches >= BULK_BATCHES_MIN {
+            let bytes = span.tally.of(writer, span.ms(cx)).bytes.max(BULK_BATCHES_PER_S * batch_bytes as u64);
+            self.leaving.insert(Bytes::copy_from_slice(writer), (Traffic { bytes, batch_bytes }, None));
+            // Small writers need not go too, unless it stays full without these.
+            self.crowded_us = None;
         }
     }
 
@@ -218,7 +229,11 @@ impl Lender {
         let lane_bytes = self.lane_bytes(cx);
         // A load may begin late in a span, which would understate each writer. And one burst is no reason to move.
         let was_over = replace(&mut self.was_over, left > lane_bytes);
-        let kept_bytes = if is_crowded || (was_over && self.was_over) { lane_bytes / 2 } else { left };
+        let kept_bytes = match is_crowded {
+            true => lane_bytes / CROWDED_PART,
+            false if was_over && self.was_over => lane_bytes / 2,
+            false => left,
+        };
         self.own = BySize::default();
         for (writer, traffic) in all {
             if left > kept_bytes {

@@ -15,6 +15,9 @@ use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// A batch of this part of a lane's second is worth a question: 32 KiB by default.
+const ASKED_PART: u64 = 256;
+
 /// A shard's line, or else the leader's.
 pub type Way = Option<Shard>;
 
@@ -33,6 +36,8 @@ struct Move {
     /// The way that may still have batches of the writer, which came up to this time.
     from: Way,
     since_us: Micros,
+    /// Whether the leader has yet to say who owns the writer.
+    is_asking: bool,
     held: Vec<Held>,
 }
 
@@ -90,14 +95,33 @@ impl Owners {
             Owner::Shard(shard) if (shard as usize) < self.shards => _ = self.lent.insert(name, (shard, cx.mono_us())),
             _ => _ = self.lent.remove(&name),
         }
-        self.moving.entry(name).or_insert(Move { from, since_us: cx.mono_us(), held: vec![] }).held.extend(batch);
+        let new = Move { from, since_us: cx.mono_us(), is_asking: false, held: vec![] };
+        self.moving.entry(name).or_insert(new).held.extend(batch);
+    }
+
+    /// Whether to ask for the owner before a batch of this size goes to the leader. When a load begins, the first batches
+    /// of all its writers would else reach the leader together, only to be sent back.
+    pub fn asks_first(&self, cx: &Context, batch_bytes: usize) -> bool {
+        let lends = self.shards > 0 && !self.is_hashed() && cx.bus.version() >= Version::SIX;
+        lends && cx.spares_live_path() && batch_bytes as u64 > cx.settings.lane_bytes_per_s / ASKED_PART
+    }
+
+    /// Holds the batches of a writer that is not moving, until [`Self::on_told`].
+    pub fn on_asking(&mut self, cx: &Context, writer: &[u8]) {
+        self.moving.insert(xxh3_64(writer), Move { from: None, since_us: cx.mono_us(), is_asking: true, held: vec![] });
+    }
+
+    /// Without an owner, the batches go where they would have.
+    pub fn on_told(&mut self, cx: &Context, writer: &[u8], owner: Option<Owner>) {
+        owner.into_iter().for_each(|owner| self.on_moved(cx, writer, (None, owner), None));
+        self.moving.entry(xxh3_64(writer)).and_modify(|it| it.is_asking = false);
     }
 
     /// The batches that may go on, in the order in which they came. `oldest_us` tells of a way's unanswered writes.
     pub fn release(&mut self, oldest_us: impl Fn(Way) -> Option<Micros>) -> Vec<Held> {
         let mut released = vec![];
-        self.moving.retain(|_, Move { from, since_us, held }| {
-            let must_wait = oldest_us(*from).is_some_and(|oldest_us| oldest_us <= *since_us);
+        self.moving.retain(|_, Move { from, since_us, is_asking, held }| {
+            let must_wait = *is_asking || oldest_us(*from).is_some_and(|oldest_us| oldest_us <= *since_us);
             if !must_wait {
                 released.append(held);
             }

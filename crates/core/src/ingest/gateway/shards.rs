@@ -231,6 +231,23 @@ mod tests {
     }
 
     #[test]
+    fn a_bulky_batch_and_those_behind_it_wait_for_the_leaders_word() {
+        let cx = &mut Context::for_tests();
+        cx.settings.live_path_from_nodes = 0;
+        cx.bus.set_version(crate::types::Version::SIX);
+        let mut gateway = lending_gateway(cx);
+        [(1, 40_000), (2, 10)]
+            .into_iter()
+            .for_each(|(id, len)| gateway.write(cx, (id, None), 0, crate::ingest::entry_of(len)));
+        assert!(ask_shard(cx, &mut gateway).1.is_empty());
+        let ticket = ask_leader(cx, &mut gateway, 0);
+        assert_eq!(gateway.leader.queue.oldest_write_us(), None);
+        gateway.on_answers(cx, ticket, vec![Answer::Moved(Owner::Shard(0))]);
+        let (_, lengths) = ask_shard(cx, &mut gateway);
+        assert!(lengths.len() == 2 && lengths[0] > lengths[1], "{lengths:?}");
+    }
+
+    #[test]
     fn a_writers_batches_keep_their_order_while_it_moves() {
         let cx = &mut Context::for_tests();
         let mut gateway = lending_gateway(cx);

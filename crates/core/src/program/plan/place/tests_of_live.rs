@@ -150,3 +150,21 @@ proptest! {
         prop_assert!(cluster.assignments.iter().all(|nodes| nodes.len() == 2 && nodes[0].0 % 5 != nodes[1].0 % 5));
     }
 }
+
+#[test]
+fn cells_that_gather_bulk_get_a_node_each_though_some_nodes_have_far_less_state() {
+    let mut cluster = Cluster::new(None);
+    let upstream = Vec::from_iter(LIVE_CELLS as CellId..LIVE_CELLS as CellId + 100);
+    let gathering = CellShape { upstream, cost_ns: 20_000, state_bytes: 1 << 20, ..CellShape::default() };
+    let first = cluster.shapes.len();
+    cluster.settle();
+    cluster.shapes.extend(vec![gathering; 20]);
+    cluster.assignments.extend(vec![vec![]; 20]);
+    let hosts = |cluster: &Cluster| BTreeSet::from_iter(cluster.assignments[first..].concat()).len();
+    cluster.settle();
+    assert_eq!(hosts(&cluster), 40);
+    let stacked = cluster.assignments[first].clone();
+    cluster.assignments[first..].fill(stacked);
+    cluster.settle();
+    assert_eq!(hosts(&cluster), 40);
+}
