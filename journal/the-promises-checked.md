@@ -101,7 +101,7 @@ With `spare_shards=2 lane_bytes_per_s=3000 fixed_loan_ms=300`, five nodes lend a
 Not checked: `connect webhook`, invoices by slots and all else after 42c924ff, the live path and the warm heir (they need 64 nodes), users' kinds, named sinks, the Rust client, TLS, and expiry.
 No counter tells whether a run went by slots, so only the shape of the load suggests that.
 
-- **The checker waited for a repair that is no longer made.** On 16 nodes, a restarted node's `missing_history` stays while the others cover it. Above nine nodes the checker now waits for all replicas and a whole `can_lose`, so there it no longer sees a repair that stalls.
+- **The checker waited for a repair that is no longer made.** On 16 nodes, a restarted node's `missing_history` stays while the others cover it. Above nine nodes the checker now waits for all replicas and a whole `can_lose`, which let a stalled repair pass. It now also waits until no wave is lacked by so many nodes that the rule of repair calls it thin. Waiting for no gap at all failed in both runs on 15 nodes.
 - **A keyed price over a source with an `initial` has no value for a key that was never written.** `linear` does the same, and the bill shows an error. The manual of formulas now says so.
 - A wrong guess: a restored model seemed wrong, but it had gone on stepping.
 

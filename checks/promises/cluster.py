@@ -4,10 +4,12 @@ import os
 import signal
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from .record import Json
 from .session import Session
@@ -17,6 +19,15 @@ EAGER_NODES_MAX = 9
 """A larger cluster leaves a node's gap in the history open while the others cover it."""
 GROUPS = range(40_000, 40_100)
 """Where links can be cut, each node runs in a group of its own, by which its connections are known."""
+
+
+def _needs_repair(gaps: list[Any]) -> bool:
+    """Whether so many nodes lack one wave that one more would take over half of those that a majority can spare."""
+    if len(gaps) <= EAGER_NODES_MAX or "no answer" in gaps:
+        return any(gaps)
+    # A node surely lacks only the two ends of its gap.
+    lacking = Counter(wave for gap in gaps if gap for wave in set(gap))
+    return any(2 * (count + 1) > (len(gaps) - 1) // 2 for count in lacking.values())
 
 
 def own_host() -> str:
@@ -127,10 +138,8 @@ class Cluster:
     def wait_until_whole(self) -> None:
         """No time is promised for the repair of history, so it only has to keep moving."""
         self.wait_for_replicas()
-        if len(self.nodes) > EAGER_NODES_MAX:
-            return
         first_seen: dict[str, float] = {}
-        while any(gaps := [self._status(node).get("missing_history", "no answer") for node in self.nodes]):
+        while _needs_repair(gaps := [self._status(node).get("missing_history", "no answer") for node in self.nodes]):
             if time.monotonic() - first_seen.setdefault(str(gaps), time.monotonic()) > READY_WITHIN_S:
                 raise TimeoutError(f"the nodes have lacked this history for {READY_WITHIN_S} s: {gaps}")
             time.sleep(0.1)
