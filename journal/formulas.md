@@ -54,24 +54,40 @@ Such an amount then borrows from an update past hours in which the price was goo
 The wrong guess was that only the reach was at fault. The rule itself was not a function of the facts.
 One more thing had to be honest for the last option. A reactor that passes on an input's error claimed to do so for as long as that lasts. That is false if a formula among its other inputs may fail meanwhile.
 
-With that, all 1,500 seeds pass. One flaw is left: the mark is sticky if amounts had waited, or if an update left their price failing, since a forgotten price may have changed unseen. The mended bill then needs a `fallback_price` to clear it.
-A cost of its own for "failed" would end that.
+With that, all 1,500 seeds passed. But "forgotten" was the wrong name for such a price, and left two flaws.
 
-The oracle allows this error only in a bill of which an amount has really met a failing formula over a tariff.
+### A cost of its own
+
+A forgotten price never comes back, and may change unseen. So its machinery was wrong for one that fails:
+
+- Any update that left it failing marked the bill for good, as did amounts that had waited.
+- Its amounts lay in a pile, where a span cancels only its exact opposite. A price that is mended in parts takes an interval back in other cuts than it came in, and the rest stayed.
+  That would also explain the one seed in 200 whose replay differed from the cluster. That seed was not recorded, and 2,500 runs of the old code did not show it again.
+- Over 4,096 amounts, or 256 of a key, marked it for good too.
+
+`UnitCost::Failed` marks nothing. The amounts cost nothing, and are read again from their series once the price changes. A bill only has to know whether it has any.
+
+| Option | Outcome |
+|---|---|
+| Net the pile of spans however they are cut | Not built. It keeps the limit on their number |
+| One sum of doubts for a plain bill | Not built. A `fallback_price` needs the amounts' dates, and the saved state has no place for it |
+| **A plain bill keeps their sums by quarter hour** | Chosen. Sums cancel in any cut, and the pile has them already. The price is that amounts which cancel within a quarter hour need no price |
+| The same for a keyed bill | Built. 35 of 1,000 keyed seeds failed: readers got one doubt from the first such amount to the last, which spoilt sound periods, and my version left the amounts out of a series |
+| **A keyed bill treats them as amounts that wait** | Chosen. Their doubts are exact, and their sums outlast the readings. They take no `fallback_price` |
+
+The oracle now works out for itself which errors go by the hour. A bill must be unknown while it has such an amount, and a number as soon as it has none. Before, it allowed "unknown" for the rest of the run, and judged no key with such a plan.
+A keyed price that is itself an error, and no source or lookup, is still not judged, with a formula or without.
 
 ### In the simulator
 
-Of 200 seeds with failing prices, 11 ran for over 45 s, and three of those for over nine minutes. In the one that was traced, the oracle was looking for the next good price of each amount through all later updates.
-One seed showed a bug that is open. A bill of intervals was unknown in one engine that had the whole graph, and had a number in the cluster. Amounts without a price are kept in a pile, where a span cancels only its exact opposite.
-So we guess that the two cut a span differently. The pile was built for prices that stay forgotten, and a cost of its own for "failed", with amounts that are read again from their series, should end this too.
-Until then the simulator draws only prices that do not fail, and `graph.failing_prices` brings the others back. The tests of facts draw them all.
+Of 200 seeds with failing prices, 11 had run for over 45 s. After each update of a failing price, the oracle priced all amounts anew, and looked for each one's next good price through all later updates.
+It now goes back only to a time that had a price, and not at all if none has come. Seeds 496 and 592 went from over 120 s in a debug build to 3 and 5 s in a release build, where they had taken over 20 s.
+500000017 and 500000023 were only slow: they pass in 9 and 4 s of a release build.
+
+Half of the seeds with formulas now draw prices that may fail. With the pattern at 25%, 270 of CI's 1,200 seeds draw it, and the other 930 scenarios stay as they are. All 270 have the right values.
+But the added signals shift their timing, and two were late in each of two sweeps: 904 and 468, and on later code 904 and 837. In 904 a reactor hangs again after a restart of all nodes, and the leader is destroyed before its quarantine.
+In 468 all cells replay through tiny caches of pages. 837 was not traced. So the pattern is still at 0%, and [`formulas-in-all-seeds.patch`](unfinished/formulas-in-all-seeds.patch) turns it on.
 
 ## Before the upgrade is finished
 
 The first version marked kinds with the rules that brought them. Quarters and `day_from` are new params of old kinds, so a kind now answers that for its params, and one check serves both.
-
-## Unfinished
-
-- The simulator's pattern `formulas` is at 0%, so only seeds from 500,000,000 draw it. With steady prices, 33 of the first 35 pass, and 500000017 and 500000023 did not end within 90 s in a debug build on busy cores. Trace those, sweep some hundreds, and set it to 25%.
-- [`stricter-oracle-checks.patch`](unfinished/stricter-oracle-checks.patch) lets only an interval that still counts excuse setting aside a young one, and has the oracle confirm the refusal for which the simulator's operator gives up a change.
-  The invoices' seeds with expiry and 33 seeds with keys pass with it, and 900000004 did not end in time. No seed is known to reach the second check.

@@ -67,3 +67,18 @@ Seeds 530000000 to 530020000 ran on `deecd9f0`. **28 missed a limit on time, and
 | 13168, 13585 | An invoice has an overflow | fixed |
 
 Seeds 540000000 to 540005400 ran on `fc95c5ee`, once clients waited for fingerprints. **15 missed a limit on time, which is twice that rate,** and 6 failed otherwise. Seven of the late ones had a hang beside a lost node or a power cut.
+
+## 4,000 seeds with slewing clocks
+Seeds 700000000 to 700004000 ran on `281c33a1`. All have clocks that slew and step back, so their rates are not those of other seeds. **9 missed a limit on time, and 11 failed otherwise.** None showed a lost update or a wrong number.
+The table leaves out the first digits, 70000.
+
+| seeds | failure | now |
+|---|---|---|
+| 3579, 3666 | The history would not outlive as many losses as `can_lose` says | on `5dda854c` the first passes, and the second still fails |
+| 1829 | A keyed bill is unknown, after the clocks jumped by 32 hours and amounts expired. Its price starts empty, and an invoice reads its group | it fits the known issue of first prices, but the writes were not traced |
+| 3971 | A `register` does not list a doubted last reading | not traced, and later changes have shifted the seed. A guess: the oracle looks for an undated reading's clock among wave times |
+| 3838 | The audit ends at wave 646 of 908, so the rest is not judged. It lends writers | not traced. It still does so on `5dda854c` |
+| 2470, 3229 | A wave's time is 1.6 s behind, though most clocks are right | not traced |
+| 1689, 1823 | An edit is refused that the simulator thinks fit | not traced |
+| 0342 | A node is no replica after 60 s | not traced |
+| 1052 | Repairs leave 1,188 fragments of 529 blocks | not traced |

@@ -73,8 +73,7 @@ pub struct GraphPlan {
     pub latches: usize,
     /// Adds up to this many formulas and models to a generated graph, as prices and as levels.
     pub formulas: usize,
-    /// Those prices may fail, which tests amounts that wait. No seed draws it, since the oracle then can take many minutes,
-    /// and an open bug shows. Turn it on after a change of how prices are worked out: journal/formulas.md.
+    /// Those prices may fail, which tests amounts that wait.
     pub failing_prices: bool,
     /// Some calendars of a generated graph get a `day_from`, and quarters.
     pub gas_days: bool,

@@ -25,6 +25,7 @@ pub(super) fn with_formulas(draw: &mut Draw, scenario: &mut Scenario) {
     if scenario.graph.shape != Shape::Halvard {
         scenario.graph.formulas = draw.pick(&[2, 4, 8]);
         scenario.graph.gas_days = draw.percent(50);
+        scenario.graph.failing_prices = draw.percent(50);
     }
 }
 
