@@ -16,30 +16,43 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 const TELL_AGAIN_AT_START: Timeout = Timeout::with_slack_percent(250_000, 800);
-/// Nodes that fail together are dealt with together. And a view costs every node in proportion to their number.
-const REVIEW_GAP: Timeout = Timeout::with_slack_percent(5_000, 100);
+/// Nodes that fail together are dealt with together.
+const REVIEW_GAP_US: Micros = 5_000;
+/// A view costs every node in proportion to their number. So in the long run reviews are this far apart, but after a
+/// quiet time a few may come at once.
+const MEAN_REVIEW_GAP: Timeout = Timeout::one_way(0);
+const EARLY_REVIEWS: Micros = 3;
 
 /// What the nodes were last sent.
 #[derive(Default)]
 pub struct Announced {
     pub roster: RosterVersion,
     pub view: Option<Arc<View>>,
-    /// When the assignments were last reviewed, or a view went out.
+    /// When the assignments were last reviewed, and until when the reviews and views so far would last at the mean gap.
     reviewed_us: Option<Micros>,
+    spent_until_us: Micros,
     /// Those that have asked for the program, so that each group gets one copy.
     pub lacking_program: BTreeSet<NodeId>,
 }
 
 impl Announced {
     pub fn next_review_us(&self, cx: &Context) -> Micros {
-        self.reviewed_us.map_or(0, |reviewed_us| reviewed_us + cx.allow(REVIEW_GAP))
+        self.reviewed_us.map_or(0, |reviewed_us| reviewed_us + REVIEW_GAP_US).max(self.affordable_us(cx))
+    }
+
+    fn affordable_us(&self, cx: &Context) -> Micros {
+        self.spent_until_us.saturating_sub(EARLY_REVIEWS * cx.allow(MEAN_REVIEW_GAP))
+    }
+
+    fn spend(&mut self, cx: &Context) {
+        self.spent_until_us = self.spent_until_us.max(cx.mono_us()) + cx.allow(MEAN_REVIEW_GAP);
     }
 }
 
 impl Leader {
     /// Between two reviews, the leader only heeds who is late.
     pub(in crate::control) fn publish_if_due(&mut self, cx: &mut Context) {
-        if cx.mono_us() >= self.announced.next_review_us(cx) || !cx.bus.net.is_sparse() {
+        if cx.mono_us() >= self.announced.affordable_us(cx) {
             return self.publish(cx);
         }
         self.resignation.review(cx, overview!(self), &self.placement.keepers);
@@ -66,7 +79,8 @@ impl Leader {
         }
         self.resignation.review(cx, overview!(self), &self.placement.keepers);
         let roster = &self.membership.roster;
-        if std::mem::take(&mut self.peers.has_changed) {
+        let is_review = std::mem::take(&mut self.peers.has_changed);
+        if is_review {
             let replay = CatchUp {
                 copies: match self.seeding.wants_pairs(cx, overview!(self)) {
                     true if self.inspector.adjourned_in > self.checkpoints.latest.wave => JURORS,
@@ -144,13 +158,17 @@ impl Leader {
                 view.warnings.footings.entry(node).and_modify(|it| *it = footing.min(*it)).or_insert(footing);
             }
         }
-        if told == Some(&view) {
+        let is_same = told == Some(&view);
+        if is_review || !is_same {
+            self.announced.spend(cx);
+        }
+        if is_same {
             return;
         }
+        let told = self.announced.view.as_deref();
         let went_down = |member: &&Member| told.is_some_and(|told| told.is_up(member.id)) && !view.is_up(member.id);
         roster.members.iter().filter(went_down).for_each(|member| cx.info("node_down", member.profile.name.clone()));
         view.version += 1;
-        self.announced.reviewed_us = self.announced.reviewed_us.max(cx.bus.net.is_sparse().then_some(cx.mono_us()));
         self.sequencer.shares.retain_pullers(
             |node, stream| matches!(stream.consumer, Consumer::Cell(cell) if view.assignments[cell as usize].contains(&node)),
         );

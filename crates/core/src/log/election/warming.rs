@@ -9,6 +9,8 @@ use crate::protocol::view::ClusterState;
 use crate::types::timeout::{OPERATION_US, TICK_US};
 use crate::types::{Micros, Version};
 
+/// The heir has called on all members within so many ticks.
+const ROUND_TICKS: usize = 200;
 /// A root's padding is at most what the leader has lately saved in this time, which is about the backlog to come.
 const PADDED_US: usize = 250_000;
 const ALL_BYTES_MAX: usize = 2 << 20;
@@ -25,7 +27,7 @@ impl<'a> Voter<'a> {
         self.follower.current().filter(|it| may_warm && it.view.has_relays)
     }
 
-    /// Calls on one node in each tick, unless it has lately heard from it. Keepers call each other, and the first calls all.
+    /// Calls on a few nodes in each tick, unless it has lately heard from them. Keepers call each other, and the first calls all.
     pub(super) fn keep_in_touch(&mut self) {
         let Some(ClusterState { view, .. }) = self.state_to_warm() else { return };
         let nodes = match view.keepers.iter().position(|&keeper| keeper == self.cx.me) {
@@ -34,10 +36,13 @@ impl<'a> Voter<'a> {
             Some(_) => &view.keepers,
         };
         let now_us = self.cx.mono_us();
-        let next = nodes.get((now_us / TICK_US) as usize % nodes.len().max(1)).filter(|&&node| node != self.cx.me);
-        let (net, lately_us) = (&self.cx.bus.net, now_us.saturating_sub(OPERATION_US / 2).max(1));
-        if let Some(&node) = next.filter(|&&node| !net.has_heard_since(node, lately_us) && !net.is_stalled(node)) {
-            self.cx.send(node, Message::Padding(Default::default()));
+        let next = nodes.iter().skip((now_us / TICK_US) as usize % nodes.len().clamp(1, ROUND_TICKS));
+        let lately_us = now_us.saturating_sub(OPERATION_US / 2).max(1);
+        for &node in next.step_by(ROUND_TICKS) {
+            let net = &self.cx.bus.net;
+            if node != self.cx.me && !net.has_heard_since(node, lately_us) && !net.is_stalled(node) {
+                self.cx.send(node, Message::Padding(Default::default()));
+            }
         }
     }
 
