@@ -61,3 +61,17 @@ def test_a_group_lists_the_late_amount_of_a_former_member(tmp_path: Path) -> Non
         send(node, "move", [reading(2, 2, start_ms + 2 * HOUR_MS, "zone_of")])
         send(node, "late", [reading(key, 5, start_ms + HOUR_MS, "used") for key in [1, 2, 3]])
         assert sorted(writes_behind(node, "zone/used", 1)) == [("used", "late", 1), ("used", "late", 2)]
+
+
+def test_a_group_lists_the_correction_that_takes_a_former_member_out_of_it(tmp_path: Path) -> None:
+    start_ms = int(time.time() * 1000) - 3 * HOUR_MS
+    graph = {
+        "keys": GRAPH["keys"],
+        "sources": [{"name": "zone_of", "per": "meter"}, {"name": "used", "per": "meter", "merge": "sum"}],
+        "reactors": [{"name": "zone/used", "kind": "group_sum", "per": "zone", "inputs": ["zone_of", "used"]}],
+    }
+    with cluster(tmp_path, 1, graph) as [node]:
+        moves = [(1, 1, start_ms), (1, 2, start_ms + HOUR_MS), (2, 2, start_ms), (3, 1, start_ms)]
+        send(node, "map", [*(reading(*move, "zone_of") for move in moves), reading(1, 5, start_ms + 1, "used")])
+        send(node, "mend", [*(reading(key, 3, start_ms, "zone_of") for key in [1, 2]), reading(3, 1, start_ms, "used")])
+        assert writes_behind(node, "zone/used", 1) == [("zone_of", "mend", 1), ("used", "mend", 3)]

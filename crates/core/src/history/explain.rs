@@ -88,13 +88,12 @@ fn explain(
     let mut by_key = ByKey::before_wave(&graph, &state.evaluator);
     let before: Vec<Option<Value>> = graph.ids().map(|signal| state.evaluator.value(signal).cloned()).collect();
     let keys_before = state.evaluator.keys(target).cloned();
+    updates(block, state).for_each(|(source, _, update)| by_key.note_update(source, &update));
+    by_key.note_past_mappings(&state.evaluator);
     let mut has_news = vec![false; graph.len()];
     state.evaluator.step(block, bench, |signal| has_news[signal.index()] = true);
     let changed = key.map_or(has_news[target.index()], |key| by_key.has_changed(&state.evaluator, target, key));
-    for (source, _, update) in updates(block, state) {
-        has_news[source.index()] = true;
-        by_key.note_update(source, &update);
-    }
+    updates(block, state).for_each(|(source, ..)| has_news[source.index()] = true);
     by_key.trace_prices(target);
     // Only the key itself matters of the signals that are read key by key.
     let mut keys = BTreeMap::from_iter(key.map(|key| (target, Focus::Key(key))));

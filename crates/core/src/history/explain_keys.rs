@@ -18,6 +18,8 @@ pub struct ByKey<'a> {
     repriced: BTreeSet<SignalId>,
     /// By key space and key, the earliest date among this wave's updates.
     since_ms: BTreeMap<Option<&'a str>, BTreeMap<u64, u64>>,
+    /// Each mapping, with a group and a key that this wave updates, and that it put there at some time before the wave.
+    once_mapped: BTreeSet<(SignalId, u64, u64)>,
     /// By mapping and group, the [former members](Self::former_members) that have been looked for.
     former: RefCell<BTreeMap<(SignalId, u64), BTreeSet<u64>>>,
 }
@@ -55,6 +57,7 @@ impl<'a> ByKey<'a> {
             dated: BTreeSet::new(),
             repriced: BTreeSet::new(),
             since_ms: BTreeMap::new(),
+            once_mapped: BTreeSet::new(),
             former: RefCell::default(),
         }
     }
@@ -66,6 +69,19 @@ impl<'a> ByKey<'a> {
             let since_ms = self.since_ms.entry(self.graph.per(source)).or_default().entry(update.key).or_insert(at_ms);
             *since_ms = at_ms.min(*since_ms);
         }
+    }
+
+    /// Once all updates are noted, and before the wave: a correction leaves no trace of the group that it takes a key from.
+    pub fn note_past_mappings(&mut self, evaluator: &Evaluator) {
+        let (graph, mut all) = (self.graph, BTreeSet::new());
+        let is_held = |&id: &SignalId| graph.parts_of(id, false).any(|part| evaluator.owns(part));
+        for mapping in self.dated.iter().copied().filter(|&id| graph.is_mapping(id)).filter(is_held) {
+            self.read_past(evaluator, mapping, None, |key, rows| {
+                let rows = rows.iter().filter(|_| self.updated.contains(&(mapping, key)));
+                all.extend(rows.map(|row| (mapping, target(Some(&row.value)).unwrap_or(u64::MAX), key)));
+            });
+        }
+        self.once_mapped = all;
     }
 
     /// Once all updates are noted. A price's past changes with that of any level behind it, though no value may.
@@ -151,7 +167,8 @@ impl<'a> ByKey<'a> {
 
     /// The keys with a dated update in this wave that may once have been in the group.
     fn former_members(&self, evaluator: &Evaluator, mapping: SignalId, group: u64) -> BTreeSet<u64> {
-        let mut members = BTreeSet::new();
+        let corrected = self.once_mapped.range((mapping, group, 0)..=(mapping, group, u64::MAX));
+        let mut members = BTreeSet::from_iter(corrected.map(|&(.., key)| key));
         let Some(dated) = self.since_ms.get(&self.graph.per(mapping)) else { return members };
         let initial = self.initial(mapping);
         let known_ms = self.read_past(evaluator, mapping, None, |key, rows| {
