@@ -28,6 +28,7 @@ One run each, over 8 to 16 s of the load. Each row has the changes above it. Byt
 | each sender of bulk has its own relay, among the keyed cells' nodes | 13.2 | 0 to 220 | 45 | 13 | 103 to 343 |
 | the six changes below | 15.8 | 0 to 270 | 37 | 9 | 97 to 122 |
 | the same with 256 batches under way, in place of 128 | 26.3 | 100 to 250 | 33 | 6 | 109 to 132, but 736 as the load begins |
+| a gateway asks before a bulky batch goes to the leader, and cells that gather have a node each | 26.0 | 100 to 300 | 35 | 6 | 108 to 134, and 155 as it begins |
 
 The six were measured only together, apart from what is said of each.
 
@@ -40,6 +41,34 @@ The six were measured only together, apart from what is said of each.
 
 **With 128 batches under way, the client is the limit.** A receipt takes 340 ms: 40 to the gateway, 25 to the primary, 50 for the blob to close, 95 to save it, 45 to its wave, 55 to save that, and 55 back. Those parts are counted, and only their sum was measured.
 So 6.4 million readings under way give 19 million a second at most.
+
+**A load began with 18 MB for the leader.** Each new writer's first batch went there, only to be answered with `Moved`. A gateway now sends the writer's name and the batch's size first. Batches that the leader sent back fell from 754 to 2.
+
+**A full leader keeps an eighth of its traffic, and not half.** In `scenarios/lanes/the-leaders-link-is-full.toml` the p99 fell from 2.5 to 2.7 s to 1.6 s on three seeds, and the alarm writer's from 1.1 to 1.3 s to 0.7 to 0.8.
+The rest is the 750 ms for which a leader must be full. Without the lane it was 110 ms.
+
+## On real machines
+One run each, on the same 150 machines, with 4 million meters beside the storm. Their hosts took 12 to 19% of the processors. Other work went into these builds too.
+
+| | Batches under way | `history`, million a second | `day` | `singles` | Frames missed a second | Refused batches |
+|---|---|---|---|---|---|---|
+| before | 128 | 4.5 | | 0.33 | 3,500 | 5 in 6 |
+| dealt reports, strides and spread relays | 256 | 7.8 | 5.5 | 0.95 | 30 | 6 in 7 |
+| the six changes, and younger checkpoints | 256 | 11.6 | 3.9 | 0.79 | 20 to 440 | 2 in 3 |
+
+The model missed two things.
+
+- **The cells that gather were stacked.** They have little state, so the quota of memory sent them all to the few nodes with one meters' cell: seven on one node. Those nodes were 100% busy for good, and every late wave named them.
+  Each now has a node without another such cell, and without a deduplicator. The model gains nothing from that, since its nodes have no hosts and no tunnel.
+- **A checkpoint rewrites all 2.5 GB of state,** since each meter has had a reading since the last. That is 1 GB a second with the code, for 10 s in every 22 to 28. Bulk ran at about 19 million a second between those spells and 9 within, and outputs were up to 5 s old.
+  That is why `day` got slower. The model has a quarter of the meters.
+
+**Alarms were 30 s late for 90 s of the third run.** The leader's core was full, its waves had batches left over, and so it lent the storm's 400 writers. They waited behind bulk at the shards, and their client halved its window at each refusal.
+Left-over batches are now no reason to lend: they come of bulk, or of a backlog, and a leader that is its writers' gateway gains nothing. A full link still is, but not while bulk is lent.
+
+**One slow shard held back all writers.** On 1,000 nodes, two primaries on stolen hosts kept each client at a fifth of its window, since any refusal halved that. Each refusal now takes one batch off it, as in DCTCP.
+
+Refused batches also filled the client's link with 50 million readings a second. So the Rust client now pauses for longer the larger its batches are, which sends one of 135 kB less than half as often. That gain is counted in a test, and was not timed.
 
 ## What failed
 - **No relays for bulk:** 11.3 million a second, against 13.2. Each feeders' runner then has 2,100 packets a second and as many acknowledgements, and the mean core was 44% busy in place of 35%.
@@ -70,4 +99,4 @@ At 25 million readings a second, with 1.5 bytes a reading and the model's costs:
 | 160,000 packets, of which the storm has half | | 26 |
 | computing, and the nodes' own turns | | 21 |
 
-That is 70 of 150 cores, and bulk may use 112. So these machines end near 50 million, and the next gains are in packets and in the bytes of states.
+That is 70 of 150 cores, and bulk may use 112. So the model ends near 50 million, and the next gains are in packets and in the bytes of states.

@@ -64,7 +64,7 @@ All are simulated, on one seed each, in ms.
 | also when the leader's link is full | 1.33 million | 223, 2,663 | 1,241 |
 
 So this case is worse than before. The first writers go 1.3 s after the load begins and the last after 3.2 s, since each step lends only half. The backlog then drains for some seconds.
-Lending all but the lightest writers at the first step would be quicker, but would move alarms' writers whenever the link is full for another reason. It was not tried.
+Lending all but the lightest writers at the first step would be quicker, but would move alarms' writers whenever the link is full for another reason. [It was tried later](bulk-at-scale.md).
 
 On 16 real processes with default settings, a national load of 30,000 meters woke both shards for 15 writers, and they slept again 14 s later. Every key was verified. The machine was too busy for timings.
 

@@ -154,6 +154,23 @@ fn overload_brings_a_pause_and_a_smaller_window() {
 }
 
 #[test]
+fn a_large_batch_is_sent_again_less_often_in_an_overload() {
+    let sendings = |batch_bytes| {
+        let (mut writer, mut routes, mut count) = (writer_with(1), Routes::new(1, 1), 0);
+        writer.set_batch_bytes(batch_bytes);
+        for now in (0..3000).map(|ms| ms * MS) {
+            for ticket in sent(&mut writer, now, &mut routes) {
+                writer.handle_answer(now, &mut routes, ticket, Answer::Overloaded);
+                count += 1;
+            }
+        }
+        count
+    };
+    let [unknown, small, large, huge] = [0, 8_000, 135_000, 16_000_000].map(sendings);
+    assert!(unknown == small && large < small / 2 && huge >= 3, "{small}, {large} and {huge}");
+}
+
+#[test]
 fn a_forbidden_batch_is_called_unsaved_only_if_it_was_sent_once() {
     for (is_answer_lost, expected) in [(false, Outcome::Rejected("no".into())), (true, Outcome::Abandoned("no".into()))]
     {

@@ -8,6 +8,10 @@ use std::collections::VecDeque;
 pub const BATCHES_IN_FLIGHT_MAX: usize = 64;
 
 const OVERLOAD_PAUSE_US: (Micros, Micros) = (5_000, 200_000);
+/// A refused batch has crossed the link and been decoded in vain. So each of its bytes lengthens the first pause, and the
+/// longest, by this much.
+const OVERLOAD_PAUSE_NS_PER_BYTE: (Micros, Micros) = (500, 4_000);
+const OVERLOAD_PAUSE_US_MAX: Micros = 1_000_000;
 const RETRY_PAUSE_US: (Micros, Micros) = (1_000, 40_000);
 
 /// Where a saved batch landed.
@@ -113,6 +117,7 @@ pub struct WriterLogic<B> {
     /// The most that the routes have allowed for an answer since then. Waiting is no sign that answers have got quicker.
     patience_us: Micros,
     has_saved: bool,
+    batch_bytes: usize,
     stopped: Option<String>,
 }
 
@@ -135,6 +140,7 @@ impl<B> WriterLogic<B> {
             silences: 0,
             patience_us: 0,
             has_saved: false,
+            batch_bytes: 0,
             stopped: None,
         }
     }
@@ -154,6 +160,18 @@ impl<B> WriterLogic<B> {
             outcome,
         });
         Ok(self.next_seq() - 1)
+    }
+
+    /// About how large its batches are. Large ones are sent again less often while the cluster is overloaded.
+    pub fn set_batch_bytes(&mut self, bytes: usize) {
+        self.batch_bytes = bytes;
+    }
+
+    fn overload_pause_us(&self) -> (Micros, Micros) {
+        let pause_us =
+            |least_us, ns: Micros| (self.batch_bytes as Micros * ns / 1000).clamp(least_us, OVERLOAD_PAUSE_US_MAX);
+        let ((first_us, longest_us), (first_ns, longest_ns)) = (OVERLOAD_PAUSE_US, OVERLOAD_PAUSE_NS_PER_BYTE);
+        (pause_us(first_us, first_ns), pause_us(longest_us, longest_ns))
     }
 
     pub fn next_seq(&self) -> u64 {
@@ -250,7 +268,7 @@ impl<B> WriterLogic<B> {
             }
             Answer::Overloaded => {
                 self.window = (self.window.min(self.sent) / 2).max(1);
-                self.retry(now, place, OVERLOAD_PAUSE_US);
+                self.retry(now, place, self.overload_pause_us());
             }
             Answer::Unavailable => {
                 routes.handle_refused(now, ticket.node);

@@ -173,7 +173,9 @@ impl<T> WriterPool<T> {
     }
 
     pub(super) fn push_encoded(&mut self, writer: WriterId, batch: Bytes, token: T) -> Result<u64, Error> {
-        let seq = self.writers[writer.0 as usize].logic.push((batch, token));
+        let logic = &mut self.writers[writer.0 as usize].logic;
+        logic.set_batch_bytes(batch.len());
+        let seq = logic.push((batch, token));
         let seq =
             seq.map_err(|_| Error::Invalid(format!("the writer has {BATCHES_IN_FLIGHT_MAX} batches unsettled")))?;
         self.unsettled += 1;

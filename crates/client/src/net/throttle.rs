@@ -13,14 +13,15 @@ const CALM_US: Micros = 1_000_000;
 pub struct Throttle {
     /// In steps of one saved batch.
     limit: usize,
-    /// Refusals until then are of batches that were sent before the last cut.
+    /// Refusals until then are of batches that were sent before the last cut began. It goes no lower than `floor`.
     cut_until: Micros,
+    floor: usize,
     reached_at: Micros,
 }
 
 impl Throttle {
     pub fn new() -> Self {
-        Self { limit: usize::MAX, cut_until: 0, reached_at: 0 }
+        Self { limit: usize::MAX, cut_until: 0, floor: 0, reached_at: 0 }
     }
 
     pub fn allows_more(&self, unsettled: usize) -> bool {
@@ -39,11 +40,14 @@ impl Throttle {
         self.limit = self.limit.saturating_add(if now > self.cut_until + CALM_US { SAVED_PER_STEP } else { 1 });
     }
 
+    /// Each refusal takes one off the limit, and those of a round trip at most half. So a few writers whose shard is slow
+    /// do not hold back all others.
     pub fn handle_overloaded(&mut self, now: Micros, unsettled: usize, round_trip_us_max: Micros) {
         if now >= self.cut_until {
-            self.limit = (unsettled / 2).max(BATCHES_IN_FLIGHT_MAX) * SAVED_PER_STEP;
-            self.cut_until = now + round_trip_us_max;
+            self.floor = (unsettled / 2).max(BATCHES_IN_FLIGHT_MAX) * SAVED_PER_STEP;
+            (self.limit, self.cut_until) = (self.limit.min(2 * self.floor), now + round_trip_us_max);
         }
+        self.limit = self.limit.saturating_sub(SAVED_PER_STEP).max(self.floor);
     }
 }
 
@@ -51,10 +55,25 @@ impl Throttle {
 mod tests {
     use super::*;
 
+    fn refuse(throttle: &mut Throttle, count: usize, (now, unsettled, round_trip_us): (Micros, usize, Micros)) {
+        (0..count).for_each(|_| throttle.handle_overloaded(now, unsettled, round_trip_us));
+    }
+
+    #[test]
+    fn a_few_refusals_in_each_round_trip_do_not_keep_the_limit_from_growing() {
+        let (mut throttle, mut unsettled) = (Throttle::new(), 1000);
+        for now in (0..20).map(|round_trip| round_trip * 600_000) {
+            refuse(&mut throttle, unsettled / 20, (now, unsettled, 600_000));
+            (0..unsettled).for_each(|_| throttle.handle_saved(now));
+            unsettled = (0..).take_while(|&unsettled| throttle.allows_more(unsettled)).count();
+        }
+        assert!(unsettled > 3000, "{unsettled}");
+    }
+
     #[test]
     fn a_limit_lasts_only_while_it_is_reached() {
         let mut throttle = Throttle::new();
-        throttle.handle_overloaded(0, 1000, 50);
+        refuse(&mut throttle, 1000, (0, 1000, 50));
         throttle.review(5 * CALM_US, 500);
         throttle.review(6 * CALM_US, 100);
         assert!(!throttle.allows_more(500));
@@ -65,7 +84,7 @@ mod tests {
     #[test]
     fn a_backlog_has_its_whole_window_again_a_few_round_trips_after_the_last_refusal() {
         let (mut throttle, round_trip_us) = (Throttle::new(), 400_000);
-        throttle.handle_overloaded(0, 0, 2 * round_trip_us);
+        refuse(&mut throttle, 1000, (0, 0, 2 * round_trip_us));
         let round_trip = |number: &Micros| {
             let sent = (0..).take_while(|&unsettled| throttle.allows_more(unsettled)).count();
             throttle.review(number * round_trip_us, sent);
@@ -79,12 +98,13 @@ mod tests {
     fn a_burst_of_refusals_halves_the_limit_once_and_saves_restore_it() {
         let mut throttle = Throttle::new();
         assert!(throttle.allows_more(1_000_000));
-        throttle.handle_overloaded(0, 1000, 50);
+        refuse(&mut throttle, 1000, (0, 1000, 50));
         throttle.handle_overloaded(49, 600, 50);
         assert!(throttle.allows_more(499) && !throttle.allows_more(500));
         (0..4000).for_each(|_| throttle.handle_saved(49));
         assert!(throttle.allows_more(999));
-        throttle.handle_overloaded(50, 2, 50);
+        refuse(&mut throttle, 1000, (50, 2, 50));
+        assert!(!throttle.allows_more(BATCHES_IN_FLIGHT_MAX));
         assert!(throttle.allows_more(BATCHES_IN_FLIGHT_MAX - 1));
     }
 }

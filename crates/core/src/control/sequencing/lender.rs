@@ -99,6 +99,10 @@ impl Lent {
         Self { traffic, told_us: cx.mono_us(), since_us: cx.mono_us(), ..Self::default() }
     }
 
+    fn size(&self) -> Size {
+        Size::of(self.traffic.batch_bytes)
+    }
+
     /// It halves with each report that fails to come.
     fn rate(&self, cx: &Context) -> u64 {
         self.traffic.bytes >> (cx.since(self.told_us) / REVIEW_US).saturating_sub(1).min(63)
@@ -158,9 +162,9 @@ impl Lender {
         }
     }
 
-    /// Adds a wave's hand-overs. `is_full` says whether the leader cannot send all that it is asked to.
-    pub fn on_closing(&mut self, cx: &mut Context, is_full: bool, mut books: Books) {
-        self.crowded_us = is_full.then(|| self.crowded_us.unwrap_or(cx.mono_us()));
+    /// Adds a wave's hand-overs. `is_link_full` says whether the leader cannot send all that it is asked to.
+    pub fn on_closing(&mut self, cx: &mut Context, is_link_full: bool, mut books: Books) {
+        self.crowded_us = is_link_full.then(|| self.crowded_us.unwrap_or(cx.mono_us()));
         let is_crowded = self.crowded_us.take_if(|since_us| cx.since(*since_us) >= CROWDED_US).is_some();
         if is_crowded || self.span.bytes > cx.settings.lane_bytes_per_s || cx.since(self.span.since_us) >= REVIEW_US {
             self.end_span(cx, is_crowded);
@@ -204,8 +208,6 @@ impl Lender {
         if span.large_bytes > cx.settings.lane_bytes_per_s / BULK_PARTS.0 && span.large_batches >= BULK_BATCHES_MIN {
             let bytes = span.tally.of(writer, span.ms(cx)).bytes.max(BULK_BATCHES_PER_S * batch_bytes as u64);
             self.leaving.insert(Bytes::copy_from_slice(writer), (Traffic { bytes, batch_bytes }, None));
-            // Small writers need not go too, unless it stays full without these.
-            self.crowded_us = None;
         }
     }
 
@@ -221,8 +223,9 @@ impl Lender {
         all.retain(|(writer, _)| !self.lent.contains_key(writer) && !self.leaving.contains_key(writer));
         all.sort_by_key(|(_, traffic)| Reverse(traffic.bytes));
         let mut left: u64 = all.iter().map(|(_, traffic)| traffic.bytes).sum();
-        // So little is not what fills the leader.
-        let is_crowded = is_crowded && left > cx.settings.lane_bytes_per_s / BULK_PARTS.1;
+        // So little is not what fills the leader. And small writers would fare worse behind bulk than they do here.
+        let has_bulk = || self.lent.values().any(|it| it.size() == Size::Large);
+        let is_crowded = is_crowded && left > cx.settings.lane_bytes_per_s / BULK_PARTS.1 && !has_bulk();
         if is_crowded {
             self.capacity = Some((left, cx.mono_us()));
         }
@@ -326,14 +329,16 @@ impl Lender {
     /// The places of the lightest writers, as far as the leader has room for them.
     fn that_fit_back(&mut self, cx: &Context) -> Vec<usize> {
         let (lane_bytes, fixed_us) = (self.lane_bytes(cx), cx.settings.fixed_loan_ms.map(|ms| ms.saturating_mul(1000)));
-        if fixed_us.is_none() && self.is_throttling(cx) {
-            return vec![];
-        }
+        // Throttled writers look light. But a few small ones are not to wait behind bulk for as long as that lasts.
+        let small: u64 = self.lent.values().filter(|it| it.size() == Size::Small).map(|it| it.rate(cx)).sum();
+        let is_known = fixed_us.is_some() || !self.is_throttling(cx);
+        let may_return = |it: &Lent| is_known || (it.size() == Size::Small && small <= lane_bytes / 4);
         let is_ripe = |it: &Lent| it.recalled_us.is_none() && cx.since(it.since_us) >= fixed_us.unwrap_or(MEMORY_US);
         let mut places = Vec::from_iter((0..self.lent.len()).filter(|&place| is_ripe(&self.lent[place])));
+        places.retain(|&place| may_return(&self.lent[place]));
         places.sort_by_key(|&place| self.lent[place].rate(cx));
         let fits = |&place: &usize| {
-            let (rate, size) = (self.lent[place].rate(cx), Size::of(self.lent[place].traffic.batch_bytes));
+            let (rate, size) = (self.lent[place].rate(cx), self.lent[place].size());
             let has_room = self.own.values().sum::<u64>() + rate <= lane_bytes / 2
                 && (size == Size::Small || self.own[size] + rate <= lane_bytes / BULK_PARTS.1);
             self.own[size] += if has_room { rate } else { 0 };
@@ -368,4 +373,38 @@ impl Lender {
 
 fn name(writer: &[u8]) -> std::borrow::Cow<'_, str> {
     String::from_utf8_lossy(writer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::sharding::Sharding;
+
+    /// How many of 100 small writers are lent, once the leader's link has been full for two seconds.
+    fn lent_by_a_full_leader(loaders: usize) -> usize {
+        let (cx, mut lender, mut dedup_table) = (&mut Context::for_tests(), Lender::default(), DedupTable::new(1000));
+        dedup_table.share_out(Sharding { shards: 4, lends: true });
+        for wave in 1..100 {
+            cx.now.mono_us = wave * 20_000;
+            let loans = dedup_table.loans().unwrap();
+            for loader in 0..loaders {
+                lender.on_asked(cx, loans, &Question::Owner(format!("loader {loader}").into(), 300_000));
+            }
+            for name in (0..100).map(|it| format!("small {it}")).filter(|it| !loans.contains_key(it.as_bytes())) {
+                lender.span.tally.count(name.as_bytes(), 300);
+            }
+            lender.on_closing(
+                cx,
+                true,
+                Books { wave, shards: 4, dedup_table: &mut dedup_table, log_commands: &mut vec![] },
+            );
+        }
+        dedup_table.loans().unwrap().keys().filter(|name| name.starts_with(b"small")).count()
+    }
+
+    #[test]
+    fn a_full_leader_lends_small_writers_but_not_to_wait_behind_bulk() {
+        let [alone, beside_bulk] = [0, 8].map(lent_by_a_full_leader);
+        assert!(alone > 80 && beside_bulk == 0, "{alone} and {beside_bulk}");
+    }
 }

@@ -68,6 +68,10 @@ impl<T: Copy + PartialEq> Queue<T> {
         self.unsent.push_back(Pending { question, asker, lane, tickets: vec![], since_us, load_bytes, sent_us: 0 });
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.unsent.is_empty() && self.sent.is_empty()
+    }
+
     /// How long the oldest question that was sent has waited.
     pub fn waiting_us(&self, cx: &Context) -> Micros {
         self.sent.values().next().map_or(0, |oldest| cx.since(oldest.since_us))

@@ -132,7 +132,7 @@ impl Shards {
         }
         for (shard, line) in (0..).zip(&mut self.lines) {
             line.close(cx);
-            let Some((cluster_state, roster)) = cluster else { continue };
+            let Some((cluster_state, roster)) = cluster.filter(|_| !line.queue.is_empty()) else { continue };
             let Some(primary) = cluster_state.primary(shard) else { continue };
             // A relay saves large batches no packet.
             let is_bulky = self.large_us.get(&shard).is_some_and(|&at_us| cx.since(at_us) < MEMORY_US);
