@@ -109,16 +109,38 @@ pub fn bits_at(bytes: &[u8], position: u64, width: u8) -> u64 {
 }
 
 /// What `each` makes of so many numbers from a position on.
-#[inline]
-pub(super) fn unpack(bytes: &[u8], position: u64, width: u8, count: u64, each: impl FnMut(u64) -> i64) -> Vec<i64> {
-    let positions = (0..count).map(move |nth| position.wrapping_add(nth * u64::from(width)));
-    if width > 56 || position.saturating_add(count * u64::from(width)) / 8 + 8 > bytes.len() as u64 {
-        return positions.map(|position| bits_at(bytes, position, width)).map(each).collect();
-    }
-    let number = move |position: u64| {
-        let start = (position / 8) as usize;
-        let word = u64::from_le_bytes(bytes[start..start + 8].try_into().expect("they are eight"));
-        word >> (position % 8) & !(u64::MAX << width)
+#[inline(always)]
+pub(super) fn unpack(bytes: &[u8], position: u64, width: u8, count: u64, mut each: impl FnMut(u64) -> i64) -> Vec<i64> {
+    let mut all = vec![0; count as usize];
+    let done = match width {
+        ..=14 => unpack_together::<4>(bytes, position, width, &mut all, &mut each),
+        15..=28 => unpack_together::<2>(bytes, position, width, &mut all, &mut each),
+        29..=56 => unpack_together::<1>(bytes, position, width, &mut all, &mut each),
+        _ => 0,
     };
-    positions.map(number).map(each).collect()
+    for (nth, int) in (0_u64..).zip(&mut all).skip(done) {
+        *int = each(bits_at(bytes, position.wrapping_add(nth * u64::from(width)), width));
+    }
+    all
+}
+
+/// So many fit 56 bits. It ends where the bytes have no whole word, and tells how many it has done.
+#[inline(always)]
+fn unpack_together<const LEN: usize>(
+    bytes: &[u8],
+    mut position: u64,
+    width: u8,
+    out: &mut [i64],
+    each: &mut impl FnMut(u64) -> i64,
+) -> usize {
+    let (mask, mut done) = (!(u64::MAX << width), 0);
+    for group in out.as_chunks_mut::<LEN>().0 {
+        let Some(&word) = bytes.get((position / 8) as usize..).and_then(<[u8]>::first_chunk) else { break };
+        let mut word = u64::from_le_bytes(word) >> (position % 8);
+        for int in group {
+            (*int, word) = (each(word & mask), word >> width);
+        }
+        (position, done) = (position + LEN as u64 * u64::from(width), done + LEN);
+    }
+    done
 }

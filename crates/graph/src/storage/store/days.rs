@@ -157,6 +157,7 @@ impl OpenDays {
 
     fn take(&mut self, is_due: impl Fn(&Packed) -> bool) -> Vec<Stretch> {
         let due = self.rows.unordered().filter(|(_, row)| row.stretches.iter().any(&is_due));
+        let due = due.inspect(|(_, row)| row.stretches.iter().filter(|it| is_due(it)).for_each(Packed::prefetch));
         let mut keys = Vec::from_iter(due.map(|(key, _)| key));
         keys.sort_unstable();
         let mut data = Vec::with_capacity(keys.len());

@@ -170,6 +170,11 @@ impl Packed {
         (self.width, self.rises) = (width, rises);
     }
 
+    /// Comes before it is unpacked.
+    pub fn prefetch(&self) {
+        (0..self.rises.len()).step_by(64).for_each(|place| prefetch_index::prefetch_index(&self.rises, place));
+    }
+
     fn ints(&self) -> Vec<i64> {
         let mut ints = Vec::with_capacity(self.len());
         ints.push(self.first);

@@ -287,11 +287,11 @@ fn scale(rows: &[Rows], column: usize) -> (u64, u64) {
 fn fit(counts: &mut [u64], out: &mut BitWriter) -> [u64; 3] {
     // Takes a slope out of the counts, and gives the width and the least of what is left.
     let tilt = |counts: &mut [u64], slope: u64| {
-        let (mut on_line, mut least, mut greatest) = (0_u64, i64::MAX, i64::MIN);
-        for count in counts {
+        let mut on_line = 0_u64;
+        for count in &mut *counts {
             (*count, on_line) = (count.wrapping_sub(on_line), on_line.wrapping_add(slope));
-            (least, greatest) = (least.min(*count as i64), greatest.max(*count as i64));
         }
+        let (least, greatest) = signed_hull(counts);
         (width_of(greatest.abs_diff(least)), least)
     };
     let rise = (counts[counts.len() - 1].wrapping_sub(counts[0]) as i64).max(0) as u64;
@@ -308,6 +308,18 @@ fn fit(counts: &mut [u64], out: &mut BitWriter) -> [u64; 3] {
         out.put_slice(counts, width, |distance| distance.wrapping_sub(base as u64));
     }
     [zigzag(base), slope, width.into()]
+}
+
+/// The baseline instructions compare ints of 32 bits three times as quickly, and most counts lie that close together.
+fn signed_hull(counts: &[u64]) -> (i64, i64) {
+    let (first, mut wide, mut least, mut greatest) = (counts[0] as i64, 0, 0, 0);
+    for &count in counts {
+        let distance = (count as i64).wrapping_sub(first);
+        wide |= distance.wrapping_add(1 << 31);
+        (least, greatest) = ((distance as i32).min(least), (distance as i32).max(greatest));
+    }
+    let narrow = first.checked_add(least.into()).zip(first.checked_add(greatest.into())).filter(|_| wide >> 32 == 0);
+    narrow.unwrap_or_else(|| hull(counts.iter().map(|&count| count as i64)))
 }
 
 /// A base may lie just below 0, and must not widen its whole field then.
@@ -465,10 +477,12 @@ impl PageReader {
         let ((least, stride), first) = (self.scales[BITS], rows.start.wrapping_sub(self.segment.rows.start));
         let Line { base, slope, position, width } = self.segment.lines[BITS];
         let position = position.wrapping_add(first.wrapping_mul(width.into()));
-        let mut on_line = base.wrapping_add(slope.wrapping_mul(first)).wrapping_sub(slope);
+        let mut on_line = least.wrapping_add(base.wrapping_add(slope.wrapping_mul(first)).wrapping_mul(stride));
+        let rise = slope.wrapping_mul(stride);
         let int = move |distance: u64| {
-            on_line = on_line.wrapping_add(slope);
-            least.wrapping_add(on_line.wrapping_add(distance).wrapping_mul(stride)) as i64
+            let int = on_line.wrapping_add(distance.wrapping_mul(stride));
+            on_line = on_line.wrapping_add(rise);
+            int as i64
         };
         unpack(&self.part.bytes, position, width, rows.end - rows.start, int)
     }
