@@ -96,6 +96,11 @@ impl<const DAYS: u64> Buckets<DAYS> {
         self.touching(&extent).iter().map(move |bucket| run::read(&bucket.runs, &extent))
     }
 
+    /// Of all keys, bucket by bucket.
+    pub fn read_all(&self) -> impl Iterator<Item = Stretch> {
+        self.buckets.iter().flat_map(|bucket| run::read(&bucket.runs, &Extent::from(Place::MIN)))
+    }
+
     /// Of one key. It may have expired data.
     pub fn scan(&self, extent: Extent) -> impl Iterator<Item = Datum> {
         let mut buckets = self.touching(&extent).iter();

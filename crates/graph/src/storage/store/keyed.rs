@@ -346,6 +346,16 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         })
     }
 
+    /// Each key's last datum, rising. `None` unless one pass over all data is the quickest way to those.
+    pub fn last_of_each(&self) -> Option<Vec<Datum>> {
+        const DATA_PER_KEY_MAX: u64 = 8;
+        let key_count = self.key_count().max(self.open.index(&self.heads).key_count()) as u64;
+        (self.days.is_none() && self.expired.is_none() && self.len <= DATA_PER_KEY_MAX * key_count).then_some(())?;
+        let all = stretch::merge(self.sealed.read_all().chain(self.open.all(&self.heads)).collect());
+        let lasts = all.chunk_by(|one, next| one.first.key == next.first.key).filter_map(<[Stretch]>::last);
+        Some(lasts.map(|last| last.get(last.len() - 1)).collect())
+    }
+
     /// One key's data that are not sealed, rising.
     fn read_open(&self, extent: &Extent) -> Vec<Stretch> {
         let mut data = self.open.read(extent, &self.heads);

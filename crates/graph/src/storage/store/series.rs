@@ -160,6 +160,12 @@ impl Series {
         self.before(key, u64::MAX).next()
     }
 
+    /// The same of most keys, or of none if that would not be quicker than asking for each.
+    pub fn newest_of_many(&self) -> impl Iterator<Item = Sample> {
+        let all = self.undated.is_none().then(|| self.dated.last_of_each()).flatten();
+        samples(all.into_iter().flatten().filter(|last| last.time_ms >= self.gap_ms))
+    }
+
     /// Whether it has expired or not, and whatever undated ones there are.
     pub fn newest_dated(&self, key: u64) -> Option<Sample> {
         let mut kept = samples(self.dated.range((key, self.dated.head(key)), 0..=u64::MAX, Direction::Falling));

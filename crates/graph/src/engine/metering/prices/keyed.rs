@@ -5,10 +5,10 @@ use super::schedule::Basis;
 use super::source::SourceTerm;
 use super::{Price, Prices, Quote, Schedule, Stamp, UnitCost, Version, When};
 use crate::storage::row_map::RowMap;
-use crate::storage::store::Series;
+use crate::storage::store::{Sample, Series};
 use crate::types::piece::Scalar;
 use crate::{Change, Error, Graph, Merge, RuleSet, SignalId, Value};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
@@ -28,21 +28,25 @@ pub(crate) struct KeyedSource<'a> {
 
 /// For some keys of a mapping, the time and the value of the newest reading. It only spares looking that up.
 #[derive(Default)]
-pub(crate) struct NewestReadings(RefCell<RowMap<(u64, i64)>>);
+pub(crate) struct NewestReadings {
+    all: RefCell<RowMap<(u64, i64)>>,
+    /// How many keys it has looked up since it last read all.
+    searches: Cell<u64>,
+}
 
 impl NewestReadings {
     pub fn forget(&mut self, key: u64) {
-        self.0.get_mut().remove(key);
+        self.all.get_mut().remove(key);
     }
 
     pub fn note(&mut self, key: u64, time_ms: u64, int: i64) {
-        self.0.get_mut().insert(key, (time_ms, int));
+        self.all.get_mut().insert(key, (time_ms, int));
     }
 
     /// `None` unless it has been noted or looked up since the key last changed.
     #[inline]
     pub fn known(&self, key: u64) -> Option<(u64, i64)> {
-        self.0.borrow().get(key).copied()
+        self.all.borrow().get(key).copied()
     }
 
     /// The time is `u64::MAX` if there is none.
@@ -53,10 +57,20 @@ impl NewestReadings {
 
     #[inline(never)]
     fn find(&self, series: &Series, key: u64) -> (u64, i64) {
-        *self.0.borrow_mut().get_or_insert_with(key, || match series.newest(key).map(|it| (it.time_ms, it.value)) {
+        /// One search takes as long as reading about so many data in a row.
+        const DATA_PER_SEARCH: u64 = 16;
+        let (mut all, len) = (self.all.borrow_mut(), series.len(None));
+        let newest = |sample: Option<Sample>| match sample.map(|it| (it.time_ms, it.value)) {
             Some((time_ms, Value::Int(int))) => (time_ms, int),
             _ => (u64::MAX, -1),
-        })
+        };
+        // After a restore it knows no key, and most will be asked for.
+        self.searches.set(self.searches.get() + 1);
+        if self.searches.get() > 1 + len / DATA_PER_SEARCH {
+            self.searches.set(0);
+            series.newest_of_many().for_each(|sample| _ = all.insert(sample.key, newest(Some(sample))));
+        }
+        *all.get_or_insert_with(key, || newest(series.newest(key)))
     }
 }
 
