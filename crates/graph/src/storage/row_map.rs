@@ -156,6 +156,13 @@ impl<T> RowMap<T> {
         }
     }
 
+    /// If it is mostly empty.
+    pub fn shrink(&mut self) {
+        if 4 * self.filled < self.slots.len() {
+            self.make_room(self.filled);
+        }
+    }
+
     pub fn remove(&mut self, key: u64) -> Option<T> {
         if key == 0 {
             return self.of_zero.take().map(|row| *row);

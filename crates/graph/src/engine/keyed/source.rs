@@ -511,6 +511,13 @@ impl SourcePart {
         Some(new.clone())
     }
 
+    /// The time of the key's newest update, where that is known without a look at a page.
+    pub(super) fn newest_ms(&self, key: u64) -> Option<u64> {
+        let head = self.book.series.dated.head(key);
+        let is_plain = !self.has_withdrawals && self.undated.get(key).is_none() && head.span_ms_max == 0;
+        head.end_ms().checked_sub(1).filter(|&newest_ms| is_plain && newest_ms >= self.book.series.whole_from_ms(key))
+    }
+
     fn newest(&self, key: u64) -> Option<Value> {
         let dated = self.book.series.newest_dated(key).map(|it| (stamp(Some(it.time_ms), 0), it.value));
         dated.into_iter().chain(self.undated.get(key).cloned()).max_by_key(|&(stamp, _)| stamp).map(|(_, value)| value)
@@ -520,6 +527,7 @@ impl SourcePart {
     pub(super) fn rest(&mut self) {
         if !std::mem::take(&mut self.is_written) {
             self.book.series.dated.rest();
+            self.newest.shrink();
         }
     }
 

@@ -160,6 +160,10 @@ impl<'a> PartView<'a> {
 }
 
 impl KeyedFacts for KeyedWave<'_> {
+    fn newest_in_row(&self, id: SignalId, key: u64) -> Option<(u64, i64)> {
+        self.signal(id).mapping_in_row(self.tables, key)
+    }
+
     fn source(&self, id: SignalId, key: u64) -> KeyedSource<'_> {
         let signal = self.signal(id);
         let part = signal.space.part_of(key);

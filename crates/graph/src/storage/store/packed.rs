@@ -12,6 +12,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub(super) const DAY_MS: u64 = 86_400_000;
 /// A correction unpacks a whole one.
 const LEN_MAX: usize = 128;
+/// A day of quarter hours grows twice.
+const GROWTH_BYTES: usize = 64;
 
 /// Regular numbers of one key and one day.
 #[derive(Clone, Serialize, Deserialize)]
@@ -159,11 +161,17 @@ impl Packed {
         (self.len, self.last) = (self.len + more.len() as u8, more[more.len() - 1]);
     }
 
-    /// For the rest of its day, once it has proved regular.
+    /// Once it has proved regular, for some more of its day.
     #[inline(never)]
     fn make_room(&mut self, width: u8, len: usize) {
         let left = (DAY_MS - self.start_ms % DAY_MS).div_ceil(self.step_ms.into()) as usize;
-        let mut rises = Vec::with_capacity((if len > 2 { left.min(LEN_MAX) } else { len } - 1) * usize::from(width));
+        let [needed, most] =
+            [len, if len > 2 { left.min(LEN_MAX) } else { len }].map(|it| (it - 1) * usize::from(width));
+        let bytes = needed.next_multiple_of(GROWTH_BYTES).min(most);
+        if width == self.width {
+            return self.rises.reserve_exact(bytes - self.rises.len());
+        }
+        let mut rises = Vec::with_capacity(bytes);
         if self.len > 1 {
             rises::put_as(&mut rises, width, self.first, &self.ints()[1..]);
         }

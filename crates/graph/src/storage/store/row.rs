@@ -11,6 +11,8 @@ use smallvec::SmallVec;
 
 /// A row with so many takes no further one, so a busy key goes by the log.
 const STRETCHES_MAX: usize = 32;
+/// Regular readings have no more, and get no spare room.
+const FEW: usize = 3;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Row {
@@ -52,6 +54,7 @@ impl Row {
         }
         while let Some(part) = column.split_off_day() {
             if !self.stretches[..place].last_mut().is_some_and(|before| before.lengthen(part)) {
+                self.stretches.reserve_exact(if self.stretches.len() < FEW { 1 } else { 0 });
                 self.stretches.insert(place, Packed::new(part));
                 place += 1;
             }

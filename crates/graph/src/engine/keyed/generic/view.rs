@@ -47,6 +47,10 @@ impl<'a> KeyView<'a> {
 }
 
 impl KeyedFacts for KeyView<'_> {
+    fn newest_in_row(&self, id: SignalId, key: u64) -> Option<(u64, i64)> {
+        self.key.and_then(|_| self.part.wave.newest_in_row(id, key))
+    }
+
     fn source(&self, id: SignalId, key: u64) -> KeyedSource<'_> {
         match self.key {
             Some(_) => self.part.wave.source(id, key),

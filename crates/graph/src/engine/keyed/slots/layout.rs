@@ -173,7 +173,10 @@ impl KeyedSignal {
             let (part, table) = (self.parts[index as usize].as_deref().expect("it is touched"), &tables[*table]);
             let Body::Source(source) = &part.body else { unreachable!("only sources are mappings") };
             for (key, slot) in part.news.changes.iter().filter_map(|it| Some((it.key, table.find(index, it.key)?))) {
-                put_mapping(table.words(slot, *column), source.newest.known(key));
+                // A key may have several changes.
+                if table.words(slot, *column)[0].get() == NEVER {
+                    put_mapping(table.words(slot, *column), source.newest.take(key));
+                }
             }
         }
         assert!(given.is_empty(), "a signal settles all its values");

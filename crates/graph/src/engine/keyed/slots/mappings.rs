@@ -2,10 +2,10 @@
 
 use super::table::{MAPPING_WORDS, Row};
 use super::{Column, Invariant, RowTable, holds};
-use crate::SignalId;
 use crate::engine::keyed::circuit::KeyedSignal;
-use crate::engine::keyed::part::Body;
-use crate::engine::keyed::{KeyedWave, PartView};
+use crate::engine::keyed::part::{Body, HeldPart};
+use crate::engine::keyed::{KeyedWave, PartView, SourcePart};
+use crate::{SignalId, Value};
 use std::cell::Cell;
 
 /// A mapping's first word is 0 until it is looked up, and else 1 more than its time.
@@ -60,30 +60,56 @@ impl NewestMappings<'_> {
             unreachable!("a mapping has two words")
         };
         if since.get() == UNKNOWN {
-            put_mapping(cells, Some(self.find(key.key, key.part)));
+            self.move_to_row(key.key, key.part, cells);
         }
         (if since.get() == NEVER { u64::MAX } else { since.get().cast_unsigned() - 1 }, to.get())
     }
 
-    #[cold]
-    fn find(&self, key: u64, part: u32) -> (u64, i64) {
+    fn source(&self, part: u32) -> &SourcePart {
         match self.signal.parts[part as usize].as_deref().map(|part| &part.body) {
-            Some(Body::Source(source)) => source.newest.of(source.series(), key),
+            Some(Body::Source(source)) => source,
             _ => unreachable!("what a part uses is held"),
         }
     }
 
+    #[cold]
+    fn find(&self, key: u64, part: u32) -> (u64, i64) {
+        self.source(part).newest.of(self.source(part).series(), key)
+    }
+
+    #[cold]
+    fn move_to_row(&self, key: u64, part: u32, cells: &[Cell<i64>]) {
+        put_mapping(cells, Some(self.find(key, part)));
+        self.source(part).newest.take(key);
+    }
+
     pub(super) fn invariant(signal: &KeyedSignal, table: &RowTable) -> Invariant {
         let Some(column) = signal.slots.mapping else { return Ok(()) };
-        let all = NewestMappings { signal, column };
         table.slots().filter(|&(_, slot)| table.words(slot, column)[0].get() != UNKNOWN).try_for_each(|(key, slot)| {
-            let Some(Body::Source(source)) = signal.parts[slot.part as usize].as_deref().map(|part| &part.body) else {
+            let Some(HeldPart { body: Body::Source(source), values, .. }) = signal.parts[slot.part as usize].as_deref()
+            else {
                 return Err("a row has only mappings that are held");
             };
             // A look at the series might need pages, which only a job may read.
-            let newest = source.newest.known(key);
-            let key = PlacedKey { key, part: slot.part, row: Some(table.row(slot)) };
-            holds(Some(all.of(key)) == newest, "a row has its key's newest mapping")
+            let (in_row, newest_ms) = (known(table.words(slot, column)), source.newest_ms(key));
+            let value = values.get(key).and_then(|value| if let Value::Int(int) = *value { Some(int) } else { None });
+            let is_dated = source.last_undated().get(key).is_none();
+            holds(!is_dated || in_row.is_none_or(|(_, to)| value == Some(to)), "a row has its key's newest mapping")?;
+            let is_timely = newest_ms.zip(value).is_none_or(|newest| in_row == Some(newest));
+            holds(is_timely, "a row has the time of its key's newest mapping")
         })
+    }
+}
+
+fn known(cells: &[Cell<i64>]) -> Option<(u64, i64)> {
+    let since = cells[0].get();
+    (since != UNKNOWN && since != NEVER).then(|| (since.cast_unsigned() - 1, cells[1].get()))
+}
+
+impl KeyedSignal {
+    /// Of a mapping: the key's newest value with its time, if its row has that.
+    pub(crate) fn mapping_in_row(&self, tables: &[RowTable], key: u64) -> Option<(u64, i64)> {
+        let (column, table) = (self.slots.mapping?, &tables[self.slots.table]);
+        known(table.words(table.find(self.space.part_of(key), key)?, column))
     }
 }

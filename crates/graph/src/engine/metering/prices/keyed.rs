@@ -16,6 +16,9 @@ use std::sync::{Arc, LazyLock};
 pub(crate) trait KeyedFacts {
     /// The part that has this key. Of a reactor, it has the values that it showed.
     fn source(&self, id: SignalId, key: u64) -> KeyedSource<'_>;
+
+    /// What a mapping's [`NewestReadings`] have handed to the key's row.
+    fn newest_in_row(&self, id: SignalId, key: u64) -> Option<(u64, i64)>;
 }
 
 pub(crate) struct KeyedSource<'a> {
@@ -43,16 +46,20 @@ impl NewestReadings {
         self.all.get_mut().insert(key, (time_ms, int));
     }
 
-    /// `None` unless it has been noted or looked up since the key last changed.
-    #[inline]
-    pub fn known(&self, key: u64) -> Option<(u64, i64)> {
-        self.all.borrow().get(key).copied()
+    /// For the key's row, which has it from then on. `None` unless it has been noted or looked up since it last changed.
+    pub fn take(&self, key: u64) -> Option<(u64, i64)> {
+        self.all.borrow_mut().remove(key)
+    }
+
+    pub fn shrink(&mut self) {
+        self.all.get_mut().shrink();
     }
 
     /// The time is `u64::MAX` if there is none.
     #[inline]
     pub fn of(&self, series: &Series, key: u64) -> (u64, i64) {
-        self.known(key).unwrap_or_else(|| self.find(series, key))
+        let known = self.all.borrow().get(key).copied();
+        known.unwrap_or_else(|| self.find(series, key))
     }
 
     #[inline(never)]
@@ -258,7 +265,7 @@ impl<'a> Price<'a> {
         let (basis, times) = self.schedule.at(time_ms, false, version == Version::Former && self.facts.is_edit_wave());
         if let (Some(Operand::Source(source)), Some((keyed, key))) = (basis.sole(), self.key)
             && let KeyedSource { series, changes, newest: Some(newest), .. } = keyed.source(source.id, key)
-            && let (since_ms, to) = newest.of(series, key)
+            && let (since_ms, to) = keyed.newest_in_row(source.id, key).unwrap_or_else(|| newest.of(series, key))
             && since_ms <= time_ms
             && (!is_before || changes.is_empty() || self.undone(source.id).stamps_of(key).next().is_none())
         {
