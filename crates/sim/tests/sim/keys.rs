@@ -134,3 +134,36 @@ fn the_series_of_levels_are_right_beside_edits_and_a_lost_leader() {
     let sweep = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap()).check(0..3);
     assert!(sweep.reached.contains_key("level_read"));
 }
+
+const GRID: &str = r#"
+    keys.meter = { expected = 100, retain_days = 3 }
+    keys.feeder = { expected = 10, retain_days = 3 }
+    sources = [
+        { name = "p", per = "meter" }, { name = "q", per = "meter" }, { name = "feeder_of", per = "meter" },
+        { name = "rating", per = "feeder" }, { name = "bus", merge = "sum_by_key", initial = 0 },
+    ]
+    reactors = [
+        { name = "now", kind = "fresh_sum", per = "meter", inputs = ["p"], params = { ms = 7_200_000 } },
+        { name = "silent", kind = "stale_count", per = "meter", inputs = ["p", "q"], params = { ms = 7_200_000 } },
+        { name = "known", kind = "sum_known", per = "meter", inputs = ["now", "q", "bus"] },
+        { name = "load", kind = "group_sum", per = "feeder", inputs = ["feeder_of", "known"] },
+        { name = "loading", kind = "formula", per = "feeder", inputs = ["load", "rating"], params = { names = ["p", "r"], value = "p / r" } },
+        { name = "own", kind = "lookup", per = "meter", inputs = ["feeder_of", "loading"] },
+        { name = "all", kind = "group_sum", inputs = ["p"] },
+        { name = "first", kind = "pick", inputs = ["own"], params = { key = 0 } },
+    ]"#;
+
+#[test]
+fn the_series_of_a_grids_levels_are_right_among_intervals_estimates_and_expiry() {
+    let scenario = r#"
+        nodes = 3
+        seconds = 8
+        traffic = { updates_per_s = 30, batch = 3, keys = 3, dated = 1, intervals = 0.7, estimates = 0.2 }
+        clients = { visits_per_s = 12, levels = 1 }
+        fault = [{ at = 3, do = "clock-jump", nodes = "all", by = 100_000 }]"#;
+    let sweep = Simulation::new(Kinds::standard())
+        .graph(GraphSpec::from_toml(GRID).unwrap())
+        .scenario(Scenario::from_toml(scenario).unwrap())
+        .check(0..3);
+    assert!(sweep.reached.contains_key("level_read"));
+}
