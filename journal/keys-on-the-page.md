@@ -20,3 +20,16 @@ The series and the statements needed no route of their own, since `/v1/series` h
 The page counted each keyed alarm's keys by that scan, and then rested. So "All clear" stayed for up to 4.6 s beside an alarm, and half of those that lasted 3 s never showed.
 Resting less would only have moved the limit to more keys. The page now subscribes with `only=true,error`, which brings every wave's changes, and the scan gives only the total.
 An alarm that has cleared stays in its row for 5 s. The node still goes through each changed key for each open page, and the browser holds the keys that are in alarm. Neither was measured with millions.
+
+## Every key in alarm, and why
+The alarm's row led to a ranking of ten keys, so the eleventh could be reached only by knowing its number.
+
+| option | why it lost, or won |
+|---|---|
+| pages of `/v1/top` | Each page is a scan of all keys, and a late page needs a ranking of all before it |
+| **pages of the keys that the subscription has brought** | The browser holds them already, as of the last wave. It sorts them anew for each refresh, which was tried with 500 keys only |
+
+An explanation of a key had no limits and no crossing, since only plain alarms recorded how they rose. A search of the log for the delay's start would have had to know each kind's params, and would fail with the history.
+So from version 6 on each key that is on, or whose delay runs, records it by the same rule. A part keeps the input's name and the params once for all its keys. The cost in a storm was not measured.
+
+The simulator also found an older fault in the explanation of a group. Former members were taken from the mapping's past after the wave, so a correction of an old mapping hid the very key that it moved. The past is now read before the wave too.
