@@ -22,6 +22,7 @@ mod check;
 mod clients;
 mod editions;
 mod hostile;
+mod names;
 mod panics;
 mod random;
 mod report;

@@ -103,6 +103,9 @@ impl<'a> Setup<'a> {
                 if scenario.graph.gas_days && has_newest_version(scenario) {
                     billing::shift_days(&mut graph, &mut stream(seed, "gas days", 1));
                 }
+                if scenario.graph.names && has_newest_version(scenario) {
+                    crate::names::add(&mut graph);
+                }
                 (graph, Some([calm, storm, day]))
             }
         };
@@ -184,6 +187,7 @@ impl<'a> Setup<'a> {
         let takes_estimates =
             |&id: &SignalId| has_newest_version(scenario) && self.editions.all_take_estimates(self.graph.name(id));
         let estimable = BTreeSet::from_iter(sources.iter().copied().filter(takes_estimates));
+        let mut names = crate::names::Offers::new(&self.graph, scenario.seconds, stream(self.seed, "names", 1));
         let mut keyed = self
             .graph
             .has_keys()
@@ -227,6 +231,7 @@ impl<'a> Setup<'a> {
             for update in updates.iter_mut().filter(may_be_estimate).filter(|_| estimates.random_bool(plan.estimates)) {
                 *update = update.clone().with_quality(Quality::Estimated);
             }
+            updates.extend(names.draw(at_s));
             updates.extend(poison.extract_if(.., |&mut (due_s, _)| due_s <= at_s).map(|(_, update)| update));
             Some(Batch { at: from_seconds(at_s.min(1e9)), writer: random.random_range(0..plan.writers), updates })
         })

@@ -70,6 +70,7 @@ fn candidates(Shrunk { scenario, violation }: &Shrunk) -> Vec<Scenario> {
     try_out(&|s| s.graph.latches = 0);
     try_out(&|s| s.graph.formulas = 0);
     try_out(&|s| s.graph.gas_days = false);
+    try_out(&|s| s.graph.names = false);
     try_out(&|s| s.traffic.exchanges = 0.0);
     try_out(&|s| s.traffic.estimates = 0.0);
     try_out(&|s| s.graph.erring.clear());

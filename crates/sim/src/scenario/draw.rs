@@ -111,6 +111,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("changes that are refused", 25, changes::that_are_refused),
     ("reactors that differ beside drains", 15, reactors::that_differ_beside_drains),
     ("estimates", 50, billing::with_estimates),
+    ("names", 50, keys::with_names),
     (FORMULAS, 0, billing::with_formulas),
     ("live nodes", 12, hardware::with_live_nodes),
     (LOANS, 20, lanes::with_lent_writers),

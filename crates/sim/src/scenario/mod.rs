@@ -77,6 +77,8 @@ pub struct GraphPlan {
     pub failing_prices: bool,
     /// Some calendars of a generated graph get a `day_from`, and quarters.
     pub gas_days: bool,
+    /// The key spaces of a generated graph get names, for which the writers race.
+    pub names: bool,
     /// The size at which tables cut their chunks, in place of the real one.
     pub chunk_bytes: Option<usize>,
     /// An operator applies these in turn, with leave to drop whatever state they drop.
@@ -309,6 +311,7 @@ impl Default for GraphPlan {
             formulas: 0,
             failing_prices: false,
             gas_days: false,
+            names: false,
             chunk_bytes: None,
             changes: Vec::new(),
             refused_changes: false,

@@ -68,3 +68,7 @@ pub(super) fn that_hang(draw: &mut Draw, scenario: &mut Scenario) {
         reactors::with_the_default_timeout(draw, scenario);
     }
 }
+
+pub(super) fn with_names(_: &mut Draw, scenario: &mut Scenario) {
+    scenario.graph.names = scenario.graph.shape == Shape::Keyed;
+}

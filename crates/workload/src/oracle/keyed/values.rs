@@ -72,7 +72,9 @@ impl Scene<'_> {
     fn source(self, id: SignalId, key: u64) -> Right {
         let entries = self.facts.written[id.index()].meters.get(&key).map_or(&[][..], |meter| meter.entries.items());
         let mut values = entries.iter().filter(|entry| entry.counts).filter_map(|entry| entry.value.as_ref());
-        match values.next_back() {
+        // A key's first name stands for good.
+        let standing = if self.graph.keeps_names(id) { values.next() } else { values.next_back() };
+        match standing {
             Some(last) if self.graph.merge(id) == Merge::Sum => {
                 Right::sum(values.chain([last, self.graph.initial(id)]))
             }
