@@ -25,7 +25,8 @@ GRAPH = {
         {"name": "all/plain", "kind": "total", "inputs": ["plain", "events"]},
     ],
 }
-Day = dict[int, bytes]
+NAMES = {"name": "meter/name", "per": "meter", "type": "name"}
+Day = dict[int, bytes] | dict[str, bytes]
 
 
 def by_meter(day: Day) -> Iterator[str]:
@@ -102,10 +103,10 @@ def timed(title: str, command: list[str], folder: Path, rows: int) -> None:
 
 
 def measure(program: str, layout: str, day: Day, nodes: int, folder: Path) -> None:
-    lines, flags = LAYOUTS[layout]
+    (lines, flags), has_names = LAYOUTS[layout], isinstance(next(iter(day)), str)
     with (folder / "day.csv").open("w", newline="") as file:
         file.writelines(lines(day))
-    (folder / "graph.json").write_text(json.dumps(GRAPH))
+    (folder / "graph.json").write_text(json.dumps(GRAPH | {"sources": [*GRAPH["sources"], *[NAMES] * has_names]}))
     command = [program, "up", "--nodes", str(nodes), "--graph", "graph.json", "--dir", "c"]
     up = subprocess.Popen(command, cwd=folder, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:
@@ -113,6 +114,8 @@ def measure(program: str, layout: str, day: Day, nodes: int, folder: Path) -> No
             time.sleep(0.1)
         steps = {f"{layout}, {(folder / 'day.csv').stat().st_size / 1e6:.0f} MB": f"import day.csv {flags}"}
         steps["  again"] = f"import day.csv {flags}"
+        if layout == "singles":
+            steps["  read"] = "read used"
         if layout == "by-meter":
             steps |= {f"  to {to}": f"series wh --from {STAMPS[0]} -o out.{to}" for to in ("csv", "parquet")}
             steps["  from parquet"] = "import out.parquet --source copy"
@@ -131,9 +134,11 @@ if __name__ == "__main__":
     parser.add_argument("layouts", nargs="+", choices=LAYOUTS)
     parser.add_argument("--meters", type=int, default=200_000)
     parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--names", action="store_true", help="give the meters names of 20 bytes")
     options = parser.parse_args()
     draw = random.Random(1)
     readings = {draw.getrandbits(64): draw.randbytes(len(TIMES)) for _ in range(options.meters)}
+    named = {f"{key:020x}".replace("0", "N", 1): values for key, values in readings.items() if options.names}
     for name in options.layouts:
         with tempfile.TemporaryDirectory() as scratch:
-            measure(options.program, name, readings, options.nodes, Path(scratch))
+            measure(options.program, name, named or readings, options.nodes, Path(scratch))
