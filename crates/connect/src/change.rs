@@ -2,7 +2,7 @@
 
 use crate::Connector;
 use crate::aside::Entry;
-use crate::keyed::{Keyed, Members};
+use crate::keyed::Keyed;
 use crate::message::Message;
 use crate::retry::patiently;
 use anyhow::Result;
@@ -10,7 +10,7 @@ use serde_json::Value as Json;
 use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap};
 use wavefront_client::{Error, Frame, KeyName};
-use wavefront_graph::Value;
+use wavefront_graph::{Members, Value};
 
 /// A wave may change millions of keys. A broker's client is given so many at a time.
 pub const CHANGES_AT_ONCE_MAX: usize = 100_000;
@@ -76,7 +76,10 @@ pub fn changes<'a>(previous: Option<&Frame>, frames: &'a [Frame]) -> Result<Vec<
                 changes.push(Change { clears_keys, ..of(signal, Some(format!("{{{rest}}}").into())) });
             }
             let like = of(signal, None);
-            changes.extend(keys.or(changed).into_iter().flat_map(|Members(members)| members).map(|(key, json)| {
+            // A database's index takes rising keys fastest.
+            let mut members = keys.or(changed).map(|Members(members)| members).unwrap_or_default();
+            members.sort_unstable_by_key(|&(key, _)| key);
+            changes.extend(members.into_iter().map(|(key, json)| {
                 let value = (json.get() != "null").then(|| with_period(signal, json.get().into()));
                 Change { key: Some(key), key_name: None, value, moves_key: false, ..like }
             }));

@@ -127,6 +127,8 @@ pub use types::key_delta::{KeyDelta, KeyIndex};
 pub use types::limits;
 #[doc(hidden)]
 pub use types::local_time::offsets_of;
+#[doc(hidden)]
+pub use types::members::Members;
 pub use types::names::{AnyKey, KeyName, Labels, NameTaken, Naming, key_of};
 #[doc(hidden)]
 pub use types::names::{Claim, NameCache};

@@ -52,6 +52,9 @@ impl Asked {
         }
         let unknown = || Refusal::Invalid(format!("the graph has no signal {:?}", self.signal));
         let signal = graph.find(&self.signal).ok_or_else(unknown)?;
+        if graph.keeps_names(signal) {
+            return Err(invalid(format!("{:?} keeps names, which have no times: read it instead", self.signal)));
+        }
         match self.sort {
             Sort::Series { step_ms } => SeriesQuery::new(graph, signal, self.key, self.times.clone(), step_ms)
                 .map_err(|refusal| censor.and_then(|it| it.refusal_of_series(graph, signal)).unwrap_or(refusal)),

@@ -6,7 +6,7 @@ use crate::logic::Micros;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeSet, HashMap};
 use wavefront_graph::limits::NAMES_PER_REQUEST_MAX;
-use wavefront_graph::{AnyKey, KeyName, Labels, NameCache, NameTaken};
+use wavefront_graph::{AnyKey, Claim, KeyName, Labels, NameCache, NameTaken};
 use wavefront_proto::{ReadNamesRequest, SaveNamesRequest};
 
 const CALLS_AT_ONCE_MAX: usize = 16;
@@ -49,8 +49,8 @@ impl Client {
             }
             for space in spaces {
                 let owners = self.names(&space, &numbers).await?;
-                let mut claim = NameCache::default().claim(names.iter().copied())?;
-                owners.iter().flatten().try_for_each(|owner| claim.hear(owner.key(), owner))?;
+                let owners = HashMap::<_, _>::from_iter(owners.iter().flatten().map(|owner| (owner.key(), owner)));
+                Claim::of(names.iter().copied().cloned())?.hear(|key| owners.get(&key).copied())?;
             }
         }
         Ok(keys.iter().map(AnyKey::key).collect())
@@ -58,7 +58,13 @@ impl Client {
 
     /// The frame as HTTP shows it: with names for the keys that have them, also in mappings and rankings.
     pub async fn with_names(&self, frame: &Frame) -> Result<Frame, Error> {
-        self.labelled(!frame.snapshot, |labels| frame.labelled(labels)).await
+        Ok(self.all_with_names(std::slice::from_ref(frame)).await?.swap_remove(0))
+    }
+
+    /// The same for frames that have arrived together, which costs one round trip and not one for each.
+    pub async fn all_with_names(&self, frames: &[Frame]) -> Result<Vec<Frame>, Error> {
+        let label = |labels: &mut Labels| frames.iter().map(|frame| frame.labelled(labels)).collect();
+        self.labelled(!frames.iter().any(|frame| frame.snapshot), label).await
     }
 
     /// Prints an answer, and does so again if it turns out to have keys whose names it must be told.
@@ -82,13 +88,9 @@ impl Client {
 
 impl Cluster {
     pub(super) async fn save_names(&self, space: &str, names: &[KeyName]) -> Result<(), Error> {
-        // So many calls are under way at a time, and no more names are held twice.
-        for names in names.chunks(64 * CALLS_AT_ONCE_MAX * NAMES_PER_REQUEST_MAX) {
-            let unsaved = Vec::from_iter(self.with_cache(space, |cache| cache.claim(names))?.names().cloned());
-            let calls = Vec::from_iter(unsaved.chunks(NAMES_PER_REQUEST_MAX).map(|names| self.save_page(space, names)));
-            stream::iter(calls).buffer_unordered(CALLS_AT_ONCE_MAX).try_collect::<()>().await?;
-        }
-        Ok(())
+        let unsaved = Vec::from_iter(self.with_cache(space, |cache| cache.claim(names))?.names().cloned());
+        let calls = Vec::from_iter(unsaved.chunks(NAMES_PER_REQUEST_MAX).map(|names| self.save_page(space, names)));
+        stream::iter(calls).buffer_unordered(CALLS_AT_ONCE_MAX).try_collect().await
     }
 
     async fn save_page(&self, space: &str, names: &[KeyName]) -> Result<(), Error> {

@@ -107,13 +107,15 @@ pub async fn subscribe(
         let frame = if let Some(frame) = first { frame } else { subscription.next().await.ok()? };
         Some(((frame, subscription.silence_to_resume()), (subscription, None)))
     });
+    // Each frame takes a copy, which must not touch the counts that all sinks share.
+    let handle = Arc::new(handle);
     let event_of = move |(frame, quiet_after): (Arc<SharedFrame>, _)| {
         let is_shown = empty || frame.snapshot || !frame.is_empty();
         let handle = handle.clone();
         async move {
             let event = match is_shown {
                 true if parts::is_large(&frame) => {
-                    let pieces = large_event(handle, frame, parts);
+                    let pieces = large_event(Handle::clone(&handle), frame, parts);
                     let pieces = pieces.map_ok(|it| stream::iter(chunks(it).map(Ok::<_, Refusal>))).try_flatten();
                     return Some(while_read(pieces, Patience::WITH_SINKS).right_stream());
                 }

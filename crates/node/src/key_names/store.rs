@@ -103,7 +103,7 @@ impl Handle {
         let mut time_ms = 0;
         for (source, claim) in &mut claims.0 {
             let found = self.read_names(program, *source, claim.keys(), None).await?;
-            found.names.iter().try_for_each(|(&key, name)| claim.hear(key, name)).map_err(|it| self.taken(it))?;
+            claim.hear(|key| found.names.get(&key)).map_err(|it| self.taken(it))?;
             time_ms = found.time_ms;
         }
         claims.0.retain(|(_, claim)| !claim.is_empty());

@@ -1,6 +1,7 @@
 //! `wavefront replay`.
 
 use super::archive::{self, Stretch, describe};
+use super::key_names::Labeller;
 use super::target::Target;
 use crate::App;
 use anyhow::{Context, Result};
@@ -37,21 +38,29 @@ pub struct Args {
 
 pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     let mut out = BufWriter::new(io::stdout().lock());
+    let other = args.graph.as_deref().map(|file| app.load_graph(Some(file)).map(Arc::new)).transpose()?;
+    let asks_for_names = args.archive.is_none() && other.as_ref().is_some_and(|graph| graph.has_names());
+    let node = asks_for_names.then(|| crate::operator::find(&args.target.nodes()?)).transpose()?;
+    let mut labeller = Labeller::new(node.map(|(node, _)| node));
+    let mut label = |signal: &str, difference: &Difference| {
+        let naming = other.as_ref().and_then(|graph| Some(graph.naming(graph.find(signal)?))).unwrap_or_default();
+        let was = difference.was.as_ref().map(|was| labeller.value(&naming, was));
+        Difference { was, would_be: labeller.value(&naming, &difference.would_be), ..*difference }
+    };
     let mut on_difference = |signal: &str, difference: &Difference| {
+        let Some(difference) = args.each.then(|| label(signal, difference)) else { return };
         // An output that fails here fails again at the end.
-        let _ = match (args.each, args.json) {
-            (false, _) => Ok(()),
-            (true, false) => writeln!(out, "wave {}: {signal} {}", difference.wave, contrast(difference)),
-            (true, true) => writeln!(out, "{}", serde_json::json!({ "signal": signal, "difference": difference })),
+        let _ = match args.json {
+            false => writeln!(out, "wave {}: {signal} {}", difference.wave, contrast(&difference)),
+            true => writeln!(out, "{}", serde_json::json!({ "signal": signal, "difference": difference })),
         };
     };
     let mut what_if = None;
-    if let Some(file) = &args.graph {
-        let graph = Arc::new(app.load_graph(Some(file))?);
+    if let Some(graph) = other.clone() {
         let signals = graph.select(&args.signals.iter().map(String::as_str).collect::<Vec<_>>())?;
         what_if = Some(WhatIf { graph, signals, on_difference: &mut on_difference });
     }
-    let verdict = match &args.archive {
+    let mut verdict = match &args.archive {
         Some(file) => archive::read(file, |archive| archive.replay(app.kinds(), what_if))?,
         None => {
             let mut file = tempfile::tempfile().context("cannot make a temporary file for the cluster's archive")?;
@@ -61,6 +70,9 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
                 .context("cannot use the cluster's archive")?
         }
     };
+    for Divergence { signal, first, last, .. } in &mut verdict.divergences {
+        (*first, *last) = (label(signal, first), label(signal, last));
+    }
     let printed = match args.json {
         true => writeln!(out, "{}", serde_json::to_string(&verdict)?),
         false => report(&mut out, &verdict),

@@ -3,8 +3,9 @@
 use super::print::{self, FrameFormat};
 use super::target::Target;
 use anyhow::Result;
+use futures_util::FutureExt;
 use std::process::ExitCode;
-use wavefront_client::{AnyKey, Client, Error, Only};
+use wavefront_client::{AnyKey, Client, Error, Frame, Only, Sink};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,6 +35,7 @@ pub struct Args {
 
 /// Often enough for the cluster to let go of old history, and seldom enough not to slow the output.
 const COMMIT_EVERY_MS: u64 = 1000;
+const FRAMES_NAMED_AT_ONCE: usize = 256;
 
 pub fn run(Args { patterns, after, sink: name, keys, only, frames, format, target }: Args) -> Result<ExitCode> {
     target.with_client(async |client: Client| {
@@ -46,17 +48,15 @@ pub fn run(Args { patterns, after, sink: name, keys, only, frames, format, targe
             sink = sink.named(name).every_wave();
         }
         let (mut left, mut committed_ms) = (frames.unwrap_or(u64::MAX), 0);
+        let mut arrived = Vec::new().into_iter();
         while left > 0 {
-            let frame = sink.next().await?;
+            let Some(frame) = arrived.next() else {
+                arrived = next_with_names(&client, &mut sink).await?.into_iter();
+                continue;
+            };
             if frame.snapshot || !frame.is_empty() {
                 left -= 1;
-                let named = loop {
-                    match client.with_names(&frame).await {
-                        Err(Error::Unreachable(_)) => {}
-                        named => break named?,
-                    }
-                };
-                if let Err(error) = format.print(&named) {
+                if let Err(error) = format.print(&frame) {
                     return print::finish(Err(error));
                 }
             }
@@ -71,4 +71,23 @@ pub fn run(Args { patterns, after, sink: name, keys, only, frames, format, targe
         }
         Ok(ExitCode::SUCCESS)
     })
+}
+
+/// Frames that wait have their names looked up together, or the watch could fall ever further behind.
+async fn next_with_names(client: &Client, sink: &mut Sink) -> Result<Vec<Frame>> {
+    let mut frames = vec![sink.next().await?];
+    if frames[0].iter().all(|(signal, _)| frames[0].naming(signal).is_empty()) {
+        return Ok(frames);
+    }
+    while frames.len() < FRAMES_NAMED_AT_ONCE
+        && let Some(frame) = tokio::task::unconstrained(sink.next()).now_or_never()
+    {
+        frames.push(frame?);
+    }
+    loop {
+        match client.all_with_names(&frames).await {
+            Err(Error::Unreachable(_)) => {}
+            named => return Ok(named?),
+        }
+    }
 }

@@ -1,8 +1,9 @@
 //! Names for keys, through the routes, the commands and the Rust client.
 
 use crate::common::shell::Shell;
-use crate::common::{Cluster, Http, WAVEFRONT, run};
+use crate::common::{Cluster, Http, WAVEFRONT, eventually, run};
 use serde_json::{Value, json};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use wavefront::client::{AnyKey, Batch, Client, Error, key_of};
 
 /// They have one key.
@@ -139,6 +140,7 @@ fn a_bad_request_names_its_cause_and_saves_no_name() {
     shell.fails("write used 1 --key good", "only sources");
     shell.fails("write rating 1 --key good", "no names");
     shell.fails(&format!("write meter/name \"good\" --key {}", key_of("good")), "cannot be written");
+    shell.fails("series meter/name --from 0", "keeps names");
     shell.fails("read used --keys 1.5", "must be whole");
     run(async {
         let client = Client::connect([&node.0]).await.unwrap();
@@ -188,6 +190,11 @@ fn names_outlast_failures_restarts_replay_and_a_restore() {
     (0..3).for_each(|nth| cluster.restart(nth).unwrap());
     assert_eq!(write(&node, 1, updates), wave);
     assert!(shell.ok("replay").contains("equal to the cluster"));
+    let mut other = graph();
+    other["reactors"][0]["inputs"] = json!(["wh", "wh"]);
+    std::fs::write(shell.0.join("other.json"), other.to_string()).unwrap();
+    let differences = shell.ok("replay --graph other.json --signals used --each");
+    assert_eq!(differences.lines().filter(|line| line.contains(r#""A":10"#)).count(), 2, "{differences}");
     shell.ok("backup all.wfa");
     let restored = crate::backup::restore(&shell.0.join("all.wfa"), 2);
     for node in [&node, &restored.nodes[1]] {
@@ -332,4 +339,44 @@ fn the_rust_client_saves_names_before_a_batch_and_reads_many_back() {
     let all = keys(&node, "wh");
     assert!((0..METERS).all(|nth| all[format!("meter {nth}")] == nth) && all.as_object().unwrap().len() == METERS);
     assert!(cluster.node(1).subscribe("signals=wh").frame()["values"]["wh"]["keys"] == all);
+}
+
+#[test]
+fn every_new_name_counts_once_and_is_printed_while_leaders_and_gateways_die() {
+    const WRITERS: usize = 4;
+    let sources = json!([{"name": "n", "per": "m", "merge": "sum"}, {"name": "m/name", "per": "m", "type": "name"}]);
+    let graph = json!({"keys": {"m": {"expected": 1000, "retain_days": 1}}, "sources": sources});
+    let mut cluster = Cluster::of(WAVEFRONT.into(), 3, Some(&graph), &[]);
+    let (nodes, sent, is_done) = ([0, 1, 2].map(|nth| cluster.node(nth)), AtomicUsize::new(0), AtomicBool::new(false));
+    let first_wave = nodes[0].get("/v1/read?signals=n")["wave"].clone();
+    let write = |writer: usize| {
+        for seq in (1..).take_while(|_| !is_done.load(SeqCst)) {
+            let updates = json!([{"source": "n", "key": format!("meter {writer}/{seq}"), "value": 1}]);
+            let body = json!({"writer": format!("w{writer}"), "seq": seq, "updates": updates});
+            assert_eq!(nodes[writer % 3].call("POST", "/v1/write", &body.to_string()).0, 200);
+            sent.fetch_add(1, SeqCst);
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..WRITERS).for_each(|writer| _ = scope.spawn(move || write(writer)));
+        let go_on = || {
+            let before = sent.load(SeqCst);
+            eventually("more writes", || (sent.load(SeqCst) > before + 20).then_some(()));
+        };
+        for offset in [0, 1, 0] {
+            go_on();
+            let victim = (cluster.leader() + offset) % 3;
+            cluster.kill(victim);
+            go_on();
+            cluster.restart(victim).unwrap();
+            cluster.wait_until_ready().unwrap();
+        }
+        is_done.store(true, SeqCst);
+    });
+    let (all, mut sink) = (keys(&nodes[0], "n"), nodes[1].subscribe(&format!("signals=n&after={first_wave}")));
+    let mut heard = serde_json::Map::new();
+    while heard.len() < sent.load(SeqCst) {
+        heard.append(sink.frame()["values"]["n"]["changed"].as_object_mut().unwrap());
+    }
+    assert!(heard.iter().all(|(name, count)| name.starts_with("meter ") && count == 1) && all == json!(heard));
 }

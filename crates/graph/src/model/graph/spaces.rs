@@ -5,6 +5,7 @@
 
 use crate::types::error::excerpt;
 use crate::types::limits;
+use crate::types::scatter::scatter;
 use crate::{Error, Graph, GraphError, KeySpaceSpec, Result, SignalId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -52,10 +53,7 @@ impl KeySpace {
     /// Saved states rest on it, so it must never change.
     #[inline]
     pub fn part_of(&self, key: u64) -> u32 {
-        // The finalizer of SplitMix64, of which only the high half is needed.
-        let mixed = (key ^ (key >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        (((mixed >> 32) * u64::from(self.parts)) >> 32) as u32
+        (((scatter(key) >> 32) * u64::from(self.parts)) >> 32) as u32
     }
 
     pub fn retain_ms(&self) -> u64 {

@@ -1,5 +1,6 @@
 //! What a node or a client remembers of one source of names.
 
+use super::claim::check;
 use super::{Claim, KeyName, NameTaken};
 use rustc_hash::FxHashMap;
 
@@ -41,15 +42,14 @@ impl NameCache {
 
     /// Those of the names that it does not know to be saved.
     pub fn claim<'a>(&self, names: impl IntoIterator<Item = &'a KeyName>) -> Result<Claim, NameTaken> {
-        let mut claim = Claim::default();
+        let mut unknown = vec![];
         for name in names {
             match self.get(name.key(), None).flatten() {
-                Some(owner) if owner == name => {}
-                Some(owner) => return Err(NameTaken { name: name.clone(), owner: owner.clone() }),
-                None => claim.add(name)?,
+                Some(owner) => check(name, owner)?,
+                None => unknown.push(name.clone()),
             }
         }
-        Ok(claim)
+        Claim::of(unknown)
     }
 }
 
@@ -67,7 +67,7 @@ mod tests {
         let ([first, second], mut cache) = (["M1764FE24BF9FBE", "M0C4580AC29794C"].map(name), NameCache::default());
         let taken = Some(NameTaken { name: second.clone(), owner: first.clone() });
         assert_eq!(cache.claim([&first, &first, &second]).err(), taken);
-        assert_eq!(cache.claim([&second]).unwrap().hear(first.key(), &first).err(), taken);
+        assert_eq!(cache.claim([&second]).unwrap().hear(|_| Some(&first)).err(), taken);
         cache.note(first.key(), Some(first.clone()), None);
         // An answer from before the name was saved may come later.
         cache.note(first.key(), None, Some(1));

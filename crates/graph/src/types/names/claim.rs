@@ -1,7 +1,7 @@
 //! The rule by which names come to be used: only once a read has shown that their keys have them.
 
 use super::KeyName;
-use std::collections::BTreeMap;
+use crate::types::scatter::scatter;
 
 /// A name cannot be used, since its key has another.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,29 +27,38 @@ impl NameTaken {
 ///
 /// To save them, read their [keys](Self::keys), let it [hear](Self::hear) the answer, write the [names](Self::names)
 /// that are left, and read again. Of two that race for a key, the one whose write comes first in the log wins.
+///
+/// They are in the order of their parts, so that a request for some of them touches few.
 #[derive(Clone, Debug, Default)]
-pub struct Claim(BTreeMap<u64, KeyName>);
+pub struct Claim(Vec<(u64, KeyName)>);
 
 impl Claim {
     /// Fails if two of the names have one key.
-    pub fn add(&mut self, name: &KeyName) -> Result<(), NameTaken> {
-        check(name, self.0.entry(name.key()).or_insert_with(|| name.clone()))
+    pub fn of(names: impl IntoIterator<Item = KeyName>) -> Result<Self, NameTaken> {
+        let mut names = Vec::from_iter(names.into_iter().map(|name| (name.key(), name)));
+        names.sort_by_key(|&(key, _)| scatter(key));
+        let mut alike = names.windows(2).filter(|pair| pair[0].0 == pair[1].0);
+        alike.try_for_each(|pair| check(&pair[1].1, &pair[0].1))?;
+        names.dedup_by_key(|(key, _)| *key);
+        Ok(Self(names))
     }
 
-    /// Takes in that a key has this name.
-    pub fn hear(&mut self, key: u64, owner: &KeyName) -> Result<(), NameTaken> {
-        self.0.get(&key).map_or(Ok(()), |name| check(name, owner))?;
-        self.0.remove(&key);
-        Ok(())
+    /// Takes in which names its keys have.
+    pub fn hear<'a>(&mut self, owner_of: impl Fn(u64) -> Option<&'a KeyName>) -> Result<(), NameTaken> {
+        let mut outcome = Ok(());
+        self.0.retain(|(key, name)| {
+            let taken = owner_of(*key).map(|owner| check(name, owner).map_err(|taken| outcome = Err(taken)));
+            taken != Some(Ok(()))
+        });
+        outcome
     }
 
-    /// Rising.
     pub fn keys(&self) -> Vec<u64> {
-        self.0.keys().copied().collect()
+        self.0.iter().map(|&(key, _)| key).collect()
     }
 
     pub fn names(&self) -> impl ExactSizeIterator<Item = &KeyName> {
-        self.0.values()
+        self.0.iter().map(|(_, name)| name)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -57,6 +66,6 @@ impl Claim {
     }
 }
 
-fn check(name: &KeyName, owner: &KeyName) -> Result<(), NameTaken> {
+pub(super) fn check(name: &KeyName, owner: &KeyName) -> Result<(), NameTaken> {
     if name == owner { Ok(()) } else { Err(NameTaken { name: name.clone(), owner: owner.clone() }) }
 }

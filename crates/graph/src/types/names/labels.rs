@@ -1,10 +1,11 @@
 //! Prints names in place of keys.
 
 use super::{AnyKey, KeyName};
-use crate::Value;
+use crate::types::scatter::scatter;
+use crate::{Members, Value};
 use rustc_hash::FxHashMap;
 use serde_json::value::RawValue;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// The key spaces with names that a signal's output has keys of.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -28,14 +29,20 @@ pub struct Labels(BTreeMap<String, OfSpace>);
 #[derive(Default)]
 struct OfSpace {
     known: FxHashMap<u64, Option<KeyName>>,
-    wanted: BTreeSet<u64>,
+    wanted: Vec<u64>,
 }
 
 impl Labels {
-    /// By key space, the keys that were printed as numbers because nothing was known of them.
+    /// By key space, the keys that were printed as numbers because nothing was known of them. They are in the order
+    /// of their parts, so that a request for some of them touches few.
     pub fn take_wanted(&mut self) -> Vec<(String, Vec<u64>)> {
         let all = self.0.iter_mut().filter(|(_, own)| !own.wanted.is_empty());
-        all.map(|(space, own)| (space.clone(), std::mem::take(&mut own.wanted).into_iter().collect())).collect()
+        let take = |(space, own): (&String, &mut OfSpace)| {
+            own.wanted.sort_unstable_by_key(|&key| scatter(key));
+            own.wanted.dedup();
+            (space.clone(), std::mem::take(&mut own.wanted))
+        };
+        all.map(take).collect()
     }
 
     pub fn learn(&mut self, space: String, names: impl IntoIterator<Item = (u64, Option<KeyName>)>) {
@@ -74,16 +81,11 @@ impl Labels {
 
     /// The same for the output of a signal with `per` that came as JSON.
     pub fn keyed_json(&mut self, naming: &Naming, value: &Value) -> Value {
-        type Output<'a> = BTreeMap<&'a str, BTreeMap<u64, &'a RawValue>>;
+        let Value::Json(text) = value else { return value.clone() };
+        let output = serde_json::from_str::<BTreeMap<&str, Members>>(text).ok().and_then(|mut it| it.pop_first());
+        let Some((field, Members(keys))) = output else { return value.clone() };
         let of_raw = |raw: &str| raw.parse().map_or_else(|_| Value::Json(raw.into()), Value::Int);
-        match value {
-            Value::Json(text)
-                if let Ok(Some((field, keys))) = serde_json::from_str(text).map(|mut it: Output| it.pop_first()) =>
-            {
-                self.keyed(naming, field, keys.into_iter().map(|(key, raw)| (key, Some(of_raw(raw.get())))))
-            }
-            _ => value.clone(),
-        }
+        self.keyed(naming, field, keys.into_iter().map(|(key, raw)| (key, Some(of_raw(raw.get())))))
     }
 
     fn keyed(&mut self, naming: &Naming, field: &str, keys: impl Iterator<Item = (u64, Option<Value>)>) -> Value {
@@ -111,7 +113,11 @@ impl Labels {
     /// Appends a key as the name of a member, with its colon.
     pub fn put_field(&mut self, space: Option<&str>, key: u64, json: &mut Vec<u8>) {
         match self.key(space, key) {
-            AnyKey::Number(key) => json.extend(format!("\"{key}\"").into_bytes()),
+            AnyKey::Number(key) => {
+                json.push(b'"');
+                serde_json::to_writer(&mut *json, &key).expect("a number is JSON");
+                json.push(b'"');
+            }
             name => serde_json::to_writer(&mut *json, &name).expect("text is JSON"),
         }
         json.push(b':');
@@ -132,7 +138,9 @@ mod tests {
         let (keys, ranked) = (Value::Keys(KeyDelta::changed(values)), Value::Json("[[2,0.5],[1,0.25]]".into()));
         let (as_json, mut labels) = (Value::Json(keys.to_string().into()), Labels::default());
         assert_eq!(labels.value(&mapping, &keys), as_json);
-        assert_eq!(labels.take_wanted(), [("feeder".into(), vec![2]), ("meter".into(), vec![1, 2, 3])]);
+        let mut wanted = labels.take_wanted();
+        wanted[1].1.sort();
+        assert_eq!(wanted, [("feeder".into(), vec![2]), ("meter".into(), vec![1, 2, 3])]);
 
         labels.learn("meter".into(), [(1, name("a\"b")), (2, None), (3, name("error"))]);
         labels.learn("feeder".into(), [(2, name("F"))]);
