@@ -140,7 +140,7 @@ fn a_bad_request_names_its_cause_and_saves_no_name() {
     shell.fails("write used 1 --key good", "only sources");
     shell.fails("write rating 1 --key good", "no names");
     shell.fails(&format!("write meter/name \"good\" --key {}", key_of("good")), "cannot be written");
-    shell.fails("series meter/name --from 0", "keeps names");
+    shell.fails("series meter/name --from 2026-01-01T00:00:00Z", "keeps names");
     shell.fails("read used --keys 1.5", "must be whole");
     run(async {
         let client = Client::connect([&node.0]).await.unwrap();
