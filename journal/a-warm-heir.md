@@ -42,7 +42,7 @@ A destroyed leader cost 1.2 s in that run, beside bulk. So on those hosts the sh
 
 ## Options that lost
 
-- **A thread that pulses the keepers.** Not built. In those long turns the node's thread had mostly had under 20 ms on a processor, so it waited for a core, and a pulse would often wait too.
+- **A thread that pulses the keepers.** Not built. In those long turns the node's thread had mostly had under 20 ms on a processor, so it waited for a core, and a pulse would often wait too. [The kernel's pulse](a-pulse.md) does not.
 - **Padding all the time.** Linux closes an idle window unless BBR is allowed, so it would have to be sent several times a second.
 - **Larger fragments for the backlog,** so that the three nearest sites suffice to save it. It gained 24 ms on a destroyed leader and lost 16 on a hand-over, which is chance.
 
