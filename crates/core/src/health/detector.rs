@@ -41,6 +41,9 @@ pub struct Detector {
     /// Nothing has come from it since the last leader was lost.
     pub is_unheard: bool,
     slow_until_us: Option<Micros>,
+    /// The same for the sake of its zone, and when it last gave a reason of its own.
+    shunned_until_us: Option<Micros>,
+    pub ailed_us: Option<Micros>,
     /// How often it has lately come back from a silence, and when last.
     returns: (u32, Micros),
     /// The least of recent round trips: that of the path, without the queues on it.
@@ -63,7 +66,15 @@ impl Detector {
 
     /// Whether it is slow whenever it is not worse.
     pub fn is_slow(&self) -> bool {
-        self.slow_until_us.is_some()
+        self.slow_until_us.is_some() || self.is_shunned()
+    }
+
+    pub fn is_shunned(&self) -> bool {
+        self.shunned_until_us.is_some()
+    }
+
+    pub fn shun_until(&mut self, until_us: Micros) {
+        self.shunned_until_us = Some(until_us);
     }
 
     pub fn has_fallen_silent(&self) -> bool {
@@ -127,6 +138,7 @@ impl Detector {
 
     pub fn mark_slow(&mut self, now_us: Micros) {
         self.slow_until_us = self.slow_until_us.max(Some(now_us + MEMORY_US));
+        self.ailed_us = Some(now_us);
     }
 
     /// A host that is short of cores answers again as soon as it has nothing to do. So from its second return on, a node
@@ -137,6 +149,7 @@ impl Detector {
         self.returns = (earlier + 1, now_us);
         let until_us = (earlier > 0).then(|| now_us + (MEMORY_US << earlier.min(DOUBLINGS_MAX)));
         self.slow_until_us = self.slow_until_us.max(until_us);
+        self.ailed_us = self.ailed_us.max(until_us.and(Some(now_us)));
     }
 
     pub fn mark_down(&mut self) {
@@ -148,6 +161,7 @@ impl Detector {
     pub fn tick(&mut self, now_us: Micros, excused_us: Micros, grace_us: Micros, slack: Slack) -> bool {
         self.heard_us = (self.heard_us + excused_us).min(now_us);
         self.slow_until_us.take_if(|until_us| now_us > *until_us);
+        self.shunned_until_us.take_if(|until_us| now_us > *until_us);
         if let Some((_, due_us)) = self.owed.as_mut().filter(|_| !self.is_down && !self.is_late) {
             *due_us += excused_us;
             self.is_late = now_us > *due_us;

@@ -105,3 +105,28 @@ fn a_machine_that_falls_behind_sets_nobody_dialling() {
     // Fetches complete the mesh within each zone, which has 1,400 links, and that of the relays.
     assert!(slow >= 20 && more < usual + 2_600, "{usual} and {more} dials, with {slow} slow nodes");
 }
+
+#[test]
+fn cells_leave_a_machine_whose_nodes_are_slow_in_turn() {
+    let slow = |turn: usize| {
+        format!("{{ at = {}, do = 'slow', nodes = 'n{}', by = 300, for = 0.6 }}", 2.0 + turn as f64 * 0.7, 2 + 8 * turn)
+    };
+    let scenario = format!(
+        "nodes = 64
+        zones = 8
+        seconds = 9
+        fault = [{}]
+        graph = {{ shape = 'halvard', reactors = 2000 }}
+        traffic = {{ updates_per_s = 2000, batch = 20, writers = 20 }}
+        clients = {{ sinks = 0, visits_per_s = 0.0, at_leader = 0.0 }}
+        machines = {{ cores = 1, packet_us = 60 }}
+        settings = {{ ingest_shards = 8, relay_from_nodes = 64, patient_from_nodes = 0 }}",
+        Vec::from_iter((0..4).map(slow)).join(", ")
+    );
+    let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(&scenario).unwrap());
+    let report = simulation.run(1, Watch { until: Some(8.5), ..Watch::default() }).unwrap();
+    assert_eq!(report.violations, []);
+    assert_eq!(["zone_slow", "elected"].map(|event| report.counters.get(event)), [1, 0], "{:?}", report.counters);
+    let on_it = report.statuses[0].nodes.iter().filter(|node| node.zone == "c").flat_map(|node| &node.cells);
+    assert_eq!(on_it.count(), 0);
+}

@@ -60,6 +60,7 @@ impl Leader {
         if is_relayed(cx) {
             return self.backfill.recut = super::relayed::recut(&self.membership.roster, &self.peers);
         }
+        self.backfill.take_news(cx, self.membership.is_waiting || self.backfill.judged.0.has_leaver);
         let Backfill { stocks, settling, .. } = &mut self.backfill;
         let have_told = |wave| stocks.iter().all(|(&id, stock)| stock.through >= wave || !self.peers.is_up(id));
         let told_through = settling.told_through(cx, self.checkpoints.saved(), have_told);

@@ -4,3 +4,4 @@ mod evidence;
 mod fitness;
 pub mod membership;
 pub mod peers;
+pub mod zones;
