@@ -27,9 +27,10 @@ The alarm's row led to a ranking of ten keys, so the eleventh could be reached o
 | option | why it lost, or won |
 |---|---|
 | pages of `/v1/top` | Each page is a scan of all keys, and a late page needs a ranking of all before it |
-| **pages of the keys that the subscription has brought** | The browser holds them already, as of the last wave. It sorts them anew for each refresh, which was tried with 500 keys only |
+| **pages of the keys that the subscription has brought** | The browser holds them already, as of the last wave. With 200,000 keys on, the first page showed in 0.9 s and the next in 0.13 s, in one run |
 
 An explanation of a key had no limits and no crossing, since only plain alarms recorded how they rose. A search of the log for the delay's start would have had to know each kind's params, and would fail with the history.
-So from version 6 on each key that is on, or whose delay runs, records it by the same rule. A part keeps the input's name and the params once for all its keys. The cost in a storm was not measured.
+So from version 6 on each key that is on, or whose delay runs, records it by the same rule. A part keeps the input's name and the params once for all its keys.
+That has a price. On one node, 200,000 keys were switched five times over HTTP, in three alternating runs. A change took 4.2, 3.9 and 3.7 µs of the node's processor time, from 3.6, 3.0 and 3.3. With all keys on, a backup has 4.9 MB, from 3.9.
 
 The simulator also found an older fault in the explanation of a group. Former members were taken from the mapping's past after the wave, so a correction of an old mapping hid the very key that it moved. The past is now read before the wave too.
