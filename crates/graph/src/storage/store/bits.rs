@@ -118,7 +118,7 @@ pub(super) fn unpack(bytes: &[u8], position: u64, width: u8, count: u64, mut eac
         29..=56 => unpack_together::<1>(bytes, position, width, &mut all, &mut each),
         _ => 0,
     };
-    for (nth, int) in (0_u64..).zip(&mut all).skip(done) {
+    for (nth, int) in (done as u64..).zip(&mut all[done..]) {
         *int = each(bits_at(bytes, position.wrapping_add(nth * u64::from(width)), width));
     }
     all

@@ -11,7 +11,7 @@ use super::neighbours::Neighbours;
 use super::packed::DAY_MS;
 use super::page::Layout;
 use super::run::{self, Extent, MergedRuns, SortedRun};
-use super::stretch::{self, Stretch, batch_len_max};
+use super::stretch::{self, Merge, Stretch, batch_len_max};
 use crate::Prospect;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize, Serializer};
@@ -92,8 +92,8 @@ impl<const DAYS: u64> Buckets<DAYS> {
     }
 
     /// As [`scan`](Self::scan), rising and bucket by bucket.
-    pub fn read(&self, extent: Extent) -> impl Iterator<Item = Vec<Stretch>> {
-        self.touching(&extent).iter().map(move |bucket| run::read(&bucket.runs, &extent))
+    pub fn read(&self, extent: Extent, merge: Merge) -> impl Iterator<Item = Vec<Stretch>> {
+        self.touching(&extent).iter().map(move |bucket| run::read_by(merge, &bucket.runs, &extent))
     }
 
     /// Of all keys, bucket by bucket.

@@ -8,7 +8,7 @@ use super::open::{Heads, OpenLog, Origin};
 use super::page::Layout;
 use super::row::Row;
 use super::run::Extent;
-use super::stretch::{self, Stretch, batch_len_max};
+use super::stretch::{self, Merge, Stretch, batch_len_max};
 use crate::storage::row_map::RowMap;
 use crate::{Result, Table, Value};
 use itertools::{EitherOrBoth, Itertools};
@@ -327,12 +327,21 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     /// As a rising [`range`](Self::range), by columns. It reads a bucket only when it gets there.
     pub fn stretches(
         &self,
+        head: (u64, KeyHead),
+        times: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = Stretch> + use<'_, DAYS> {
+        self.stretches_by(stretch::merge, head, times)
+    }
+
+    pub(super) fn stretches_by(
+        &self,
+        merge: Merge,
         (key, head): (u64, KeyHead),
         times: RangeInclusive<u64>,
     ) -> impl Iterator<Item = Stretch> + use<'_, DAYS> {
         let (first, last) = (Place::first(key, *times.start()), Place::last(key, *times.end()));
         head.narrow(Extent { first, last, direction: Direction::Rising }).into_iter().flat_map(move |extent| {
-            let sealed = self.sealed.read(extent).filter(|data| !data.is_empty()).chain([Vec::new()]);
+            let sealed = self.sealed.read(extent, merge).filter(|data| !data.is_empty()).chain([Vec::new()]);
             let (mut first, open) = (extent.first, self.read_open(&extent));
             // Each bucket takes the open data up to its last time, and the empty one at the end takes the rest.
             sealed.flat_map(move |mut data| {
@@ -341,7 +350,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
                 let (len, part) = (data.len(), Extent { first, last, ..extent });
                 data.extend(stretch::touching(&open, &part).iter().filter_map(|it| it.part(it.rows_in(&part))));
                 first = Place::first(first.key, last.time_ms.saturating_add(1));
-                if data.len() > len { stretch::merge(data) } else { data }
+                if data.len() > len { merge(data) } else { data }
             })
         })
     }

@@ -5,7 +5,7 @@ use super::neighbours::Neighbours;
 use super::open_pages::OpenPage;
 use super::page::{Layout, SealedPage};
 use super::page_list::PageList;
-use super::stretch::{self, Stretch};
+use super::stretch::{self, Merge, Stretch};
 use crate::Prospect;
 use crate::storage::chunk::chunk_bytes;
 use serde::{Deserialize, Serialize};
@@ -86,6 +86,10 @@ impl SortedRun {
 
 /// The data of some runs, rising, of which a later one hides an earlier one's at the same place.
 pub(super) fn read(runs: &[SortedRun], extent: &Extent) -> Vec<Stretch> {
+    read_by(stretch::merge, runs, extent)
+}
+
+pub(super) fn read_by(merge: Merge, runs: &[SortedRun], extent: &Extent) -> Vec<Stretch> {
     let (mut layers, mut layer, mut has_several) = (Vec::new(), Vec::new(), false);
     for run in runs {
         for page in run.pages_in(extent) {
@@ -113,7 +117,7 @@ pub(super) fn read(runs: &[SortedRun], extent: &Extent) -> Vec<Stretch> {
             }
         }
     }
-    if has_several { stretch::merge(layers) } else { layers }
+    if has_several { merge(layers) } else { layers }
 }
 
 /// What a scan reads: both places, and all between.

@@ -4,7 +4,7 @@ use super::datum::{Datum, Direction, KnownBy};
 use super::keyed::{KeyHead, KeyedStore, include};
 use super::neighbours::Neighbours;
 use super::straddlers;
-use super::stretch::Stretch;
+use super::stretch::{Stretch, merge_values};
 use crate::types::amounts::{Run, Shape};
 use crate::types::piece::Arrival;
 use crate::{Change, Result, RuleSet, Value, WaveTime};
@@ -260,6 +260,11 @@ impl Series {
     /// The key's dated samples that have not expired, from this time on, by columns. Each counts `first.count` times.
     pub fn stretches(&self, key: u64, times: RangeInclusive<u64>) -> impl Iterator<Item = Stretch> + use<'_> {
         self.dated.stretches((key, self.dated.head(key)), times).filter(|it| it.first.count > 0)
+    }
+
+    /// The same in fewer stretches, whose revisions mean nothing.
+    pub fn values(&self, key: u64, times: RangeInclusive<u64>) -> impl Iterator<Item = Stretch> + use<'_> {
+        self.dated.stretches_by(merge_values, (key, self.dated.head(key)), times).filter(|it| it.first.count > 0)
     }
 
     /// Those of one key that [`kept`](Self::kept) gives, and maybe some before: its regular ints by columns.

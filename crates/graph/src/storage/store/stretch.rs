@@ -1,6 +1,6 @@
 //! Regular data as one column, which is how they are written, merged and read again in bulk.
 
-use super::datum::{Datum, Place};
+use super::datum::{Datum, KnownBy, Place};
 use super::run::Extent;
 use crate::Value;
 use crate::storage::chunk::chunk_bytes;
@@ -129,6 +129,17 @@ impl Stretch {
         order.is_gt() || (order.is_eq() && other.len() == 1 && self.first.place() > other.first.place())
     }
 
+    /// Takes the int of another reading of one of its places, and keeps its own revision. Tells whether it is one.
+    fn take_int(&mut self, other: &Datum) -> bool {
+        let sort = |it: &Datum| (it.key, it.span_ms, it.count, it.known_by, it.int().is_some());
+        let row = self.count_before_ms(other.time_ms);
+        let is_alike = sort(&self.first) == sort(other) && other.known_by == KnownBy::Span;
+        let Some(int) = other.int().filter(|_| is_alike && self.time_ms(row) == other.time_ms) else { return false };
+        self.column.iter_mut().for_each(|column| column.1[row] = int);
+        (row == 0).then(|| self.first.value = Some(Value::Int(int)));
+        true
+    }
+
     /// Takes the next one if the two make a stretch, and else gives it back.
     fn join(&mut self, next: Self) -> Option<Self> {
         let step_ms = next.first.time_ms.saturating_sub(self.last_ms());
@@ -201,6 +212,21 @@ pub(super) fn merge(mut layers: Vec<Stretch>) -> Vec<Stretch> {
     merged
 }
 
+pub(super) type Merge = fn(Vec<Stretch>) -> Vec<Stretch>;
+
+/// The same for one key, and a reader who needs no revisions. A corrected reading then mostly leaves its day in one piece.
+pub(super) fn merge_values(mut layers: Vec<Stretch>) -> Vec<Stretch> {
+    const LAYERS_MAX: usize = 16;
+    for place in (1..layers.len().min(LAYERS_MAX)).rev() {
+        let (below, [top, ..]) = layers.split_at_mut(place) else { unreachable!("it is there") };
+        let spans_it = |it: &&mut Stretch| (it.first.time_ms..=it.last_ms()).contains(&top.first.time_ms);
+        if top.len() == 1 && below.iter_mut().rfind(spans_it).is_some_and(|nearest| nearest.take_int(&top.first)) {
+            layers.remove(place);
+        }
+    }
+    if layers.len() > 1 { merge(layers) } else { layers }
+}
+
 /// Puts a stretch into a rising list, where it hides the data of its places.
 #[inline]
 pub(super) fn overlay(list: &mut Vec<Stretch>, next: Stretch) {
@@ -248,7 +274,6 @@ pub(super) fn by_day(list: Vec<Stretch>, day_ms: u64) -> Vec<Stretch> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::storage::store::KnownBy;
     use rand::{Rng, SeedableRng};
 
     #[test]
@@ -266,6 +291,24 @@ mod tests {
             layers.sort_by_key(|layer| layer.first.key);
             layers.into_iter().for_each(|layer| overlay(&mut one_by_one, layer));
             assert_eq!(merged, one_by_one);
+        }
+    }
+
+    #[test]
+    fn a_merge_of_values_differs_only_in_revisions_and_cuts() {
+        let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1);
+        let values =
+            |list: Vec<Stretch>| Vec::from_iter(list.iter().flat_map(Stretch::data).map(|it| Datum { tag: 0, ..it }));
+        for count in (1..24).cycle().take(2000) {
+            let mut draw = |tag| {
+                let (time_ms, [span_ms, count]) =
+                    (random.random_range(0..20), [0, 1].map(|it| it ^ u64::from(random.random_ratio(1, 6))));
+                let like = Datum { time_ms, span_ms, tag, count, value: Some(Value::Int(0)), ..Datum::default() };
+                let len = [1, 1, 7][random.random_range(0..3)];
+                Stretch::new(like, random.random_range(1..3), (0..len).map(|_| random.random_range(0..99)).collect())
+            };
+            let layers = Vec::from_iter((0..count).map(&mut draw));
+            assert_eq!(values(merge_values(layers.clone())), values(merge(layers)));
         }
     }
 

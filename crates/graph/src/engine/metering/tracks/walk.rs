@@ -31,6 +31,8 @@ pub(super) fn last_before(series: &Series, key: u64, until: u64) -> Option<Sampl
 
 /// A change is followed through so many further samples one by one.
 const SINGLE_STEPS: usize = 3;
+/// A pull begins with room for so many runs and ints, which are a few days.
+const ROOM: [usize; 2] = [8, 512];
 /// No step takes back a piece that has had so many after it.
 const REVOCABLE_MAX: usize = 64;
 
@@ -304,7 +306,8 @@ impl<R: Rule> Landmarks<R> {
         let from_ms = series.whole_from_ms(key).max(times.start);
         let mut state = self.state_before(series, key, from_ms.saturating_mul(2));
         let step = |state: &mut R, sample: Sample, made: &mut Made| state.step(&self.params, &sample, made);
-        for stretch in series.stretches(key, from_ms..=u64::MAX) {
+        out.reserve(ROOM[0], ROOM[1]);
+        for stretch in series.values(key, from_ms..=u64::MAX) {
             if stretch.first.time_ms.min(state.open_from_ms()) >= times.end {
                 break;
             }
