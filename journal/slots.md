@@ -97,6 +97,8 @@ the reading itself. The write-back is 23% of that, and is new. So the next steps
 3. Leave out the deltas that nobody reads.
 4. Price a rise at irregular times in the slotted loop.
 
+[The instructions of a reading](instructions-of-a-reading.md) has what followed.
+
 ## How it is tested
 Each keyed test of the `graph` crate now runs four further engines. One keeps its rows, and its twin starts from each checkpoint and must save the
 same bytes. In one the keys leave their rows for two waves in five, and one has no slots. All must report the same in each wave. The simulator's
