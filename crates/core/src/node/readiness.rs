@@ -140,8 +140,7 @@ impl Node {
             .roster()
             .map(|roster| status::describe(&self.cx, roster, disk, cluster_state))
             .unwrap_or_default();
-        let may_lack = self.cx.bus.version() >= Version::SIX && cluster.own().is_some_and(|me| me.replica);
-        let missing_history = self.store.gap(self.follower.marks.kept).filter(|_| !may_lack);
+        let missing_history = self.store.gap(self.follower.marks.kept);
         let out_of_touch = self.waiting_for(now);
         let is_in_touch = out_of_touch.is_none();
         let (waiting_for, marks, mut usage) =

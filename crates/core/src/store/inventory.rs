@@ -1,9 +1,9 @@
 //! Notices the blobs that a block names and that this node missed, so that the block counts as a gap in its history.
 
 use crate::protocol::blob::{BlobFragment, Key};
-use crate::protocol::erasure::{Coding, are_rivals};
+use crate::protocol::erasure::{Code, Coding, are_rivals};
 use crate::types::Wave;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A blob is named soon after it is saved, so only the latest need be remembered.
 const RECENT_MIN: usize = 8192;
@@ -17,6 +17,8 @@ pub struct Inventory {
     /// Those of old history in the last record. They come with their blocks, and would crowd out the recent ones.
     old: BTreeMap<Key, usize>,
     pub missing: BTreeMap<Wave, Vec<Key>>,
+    /// The waves whose missed blobs have come only in a later cut. Their first fragments here are of no use without them.
+    pub recut: BTreeSet<Wave>,
 }
 
 #[derive(Clone, Copy)]
@@ -31,6 +33,15 @@ struct Held {
 }
 
 impl Inventory {
+    /// Takes a fragment that a repair has brought with all its blobs, before those.
+    pub fn on_repaired(&mut self, wave: Wave, code: Code) {
+        if code.k == 1 || code != Code::by_slot(code.k) {
+            self.recut.remove(&wave);
+        } else if self.lacks_blobs_of(wave) {
+            self.recut.insert(wave);
+        }
+    }
+
     /// Takes those of one record, with the checkpoint that it knew of. For each that came after its block, it gives
     /// the block's wave and its own `k`.
     pub fn on_blob_fragments(
@@ -107,6 +118,7 @@ impl Inventory {
 
     pub fn forget_through(&mut self, wave: Wave) {
         self.missing = self.missing.split_off(&(wave + 1));
+        self.recut = self.recut.split_off(&(wave + 1));
     }
 
     /// The first wave in `first..=last` that lacks blobs, as a run of one.
@@ -119,7 +131,6 @@ impl Inventory {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::protocol::erasure::Code;
 
     #[test]
     fn a_wave_is_a_gap_until_its_blobs_are_here() {

@@ -18,6 +18,8 @@ pub(super) struct Stocktaking {
     basis: Basis,
     /// The last that it has finished.
     audit: (Term, u64),
+    /// By the first roster that named this run. Each election moves that wave, though nothing is lost.
+    listed_from: Option<Wave>,
     /// The cutters that wait to hear that there is room for more, each with its burst.
     waiting: Vec<(NodeId, u64)>,
 }
@@ -44,7 +46,9 @@ impl Store {
     pub fn stock(&mut self, cx: &Context, kept: Wave, footing: Footing) -> Arc<Stock> {
         // After a start no leader has sent a roster yet, and without a slot no coded wave counts as held.
         self.take_slot(cx);
-        let since = self.roster().and_then(|roster| roster.member(cx.me)).map_or(Wave::MAX, |me| me.since);
+        let me = self.roster().and_then(|roster| roster.member(cx.me)).filter(|me| me.incarnation == cx.incarnation);
+        self.stocktaking.listed_from = self.stocktaking.listed_from.or(me.map(|me| me.since));
+        let since = self.stocktaking.listed_from.unwrap_or(Wave::MAX);
         let sound_from = since.max(self.doubted_through() + 1);
         let (Stored { index, inventory, checkpoint, .. }, taking) = (&self.state, &mut self.stocktaking);
         let (through, dropped_through, audit) = (*checkpoint, self.budget.dropped_through(), taking.audit);
@@ -56,6 +60,10 @@ impl Store {
             for (&wave, _) in inventory.missing.iter().filter(|(_, keys)| !keys.is_empty()) {
                 let coded = stock.coded.values_mut().map(|(_, runs)| runs);
                 coded.chain([&mut stock.whole]).for_each(|runs| cuts::release(runs, wave));
+            }
+            for &wave in &inventory.recut {
+                let first = stock.coded.get_mut(&Cut::FIRST).map(|(_, runs)| runs);
+                first.into_iter().chain([&mut stock.whole]).for_each(|runs| cuts::release(runs, wave));
             }
             (taking.stock, taking.basis) = (stock.into(), basis);
         }

@@ -108,6 +108,9 @@ impl Stored {
     }
 
     pub(super) fn take_stock(&mut self, at: DiskRange, record: &Record) {
+        for fragment in record.fragments.iter().filter(|it| it.code.slot_of(it.index).is_some()) {
+            self.inventory.on_repaired(fragment.wave, fragment.code);
+        }
         for (wave, k) in self.inventory.on_blob_fragments(&record.blob_fragments, at.segment, record.checkpoint) {
             self.index.raise_k(wave, k);
             self.index.on_late_blob(at.segment, wave, !self.inventory.lacks_blobs_of(wave));

@@ -15,7 +15,7 @@ use crate::store::record::{self, Found, Record, Secret};
 use crate::types::{StartError, Version, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Serialize, Deserialize)]
 struct Summary {
@@ -25,6 +25,9 @@ struct Summary {
     blobs: BlobsOfSegment,
     /// The blobs that the node had missed by then, by the wave that names them.
     missing: BTreeMap<Wave, Vec<Key>>,
+    /// It is stored apart, from version 6 on.
+    #[serde(skip)]
+    recut: BTreeSet<Wave>,
 }
 
 fn first_record<E>(
@@ -57,7 +60,7 @@ impl Stored {
                     true => postcard::from_bytes::<Shortage>(rest).ok(),
                     false => {
                         let shortage;
-                        (shortage, summary.blocks.ties) = postcard::from_bytes(rest).unwrap_or_default();
+                        (shortage, summary.blocks.ties, summary.recut) = postcard::from_bytes(rest).unwrap_or_default();
                         shortage
                     }
                 };
@@ -85,14 +88,14 @@ impl Stored {
             };
             let may_skip = is_intact && !self.anchors.end_in(segment);
             match (firsts.remove(&segment).filter(|_| may_skip && summary.as_ref().is_some_and(is_old)), summary) {
-                (Some((first, secret)), Some(Summary { seal, blocks, blobs, missing, .. })) => {
+                (Some((first, secret)), Some(Summary { seal, blocks, blobs, missing, recut, .. })) => {
                     self.secret = secret;
                     self.take_standing(&first);
                     self.index.add_segment(segment, len, blocks);
                     self.blob_index.add_segment(blobs);
                     self.anchors.on_sealed(segment, seal);
                     self.scrub.on_skipped(segment, seal);
-                    self.inventory.missing = missing;
+                    (self.inventory.missing, self.inventory.recut) = (missing, recut);
                 }
                 (_, summary) => {
                     self.load(segment, read(DiskRange { segment, offset: 0, len })?)?;
@@ -102,7 +105,7 @@ impl Stored {
                     self.scrub.vanished.extend(summary.as_ref().filter(|it| !reaches(it)).map(|it| (segment, it.seal)));
                     // The blobs that its first blocks name may lie in a segment that was not read.
                     if let Some(summary) = summary.filter(|_| is_intact) {
-                        self.inventory.missing = summary.missing;
+                        (self.inventory.missing, self.inventory.recut) = (summary.missing, summary.recut);
                     }
                 }
             }
@@ -114,11 +117,12 @@ impl Stored {
     }
 
     /// Of the newest segment with a record, for the first record of the next. The replaced segments, the cuts, the
-    /// tombstones, any shortage and the ties follow it.
+    /// tombstones, any shortage, the ties and the waves that were cut again follow it.
     pub(super) fn summary(&self, version: Version) -> Bytes {
         let summary = |id| {
             let (blocks, blobs) = (self.index.segment(id)?.clone(), self.blob_index.segment(id));
-            Some(Summary { id, seal: self.anchors.seal(id)?, blocks, blobs, missing: self.inventory.missing.clone() })
+            let missing = self.inventory.missing.clone();
+            Some(Summary { id, seal: self.anchors.seal(id)?, blocks, blobs, missing, recut: BTreeSet::new() })
         };
         let Some(mut summary) = self.index.newest_segment().and_then(summary) else { return Bytes::new() };
         let cuts = Vec::from_iter(summary.blocks.cuts().map(|cut| *cut));
@@ -126,7 +130,8 @@ impl Stored {
         let bytes = crate::types::encode(&(summary, &self.replaced));
         let tombstones = self.index.lasting_tombstones();
         if version >= Version::SIX {
-            return crate::types::encode_onto(&(cuts, tombstones, self.shortage, ties), bytes).into();
+            return crate::types::encode_onto(&(cuts, tombstones, self.shortage, ties, &self.inventory.recut), bytes)
+                .into();
         }
         let has_more =
             self.shortage.is_some() || !tombstones.is_empty() || cuts.iter().any(|&cut| cut != Cut::default());

@@ -40,6 +40,21 @@ fn has_what_it_says(machine: &mut Machine, cx: &mut Context, store: &mut Store) 
 }
 
 #[test]
+fn a_blob_that_comes_in_a_later_cut_does_not_complete_the_first() {
+    let mut machine = Machine { tail_waves: Some(10), version: Some(Version::SIX), ..Machine::default() };
+    let (mut cx, mut store) = machine.start(1);
+    store.accept(Fragment { code: Code { k: 2, n: 5 }, index: Some(0), ..naming(1) }, 1);
+    machine.serve(&mut cx, &mut store);
+    store.advance_checkpoint(1);
+    let (code, index) = (Code::by_slot(2), Some(2));
+    let (block, blob) = (Fragment { code, index, ..naming(1) }, BlobFragment { code, index, ..blob_fragment(1) });
+    store.accept_refill(&cx, vec![block], vec![blob], (Term::default(), 2));
+    (2..3000).for_each(|wave| machine.write(&mut cx, &mut store, wave));
+    assert_eq!(store.state.inventory.recut, [1].into());
+    assert_eq!(machine.start(2).1.state.inventory.recut, [1].into());
+}
+
+#[test]
 fn rot_upon_rot_leaves_no_history_twice() {
     let mut machine = with_blobs(Version::SIX);
     let ((mut cx, mut store), before) = (machine.start(2), machine.bytes());
