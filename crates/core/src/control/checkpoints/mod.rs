@@ -44,9 +44,6 @@ const BYTES_MIN: usize = 1 << 20;
 const RECORD_BYTES: usize = 128;
 const BUSY_US_MAX: Micros = 10_000_000;
 const IDLE_US_MAX: Micros = 60_000_000;
-const TURNS_US_MAX: Micros = 3_000_000;
-/// Past this, the disks rest only for as long as the last checkpoint took.
-const RESTED_US_MAX: Micros = 20_000_000;
 // These bound what checkpoints cost.
 const SPACING_US_MIN: Micros = 400_000;
 const BYTES_PER_US_MAX: usize = 16;
@@ -70,6 +67,8 @@ const COLLECTING: Timeout = Timeout::with_slack_percent(1_500_000, 800);
 /// keep the checkpoint from waiting long for waves.
 const NAMED_BYTES: (usize, usize) = (2 << 20, 16 << 20);
 const NAMED_BYTES_PER_US: usize = 256;
+/// So many times as fast, if something waits for it.
+const HURRY: Micros = 4;
 
 pub struct Checkpoints {
     /// From which runners start. It is saved, unless it is the first of a new program, or an earlier leader's last.
@@ -105,6 +104,7 @@ pub struct Checkpoints {
     written: (usize, Micros),
     /// An export waits for a checkpoint of this wave or a later one, which is not a change's. 0 if none does.
     wanted: Wave,
+    is_hurried: bool,
     /// The last wave with a chunk.
     chunk_wave: Wave,
     /// The oldest position of a named sink as of a saved wave. And the next, with the wave that must be saved first.
@@ -169,6 +169,7 @@ impl Checkpoints {
             unnamed: VecDeque::new(),
             written: (0, 0),
             wanted: 0,
+            is_hurried: false,
             chunk_wave: 0,
             pinned: Wave::MAX,
             next_pinned: None,
@@ -267,8 +268,7 @@ impl Checkpoints {
         let (since_us, bytes_since) = (past_us + ahead_us, grown(self.bytes_since as u64) as usize);
         let (log_bytes, span_us) = (self.latest.log_bytes(), |bytes| (bytes / BYTES_PER_US_MAX) as Micros);
         // Blobs are written as fast as the disks take them, so those rest for three times as long at most.
-        let blobs_us = span_us(blob_bytes).min(RESTED_US_MAX.clamp(2 * took_us, 4 * took_us));
-        let (size, rest_us) = (log_bytes + blob_bytes, span_us(log_bytes) + blobs_us);
+        let (size, rest_us) = (log_bytes + blob_bytes, span_us(log_bytes) + span_us(blob_bytes).min(4 * took_us));
         let is_affordable =
             since_us > SPACING_US_MIN.max(rest_us) || bytes_since > LOG_TO_SIZE_MAX * size.max(8 * BYTES_MIN);
         let waves = grown(wave.saturating_sub(self.started.0));
@@ -341,10 +341,11 @@ impl Checkpoints {
         (collection.draft.wave == wave).then_some(collection)
     }
 
-    /// Has all states written at once if an export waits for them, or something else does, or turns take too long.
-    pub fn hurry(&mut self, cx: &Context, is_awaited: bool) {
+    /// Has all states written at once if an export waits for them, or something else does.
+    pub fn hurry(&mut self, is_awaited: bool) {
+        self.is_hurried = is_awaited || self.wanted > 0;
         if let Stage::Collecting(collection) = &mut self.stage
-            && (is_awaited || self.wanted > 0 || cx.since(self.started.1) > TURNS_US_MAX)
+            && self.is_hurried
         {
             collection.end_turns();
         }
@@ -395,7 +396,8 @@ impl Checkpoints {
         if is_complete && let Stage::Collecting(collection) = replace(&mut self.stage, Stage::Idle) {
             let Collection { draft, dedup_table, blobs, .. } = *collection;
             self.written = (blobs.iter().map(|blob_ref| blob_ref.len).sum(), cx.since(self.started.1));
-            self.renewer.on_collected(self.written.0 + draft.log_bytes() + draft.program.bytes());
+            let bytes = self.written.0 + draft.log_bytes() + draft.program.bytes();
+            self.renewer.on_collected(bytes, draft.bytes(), self.written.1);
             (self.abandoned, self.unnamed) = (0, blobs.into());
             return Some((draft, dedup_table));
         }
@@ -423,7 +425,7 @@ impl Checkpoints {
     /// The blobs that the next block names. Call it before [`Self::next_chunk`].
     pub fn next_names(&mut self, gap_us: Micros) -> Vec<BlobRef> {
         match self.stage {
-            Stage::Writing { .. } => take_names(&mut self.unnamed, gap_us),
+            Stage::Writing { .. } => take_names(&mut self.unnamed, gap_us * if self.is_hurried { HURRY } else { 1 }),
             Stage::Switching(_) => self.unnamed.drain(..).collect(),
             _ => vec![],
         }

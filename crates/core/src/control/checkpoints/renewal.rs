@@ -9,13 +9,18 @@ use crate::control::disks::space::{Allowance, Space};
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::message::Renewal;
 use crate::protocol::state::CellState;
-use crate::types::Wave;
+use crate::types::timeout::BEHIND;
+use crate::types::{Micros, Wave};
 
 /// While something waits for the floor, each checkpoint renews so many blobs of each cell, or else this part of it.
 const URGENT_BLOBS: usize = 16;
 const URGENT_PART: usize = 4;
 /// Otherwise it renews this many at most, on average, and the rest stays owed. A checkpoint that takes long makes the next larger.
 const ROUTINE_BLOBS: usize = 2;
+/// While checkpoints are written this slowly, renewal adds only a part to them. It still ends within so many.
+const SLOW_US_PER_BYTE: Micros = 2;
+const SLOW_PART: usize = 8;
+const SLOW_CHECKPOINTS_MAX: usize = 64;
 /// In place of `garbage_percent`, on disks that are filling up.
 const CROWDED_PERCENT: usize = 25;
 /// So much costs little to renew at once. On such disks that is done in any case, as a small one cannot afford to wait.
@@ -27,6 +32,8 @@ pub struct Renewer {
     floor_min: Wave,
     /// What has been written and not yet matched by any renewal.
     pub owed_bytes: usize,
+    /// On slow links, how much of that they have had time for.
+    affordable_bytes: Option<usize>,
     /// What the present checkpoint was to renew.
     renewed_bytes: usize,
     /// A roster or the history waits for this floor.
@@ -69,8 +76,11 @@ impl Renewer {
         self.owed_bytes += bytes;
     }
 
-    /// Takes all that a checkpoint has written.
-    pub fn on_collected(&mut self, bytes: usize) {
+    /// Takes all that a checkpoint has written, the size of the state, and the time that it took.
+    pub fn on_collected(&mut self, bytes: usize, state_bytes: usize, took_us: Micros) {
+        let is_slow = took_us > BEHIND.base_us && took_us > bytes as Micros * SLOW_US_PER_BYTE;
+        let earned = (bytes / SLOW_PART).max(state_bytes / SLOW_CHECKPOINTS_MAX);
+        self.affordable_bytes = is_slow.then(|| (self.affordable_bytes.unwrap_or(0) + earned).min(state_bytes));
         self.count(bytes.saturating_sub(self.renewed_bytes));
         (self.least_whole, self.least_other) = (0, 0);
     }
@@ -97,7 +107,8 @@ impl Renewer {
         let is_crowded = !std::mem::replace(&mut self.has_begun, true) || self.is_crowded;
         let least = if is_crowded { due_at(CROWDED_PERCENT).max(SMALL_BYTES) } else { 0 };
         let (one_each, routine) = (in_blobs().count().saturating_mul(blob_bytes), due_at(cx.settings.garbage_percent));
-        let due = routine.min(one_each.saturating_mul(ROUTINE_BLOBS).max(SMALL_BYTES)).max(least).min(bytes);
+        let most = one_each.saturating_mul(ROUTINE_BLOBS).max(SMALL_BYTES);
+        let due = routine.min(most).min(self.affordable_bytes.unwrap_or(most)).max(least).min(bytes);
         // On tight disks what is owed adds up until it is all of the state.
         let is_owed =
             !self.is_in_vain && space.is_tight() && (due == bytes || self.wanted > latest.floor || space.slack() == 0);
@@ -117,6 +128,7 @@ impl Renewer {
         // Each cell renews one blob at least.
         let due = if may_renew && due >= bytes.min(one_each) { due } else { 0 };
         let unpaid = routine.min(bytes).saturating_sub(due);
+        self.affordable_bytes = self.affordable_bytes.map(|bytes| bytes.saturating_sub(due));
         if due > 0 {
             self.owed_bytes = if is_crowded { 0 } else { unpaid.saturating_mul(cx.settings.garbage_percent) / 100 };
         }

@@ -88,7 +88,7 @@ impl Leader {
     }
 
     pub(in crate::control) fn order_writes(&mut self, cx: &mut Context) {
-        self.checkpoints.hurry(cx, self.changes.is_near() || self.membership.wants_checkpoint());
+        self.checkpoints.hurry(self.changes.is_near() || self.membership.wants_checkpoint());
         (0..self.placement.assignments.len() as CellId).for_each(|cell| self.order_write(cx, cell));
     }
 
