@@ -60,8 +60,10 @@ impl StoredFragment {
 impl Node {
     /// The blocks that disks keep, up to the latest checkpoint.
     pub fn saved_history(&self) -> impl Iterator<Item = Piece> {
-        self.follower.current().into_iter().flat_map(|ClusterState { view, marks, .. }| {
-            (marks.kept + 1..=marks.checkpoint).filter_map(|wave| Some(Piece::Block(wave, view.lineage.origin(wave)?)))
+        let kept = self.leader.as_ref().map_or(0, |leader| leader.kept());
+        self.follower.current().into_iter().flat_map(move |ClusterState { view, marks, .. }| {
+            (marks.kept.max(kept) + 1..=marks.checkpoint)
+                .filter_map(|wave| Some(Piece::Block(wave, view.lineage.origin(wave)?)))
         })
     }
 

@@ -34,6 +34,9 @@ pub struct Deposit {
     sent_us: Micros,
     /// Since when answers are waited for. The wait for this node's own link does not count.
     waiting_us: Micros,
+    was_leaving: bool,
+    /// Those that got nothing in the first try, while that is the last.
+    skipped: Vec<NodeId>,
     tries: usize,
     /// Whether anyone has answered since the last try began.
     has_news: bool,
@@ -60,6 +63,8 @@ impl Deposit {
             quorums: vec![],
             sent_us: made_us,
             waiting_us: made_us,
+            was_leaving: false,
+            skipped: vec![],
             tries: 0,
             has_news: false,
         }
@@ -81,7 +86,8 @@ impl Deposit {
         }
         self.waiting_us = cx.mono_us();
         let is_leaving = self.is_leaving(cx, view);
-        if !is_leaving {
+        // The last fragment may only just have left.
+        if !std::mem::replace(&mut self.was_leaving, is_leaving) && !is_leaving {
             self.cut(cx, view, k, lane);
         }
         is_leaving
@@ -92,7 +98,7 @@ impl Deposit {
         let Some(quorum) = self.quorums.last().filter(|_| !self.is_awaited) else { return false };
         let saves = |counts_those_in_line: bool| {
             self.roster.saves(quorum.code.k.into(), |position, &Member { id, .. }| {
-                let is_in_reach = view.is_up(id) && !cx.bus.net.is_stalled(id);
+                let is_in_reach = view.is_up(id) && !cx.bus.net.is_stalled(id) && !self.skipped.contains(&id);
                 let has_left = !is_sending_bulk(cx, id, self.sent_us);
                 quorum.holds(position) || (is_in_reach && (has_left || counts_those_in_line))
             })
@@ -129,6 +135,12 @@ impl Deposit {
         let may_skip = is_first
             && self.is_awaited
             && self.roster.saves(code.k.into(), |_, member| view.is_up(member.id) && !is_jammed(cx, member));
+        self.skipped.clear();
+        let has_backlog = |cx: &Context, member: &Member| is_sending_bulk(cx, member.id, stale_us);
+        let may_skip_bulk = !self.is_awaited
+            && self.roster.saves(code.k.into(), |at, member| {
+                self.quorums[position].holds(at) || (view.is_up(member.id) && !has_backlog(cx, member))
+            });
         for ((index, member), shard) in (0..).zip(&self.roster.members).zip(shards) {
             let is_bulk = !self.is_awaited && shard.len() > SMALL_FRAGMENT_BYTES;
             let is_keeper = self.blob_ref.keepers.contains(&member.id);
@@ -143,8 +155,9 @@ impl Deposit {
                 _ => Route::Direct,
             };
             // Without this, all of a large state would pile up for a member that the quorum does without.
-            let is_swamped =
-                (is_bulk && is_sending_bulk(cx, member.id, stale_us)) || (may_skip && is_jammed(cx, member));
+            let is_swamped = (is_bulk && (may_skip_bulk || !is_first) && has_backlog(cx, member))
+                || (may_skip && is_jammed(cx, member));
+            self.skipped.extend((is_first && is_swamped).then_some(member.id));
             // A second copy would only follow the first, and make the next blobs late too.
             let is_in_line =
                 self.is_awaited && tried_us.is_some_and(|then_us| cx.bus.net.is_in_line(member.id, then_us));

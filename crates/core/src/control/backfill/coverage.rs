@@ -255,10 +255,12 @@ impl<'a> Span<'a> {
 
     /// One that is down counts with what it last told. If it has lost that, it is one of the minority.
     fn is_covered(&self) -> bool {
-        let sides = |way: &Holders| {
-            [0, 1].map(|at| &self.members.sides[at]).map(|it| (it.count_ones(..), it.intersection_count(&way.members)))
-        };
-        self.ways.iter().any(|way| way.is_sure && is_covered(sides(way), way.k))
+        self.ways.iter().any(|way| way.is_sure && self.covers(&way.members, way.k))
+    }
+
+    fn covers(&self, holders: &FixedBitSet, k: usize) -> bool {
+        let sides = [0, 1].map(|at| &self.members.sides[at]);
+        is_covered(sides.map(|side| (side.count_ones(..), side.intersection_count(holders))), k)
     }
 
     fn shortfall(&self) -> Option<Shortfall> {
@@ -315,7 +317,22 @@ impl<'a> Span<'a> {
         }
         let (k, holders) = self.cheapest();
         takers.difference_with(holders);
+        if is_urgent && !is_awaited && k == Some(1) {
+            takers = self.fewest(holders, takers);
+        }
         (!takers.is_clear()).then_some(Due { first: self.first, last, k, is_urgent, takers })
+    }
+
+    /// Each whole copy costs a link as much as the first, so those come first that it takes to cover the waves.
+    fn fewest(&self, holders: &FixedBitSet, takers: FixedBitSet) -> FixedBitSet {
+        let mut members = holders.clone();
+        for at in takers.difference(&self.sound).chain(takers.intersection(&self.sound)) {
+            members.insert(at);
+            if self.covers(&members, 1) {
+                break;
+            }
+        }
+        &members & &takers
     }
 
     /// The cut that all can have for the fewest bytes, with its holders. A new one must halve those.

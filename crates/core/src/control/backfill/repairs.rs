@@ -32,6 +32,8 @@ pub struct Repairs {
     members_up: usize,
     /// Earlier waves wait, since a change of the roster waits for these.
     pub first_wanted: Wave,
+    /// While it waits for anything, so do the waves that are covered.
+    pub is_change_waiting: bool,
     /// A wave that a reader could not get. It is looked for, since no member may know that it lacks it.
     pub unreadable: Option<Wave>,
 }
@@ -57,6 +59,8 @@ struct Pass {
     /// It has dealt with the waves before this one.
     cursor: Wave,
     resume_us: Micros,
+    /// What its longest stretch took. A taker may gather for a second, and the more a repeat costs, the longer it is put off.
+    longest_us: Micros,
     /// What was due first as it began, and for how many passes before that was the same.
     head: Option<Due>,
     repeats: u32,
@@ -118,10 +122,14 @@ impl Repairs {
         false
     }
 
-    /// The members take turns. Takers have enough to receive, and the leader has least time of all.
+    /// The members take turns. Takers have enough to receive, and the leader has least time of all. But a lone taker of whole
+    /// copies fetches only the blobs that it lacks, and sends nothing on.
     fn choose(&self, cx: &Context, peers: &Peers, order: &RepairOrder) -> Option<NodeId> {
         let is_taker = |id| order.takers.range((id, 0)..=(id, u16::MAX)).next().is_some();
-        let rank = |id| (id == cx.me, peers.verdict(id) > Verdict::Slow, is_taker(id), peers.verdict(id));
+        let is_unable =
+            |id| peers.verdict(id) > Verdict::Slow || peers.get(id).is_some_and(|it| it.generation.is_none());
+        let helps_itself = order.is_urgent && order.k == 1 && order.takers.len() == 1;
+        let rank = |id| (id == cx.me, is_unable(id), is_taker(id) != helps_itself, peers.verdict(id));
         let is_busy = |id| self.errands.iter().any(|it| it.cutter.is_some_and(|cutter| cutter.id == id));
         let has_failed = self.errands.iter().any(|it| it.failures > 0);
         let free = Vec::from_iter(peers.up().map(|(id, _)| id).filter(|&id| !is_busy(id)));
@@ -133,7 +141,8 @@ impl Repairs {
     /// Adds an errand for the next stretch of a pass, and gives its place.
     fn begin(&mut self, cx: &Context, is_urgent: bool, (roll, coverage): (&Roll, &Coverage)) -> Option<usize> {
         let pass = &mut self.passes[usize::from(!is_urgent)];
-        if cx.mono_us() < pass.resume_us {
+        let is_outranked = || self.is_change_waiting || coverage.due.iter().any(|due| due.is_urgent);
+        if cx.mono_us() < pass.resume_us || (!is_urgent && is_outranked()) {
             return None;
         }
         let cursor = pass.cursor;
@@ -179,6 +188,7 @@ impl Repairs {
         let errand = self.errands.iter_mut().find(|it| it.order.token == token && it.cutter.is_some())?;
         let (cutter, order) = (errand.cutter.take()?, &mut errand.order);
         let (pass, mut lost) = (&mut self.passes[usize::from(!order.is_urgent)], None);
+        pass.longest_us = pass.longest_us.max(cx.since(cutter.since_us));
         match outcome {
             RepairOutcome::Sent { waves, bytes } => {
                 cx.debug(
@@ -216,7 +226,8 @@ impl Repairs {
 impl Pass {
     fn end(&mut self, cx: &Context) {
         let failures = if self.has_failed && !self.has_timed_out { self.failures + 1 } else { 0 };
-        let resume_us = cx.mono_us() + (cx.allow(RETRY) << self.repeats.min(DOUBLINGS_MAX));
+        let rest_us = (cx.allow(RETRY) << self.repeats.min(DOUBLINGS_MAX)).max(self.longest_us.min(PROMISE.base_us));
+        let resume_us = cx.mono_us() + rest_us;
         *self = Self { resume_us, failures, repeats: self.repeats, head: self.head.take(), ..Self::default() };
     }
 }

@@ -35,7 +35,7 @@ impl Leader {
                 is_gone: is(&|it| it.is_gone(cx)),
                 can_take: is(&|it| can_take(cx, it)) && !self.retention.failing_disks.contains(&id),
                 is_audited: is(&Peer::is_up) && stock.is_some_and(|stock| stock.audit == audit),
-                sound_from: stock.map_or(Wave::MAX, |it| self.checkpoints.blobs_from(it.sound_from.max(member.since))),
+                sound_from: stock.map_or(Wave::MAX, |it| self.checkpoints.blobs_from(it.sound_from)),
                 stock: stock.cloned(),
             }
         };
@@ -48,7 +48,7 @@ impl Leader {
             first: self.checkpoints.kept() + 1,
             last: floor.max(changed).min(told_through),
             awaited_from: if self.membership.is_waiting { floor + 1 } else { Wave::MAX },
-            steady_from: roster.steady_from(),
+            steady_from: self.membership.joint_since.map_or(roster.steady_from(), |it| self.checkpoints.blobs_from(it)),
             k: roster.code_k(|_, member| peers.is_up(member.id)).min(k_max) as u16,
             k_max: k_max as u16,
             has_leaver: roster.members.iter().any(|it| it.draining),
@@ -82,6 +82,7 @@ impl Leader {
         let safe = backfill.settling.review(cx, (roll, coverage), took_us);
         self.membership.needs_renewal = safe.is_none() || backfill.settling.has_failed;
         let is_first = !self.membership.needs_renewal && !coverage.uncovered.is_empty();
+        backfill.repairs.is_change_waiting = self.membership.is_waiting;
         backfill.repairs.first_wanted = if is_first { roll.awaited_from } else { 0 };
         backfill.repairs.review(cx, &self.peers, self.membership.roster.version, (roll, coverage));
         let refilled = safe.filter(|_| self.membership.is_waiting).and_then(|wave| self.checkpoints.locate(wave));

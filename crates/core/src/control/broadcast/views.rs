@@ -33,6 +33,8 @@ pub struct Announced {
     spent_until_us: Micros,
     /// Those that have asked for the program, so that each group gets one copy.
     pub lacking_program: BTreeSet<NodeId>,
+    /// When it was last sent.
+    pub program_us: Micros,
 }
 
 impl Announced {

@@ -24,6 +24,8 @@ pub struct Membership {
     pub settled: Wave,
     /// The first wave under the present sides. They change again only once that is settled.
     sides_since: Wave,
+    /// The first under the last joint roster of this term. Each wave since was saved on the present sides.
+    pub joint_since: Option<Wave>,
     /// Nodes that have said hello. They are taken in once they answer a heartbeat, which shows that both ways are open.
     applicants: BTreeMap<NodeId, Hello>,
     hellos: BTreeMap<NodeId, Hello>,
@@ -47,6 +49,7 @@ impl Membership {
     pub fn new(roster: Roster, first_wave: Wave, began_us: Micros) -> Self {
         let (roster, applicants, hellos) = (Arc::new(roster), BTreeMap::new(), BTreeMap::new());
         Self {
+            joint_since: roster.members.iter().any(Member::is_changing_sides).then_some(first_wave),
             roster,
             checkpointed: (0, 0),
             settled: 0,
@@ -211,6 +214,9 @@ impl Membership {
         let (version, chain) = ((term, count + 1), &self.roster.chain);
         let drained = self.roster.drained_with(removed, &members, version);
         self.sides_since = changed_ms.map_or(self.sides_since, |_| next_wave);
+        if changed_ms.is_some() && members.iter().any(Member::is_changing_sides) {
+            self.joint_since = Some(next_wave);
+        }
         self.roster = Arc::new(Roster {
             cluster: self.roster.cluster,
             version,

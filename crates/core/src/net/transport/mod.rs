@@ -41,6 +41,7 @@ pub struct Transport {
     /// The sessions that have something to send now, and those that have bulk.
     ready: BTreeSet<NodeId>,
     bulky: BTreeSet<NodeId>,
+    last_bulky: Option<NodeId>,
     bulk_arrived: Window,
     ceiling: Ceiling,
     may_send_bulk: bool,
@@ -82,6 +83,7 @@ impl Transport {
             segments_made: 0,
             ready: BTreeSet::new(),
             bulky: BTreeSet::new(),
+            last_bulky: None,
             bulk_arrived: Window::default(),
             ceiling: Ceiling::default(),
             may_send_bulk: false,
@@ -337,13 +339,19 @@ impl Transport {
     fn send_bulk(&mut self, now_us: Micros) {
         self.bulky.retain(|peer| self.sessions.get(peer).is_some_and(|session| !session.bulk().is_empty()));
         let flowing = self.bulky.iter().filter(|&&peer| !self.is_stalled(peer));
-        let mut turns: BTreeSet<_> = flowing.map(|&peer| (self.sessions[&peer].bulk().bytes_in_flight, peer)).collect();
+        // On a slow link the window is a segment or two, so it matters who is first among equals.
+        let turn =
+            |&peer: &NodeId| (self.sessions[&peer].bulk().bytes_in_flight, (Some(peer) <= self.last_bulky, peer));
+        let mut turns: BTreeSet<_> = flowing.map(turn).collect();
         let window = self.bulk_window(now_us);
         let mut in_flight: usize = turns.iter().map(|(bytes, _)| bytes).sum();
-        while let Some((own, peer)) = turns.pop_first().filter(|&(own, _)| in_flight < window && own < window / 4 * 3) {
+        while let Some((own, place @ (_, peer))) =
+            turns.pop_first().filter(|&(own, _)| in_flight < window && own < window / 4 * 3)
+        {
             if let Some(bytes) = self.send_segment(peer, Class::Bulk, now_us) {
                 in_flight += bytes;
-                turns.insert((own + bytes, peer));
+                turns.insert((own + bytes, place));
+                self.last_bulky = Some(peer);
             }
         }
     }
