@@ -24,9 +24,22 @@ A process's first large transfer takes some more round trips. That was not timed
 The end of a backlog is bulk only where no relay is on the way, since bulk goes straight and would overtake what a relay holds. That was also the first guess for the frames that
 [150 machines missed](where-the-time-goes.md), and it was wrong: with this rule they still missed 6,500 a second.
 
-## What is left
-A node that comes back empty votes only once a checkpoint rests on nothing from before its return. So all state is written again, and to every node. With 6 MB, that is 48 s of the writer's link,
-behind the checkpoint that is under way, and the simulator allows 60 s. Seeds 3, 18 and 19 miss that (`scenarios/open/large-state-on-a-slow-link.toml`).
-The cure is to give that node its share of the waves above the floor, as for older history, and to admit it then. Elections rest on those waves, so it needs a model first.
+## An emptied node
+It voted only once all state was written again, which took 48 s of the 60 that are allowed. [A refill in its place](changes-without-a-renewal.md) was the cure that we expected, and by itself it mended none of seeds 3, 18 and 19.
+Each row adds to those above. The runs are chaotic, so a row's own gain is often hidden.
 
-The one scenario thus asked three things, by the luck of its drawn graph, and is now three: the refill of history, checkpoints beside waves, and that open case.
+| Found | Change | Of the three, pass |
+|---|---|---|
+| The awaited checkpoint renewed 4 MB that were merely owed, and a node fetched blobs that it had itself | No routine renewal while a change waits. Up to three members ask themselves first | seed 3 still fails |
+| The refill was given up for a renewal while the checkpoint had the links | Its time counts from that checkpoint on, and goes by what that took | 1 |
+| An uncovered wave went to both takers, one after the other | Only as many whole copies as cover it, and a lone taker fetches for itself | 0 |
+| The emptied node got no graph for 50 s, since that waited until the leader had no bulk at all | It waits only for earlier copies of itself | 1 |
+| Covered history took the taker's link, and waves were repaired twice | Uncovered ones first, and a longer rest after slow stretches | 0 |
+| Every other checkpoint renewed all state | Where checkpoints are slow, renewal adds an eighth | 1 |
+| One peer got three quarters of the bulk, so the other was skipped, and blobs were on two disks | Ties between peers rotate | 1 |
+| A skipped member counted as served, so blobs were sent again, and writers called themselves stranded | It no longer counts | 2 |
+
+Letting the leader's twin write in its place changed nothing, since the twin wrote already.
+
+`refill-on-a-slow-link` is again as it first was, with seeds 0 to 3. Seed 3 recovered after 44 s. **Seed 19 stays open** (`large-state-on-a-slow-link.toml`): it votes after 50 s, and then still lacks uncovered history.
+A repair moves a whole wave of 2 to 3 MB where one blob is missing, and one at a time.

@@ -26,6 +26,26 @@ So turns still protect alarms, and stay the default. They therefore still age th
 The comparison should be made again. It used a prototype of the express lane, in which late keyed cells lengthened every wave, to 108 ms with all at once. The real lane no longer lets them.
 In both runs most writers were called slow, and the cell that gathers all keys fell over a second behind, and frames were missed. That was not traced.
 
+## On real machines
+In a load of 4 million meters, checkpoints took up to 70 s, and were 155 s old when the leader stopped. So we tried ending the turns after 3 s, two blobs under way on each writer, and a rest no longer than the checkpoint.
+One run each on 150 machines, with other changes between the programs:
+
+| | Turns, one blob | All at once after 3 s, two blobs |
+|---|---|---|
+| a checkpoint of 2.4 GB | 70 s, every 95 to 160 | 18 to 29 s, back to back |
+| two sites are cut off: the alarms' longest wait | 5.9 s | 3.2 s |
+| the edit of 4 million invoices | 57 s | 26 s |
+| alarms' longest wait in each second, outside and inside the burst | | 150 to 220, and 400 to 600 ms |
+| `day`, readings a second | 5.5 million | **3.9 million** |
+| on the disks after it | 55 GB | **156 GB** |
+
+Bills were 3 to 5 s old in each burst, so the turns and the long rest are back, and only the second blob stays. That mix was not measured when this was written.
+
+The blobs took about 10 s of those 25. By arithmetic, 9 more went on *naming* them, at 256 MB a second, and that is now four times as fast when something waits.
+
+**No timing can give both young checkpoints and few bytes,** since each rewrites 2.4 GB of a state of 2.9, coded four times. In that load, checkpoints are most of what is logged: 280 to 380 MB a second while one runs, and 50 to 110 between.
+The next steps are to write only a key's changed words, and to checkpoint the small cells of alarms on their own.
+
 ## Why the nodes wrote eight times what they kept
 
 They did not. The 830 GB for folders of 106 GB were most likely the kernel's count for each process. A later run read the devices' counts: 276 GB for 111 GB of log, in 6.8 million syncs.
@@ -48,3 +68,6 @@ Two changes would make the count true, and neither saves a byte at the device, s
 
 - Zeros written a page at a time gave a count of 2.2 at 16 kB, and took a fifth to a half more processor time.
 - Dropping the zeros from the cache gave the same count, but an append that ends within a new block must then read it first.
+
+On the real machines the devices wrote 2.1 times the log even during checkpoints, when the mean append was 60 kB. Our guess is that each small append at the file's end writes zeros, which large ones then overwrite.
+Going by the recent mean would then save a quarter. It was not tried.

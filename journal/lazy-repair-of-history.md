@@ -65,7 +65,20 @@ Then every member that lacked *any* such wave stopped being a replica, and over 
 A member that may have *lost* a wave is always taken off, as before, or its loss would leave the minority while an innocent one stood in for it. So a stock now tells from which wave its disk is sound.
 In a unit test, 150 members miss eight waves in turn, each two short. That left no replica before, and leaves at least 144 now.
 
-## Open: `can_lose` just after a join
-`scenarios/open/can-lose-just-after-a-join.toml` fails the audit in 19 of 120 seeds, and did so before the express lane too. A blob is saved while the newcomers are learners, and a later block names it, so they have the block without the blob.
-They notice that. But until their role is full, `may_lack` takes it for a wave that they merely missed. In the instant that the change ends, the leader still has their earlier stocks, and excuses them.
-That is from the code and one log. How long it lasts was not measured, since a run ends at its first violation. The leader should judge `may_lack` by its own roster, and believe no stock from before the change.
+## `can_lose` was too high, in three ways
+**Just after a join** it failed the audit in 19 of 120 seeds of `can-lose-just-after-a-join`. The guess was that the leader believed `may_lack` from stocks of before the change.
+Judging that by the leader's own roster left 18 failures. The cause was another: the change ended in the instant that its checkpoint was saved, and stocks reach a checkpoint a round trip later.
+Nobody had told of the last waves, and whoever had not told was excused. Now waves are judged only once the members have had time to tell, and no change ends before that judgement has gone out.
+
+**A blob is older than the block that names it.** A node that lost its disk in between took the wave for one that it had merely missed. It is now sound only from the next checkpoint on. That was found by reading.
+
+**A node that had missed a blob, and then got the wave in a new cut, claimed the first cut too** (seed 1008). Its list of missed blobs knew no cuts. It now notes such waves, and its summaries keep them.
+
+Seed 700003666 was the audit's own error: a heartbeat to a few nodes had let them delete history before the leader's own node heard of that. Seed 600000266 passes on the program that we had, so its cause is unknown.
+
+## And too low
+- A new leader counted only those that had promised, which is a bare majority. The last leader's word now stands for the others, if it is under a second old and that leader had led for two.
+- Whether a member had merely missed a wave was judged by its *first* gap, so one old gap spoiled all. It is now judged wave by wave.
+- Each election, and all of a joint roster, made every gap look like a loss. On 150 machines that took `can_lose` to between 0 and 10 during checkpoints. Now only a new run does, and the waves from before the joint roster.
+
+The last was not measured on real machines. Without a leader, `can_lose` is still 0.
