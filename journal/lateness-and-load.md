@@ -101,3 +101,6 @@ The target of p99 500 ms is missed by far. What stands in the way:
 - **Even sound machines spend as much time in the kernel as in the nodes,** and each node syncs about 30 times a second for 32 shards.
 
 These runs have no express lane yet.
+
+## 1,000 nodes with the express lane
+**The questions:** with the lane, what holds the waits up at 10 and 30 million updates a second? What does the loss of the leader's machine cost, and does the cluster recover from four times what it serves?
