@@ -74,16 +74,18 @@ def node_metrics(http: str) -> Counts:
     return {re.sub(r'^wavefront_|\w+="|"', "", name): float(value) for name, value in lines if "_bucket" not in name}
 
 
-def sample(pid: str, http: str) -> None:
-    """Prints each second's growth of the counters, and the gauges, until the node ends."""
+def sample(pids: list[str], http: str) -> None:
+    """Prints each second's growth of the counters, and the gauges, until the nodes end."""
     last: dict[tuple[str, str], float] = {}
     while True:
         at, metrics = time.time(), node_metrics(http)
-        if (spent := process_seconds(pid)) is None:
+        spent = {pid: seconds for pid in pids if (seconds := process_seconds(pid)) is not None}
+        if not spent:
             return
         totals = {name: value for name, value in metrics.items() if re.search(r"_(total|sum|count)\b", name)}
-        now = {("", name): value for name, value in (machine_counters() | totals).items()} | dict(thread_counters(pid))
-        now["", "process"] = spent
+        now = {("", name): value for name, value in (machine_counters() | totals).items()}
+        for pid, seconds in spent.items():
+            now |= dict(thread_counters(pid)) | {(pid, "process"): seconds}
         grown: Counts = defaultdict(float)
         for key, value in now.items():
             grown[key[1]] += value - last.get(key, 0)
@@ -188,8 +190,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
     command = commands.add_parser("sample", help="on each machine, print what it and its node did in each second")
-    command.add_argument("pid")
-    command.add_argument("http", help="the node's client address")
+    command.add_argument("pids", type=lambda text: text.split(","), help="of the machine's nodes, with commas")
+    command.add_argument("http", help="the client address of the node whose metrics to take")
     command.set_defaults(run=sample)
     commands.add_parser("stamp", help="put the time before each line of the benchmark's log").set_defaults(run=stamp)
     command = commands.add_parser("summarize", help="sum the samples up for each phase in that log")
