@@ -104,3 +104,24 @@ These runs have no express lane yet.
 
 ## 1,000 nodes with the express lane
 **The questions:** with the lane, what holds the waits up at 10 and 30 million updates a second? What does the loss of the leader's machine cost, and does the cluster recover from four times what it serves?
+
+Each row is one run of 25 to 60 s, not verified. On every set of machines, about a fifth of the hosts took 35 to 80% of their cores.
+
+| Build and settings | Offered, million a second | Served | Elections | Dials a second |
+|---|---|---|---|---|
+| `618d3f5f` | 10 | no output for 48 s | 3 | 5,000 to 15,000 |
+| the same, with waves of 100 ms | 10 | no output for 10 s, then 2 to 3 | 1 | 500 to 13,000 |
+| also hashed to 32 shards | 30 | under 5 for 25 s, then up to 29 | 0 | 35,000 |
+| `e6f5a9ca`: writers are counted, the mesh stays sparse, waves of 84 ms | 10 | 5 to 7, with p50 13 s | 0 | 1,000 |
+| the same, with 16 times the `queue_bytes` | 10 | the same | 0 | 2,000 |
+| `68c4fd92`: the client's throttle cuts by the refusal | 10 | all, with p50 2.4 s. That was 0.55 s once the first seconds' backlog was gone | 0, then 1 after its end | 2,000 |
+| a second storm on that cluster | 30 | 32, and then it collapsed | 5 | 1,000 |
+| `68c4fd92`, fresh, and the leader's machine is cut off | 30 | 5, 12, 9, 13, 20, 30 and 37, in steps of 5 s | 1 | 1,000 |
+
+- **Both collapses were a change of program that the cluster began by itself.** 9,372 writers with 64 receipts each counted as very many, by their bytes, so the leader set out to hash them. The first time they were lent, and the second time they had come back after a storm.
+  We had expected the leader's lane to be the limit, and only a profile showed the unpacking.
+- **Any change of program is dangerous at this size.** The leader cut its block for 1,000 members on its own thread, for 1.8 s, and was deposed. Each successor began again. Every node worked out the demands of the unchanged graph anew, which took all cores for 8 s.
+- **Detours and dials fed each other,** also on sound machines. A thread for each name's look-up took 6% of a machine, and the leader passed on other nodes' packets. Reactors took 5%.
+- **One throttle for all of a client's writers let one primary hold everyone back.** It halved at any refusal, so a primary on a busy host kept all 39 generators at a fifth of their window. Our guess had been the primaries' room, and a larger one changed nothing.
+- **The leader's loss took 2.4 s to the first outputs,** and 3.9 s to the backlog's. The bid came after 577 ms, and the election ended after 1,087.
+- **`--timeline` had asked every node for its status each second,** which at this size is some 200 MB a second into the sink's machine. It no longer does. Earlier runs that used it measured that too.

@@ -95,3 +95,48 @@ The storm's writers went to the leader, as they do by default. So this table and
 | it is back, empty | 0.8 s | `can_lose` was whole 111 s later |
 
 `can_lose` was 0 or 1 four times, for about a second each, three of them at an election. It was 20 to 31 for 17 s after the leader was lost.
+
+## After the fan-in, young checkpoints and gathered logs
+**The questions:** does bulk reach 15 million readings a second beside alarms at 150 ms? What do lost sites, a power cut and a stopped leader cost in the load? None of those three had been measured with meters.
+
+### Four builds on the same machines
+One run each. The hosts took 11 to 16% of the cores, and up to 23% of the leader's. The data lay on a device that can lose power, whose writes cost more than the main disk's.
+
+| | `618d3f5f` | `75fc70bb` | `e6f5a9ca` | `2ff11ffe` |
+|---|---|---|---|---|
+| What it adds | | reports are dealt to the feeders' cells, in strides | admission allows for distance, and checkpoints stay young | a node for each feeders' cell, and a faster engine |
+| Days, `--window` | 2, 16 | 4, 32 | 6, 32 | 3, 32 |
+| History, million readings a second | 4.5 | 7.8 | 11.6 | 15.0 |
+| Frames missed a second | 3,500 | 30 | 150 | 100 |
+| The median machine is busy | 48% | 52% | 63% | 70% |
+| A checkpoint in the load | 18 to 70 s | 22 to 45 s | 18 to 29 s | 18 to 23 s |
+| Alarms' p50 and p99 in `history`, ms | | 147, 471 | 199, 974, with a hand-over | |
+| `month_close` | | 57 s | 26 s | |
+| What limits bulk | the feeders' cells, which are 1 s behind | four nodes that run up to seven such cells | the same, and checkpoints | the cores |
+| Every key checked | no, it had no leader | yes | yes | no |
+
+- **The machines' time in `2ff11ffe`,** by profiles of eleven: the network's tunnel 23%, the node's thread 17%, the kernel's workers 11%, reactors and checkpoints 10%, clients 3%, the disk's thread 2%, and 32% idle.
+- **Young checkpoints cost the alarms.** Each rewrote 2.4 of 2.9 GB, and once its turns ended, the nodes logged 1.1 GB a second. Each second's p50 was then 250 to 450 ms, against 100 to 130.
+- **A leader on a busy host is the other cause.** With 22% of its core taken, it was 98% busy and the p50 was over 200 ms. With 5% it was 120.
+
+| Fault in the load: the alarms' longest wait | `618d3f5f` | `e6f5a9ca` |
+|---|---|---|
+| one site is cut off for 8 s | 0.5 s | |
+| a near site is paused for 8 s | 1.4 s | |
+| two sites are cut off | 5.9 s | 3.2 s |
+| 74 nodes are cut off | 15 s | |
+| the leader gets SIGTERM | **no leader for three minutes,** when we gave up. All lost power after 20 s of that | 2.0 s |
+| a machine is replaced | | 34 s. The dead member left after 68 s |
+| all lose power | | 63 s, with 7 s of backlog before it. A leader was elected 2.5 s after the starts |
+
+- **The election that never ended.** The checkpoint was 6,000 waves old, and no candidate had that log whole. So every promise brought its fragments, 600 to 850 MB for each bid, to one core. Bids timed out while the promises of earlier ones still came.
+  The storm alone had never shown it, since its checkpoints are seconds old.
+- **The 34 s were not the replacement's.** The leader's core was full, so it lent the storm's writers, which then queued with bulk and were throttled. `75fc70bb` had 21 s after `month_close`, with no fault.
+
+| The storm alone for 40 s, verified, in ms | p50 | p99 | longest | cores |
+|---|---|---|---|---|
+| 0.5.0 | 95 | 187 | 296 | 7.4 |
+| `618d3f5f` | 70 | 127 | 205 | 8.4 |
+| the same, with dated readings | 162 | 446 | 590 | 23 |
+| `d5ff623d` for 60 s: the leader is cut off | | | 722 | |
+| then two leaders get SIGTERM, 0.6 s apart | | | 637 | |
