@@ -58,4 +58,4 @@ One HTTP write, as the median of 200, in three runs:
 - A read of all keys looks its names up 1,000 at a time. Scanning the source of names beside it would be quicker.
 - A checkpoint holds each name twice, as the key's value and as its last undated update.
 - `replay` and `explain` of a file print numbers, though the file has the names.
-- The simulator's writers race to write names, and the oracle judges which stands. The node's read, write and read are tested only on real processes.
+- The simulator's writers race to write names, and the oracle judges which stands. With the oracle turned to expect the last name, six of six such seeds failed. The node's read, write and read are tested only on real processes.
