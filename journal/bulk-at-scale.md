@@ -55,6 +55,10 @@ One run each, on the same 150 machines, with 4 million meters beside the storm. 
 | before | 128 | 4.5 | | 0.33 | 3,500 | 5 in 6 |
 | dealt reports, strides and spread relays | 256 | 7.8 | 5.5 | 0.95 | 30 | 6 in 7 |
 | the six changes, and younger checkpoints | 256 | 11.6 | 3.9 | 0.79 | 20 to 440 | 2 in 3 |
+| gateways ask first, and cells that gather have a node each | 256 | 15.0 | 12.3 | | 15 to 630 | 1 in 2 |
+
+The last run was not verified. **The target of 25 million is missed, and so is the alarms' p99 of 150 ms.** The median machine was 70% busy, of which the node's process had under half: the rest is the network's tunnel and the host.
+In each second, the alarms' longest wait was 150 to 220 ms between checkpoints and 400 to 600 within them. The leader was 78 to 96% busy.
 
 The model missed two things.
 
@@ -67,6 +71,9 @@ The model missed two things.
 Left-over batches are now no reason to lend: they come of bulk, or of a backlog, and a leader that is its writers' gateway gains nothing. A full link still is, but not while bulk is lent.
 
 **One slow shard held back all writers.** On 1,000 nodes, two primaries on stolen hosts kept each client at a fifth of its window, since any refusal halved that. Each refusal now takes one batch off it, as in DCTCP.
+Those nodes then served all 10 million updates a second, where they had served 5 to 7. In an overload of 16 nodes on five busy cores, six runs of each rule could not be told apart: 6.0 to 8.9 million a second, against 4.2 to 9.2. Three runs of 0.5.0 had 6.6 to 8.9.
+
+**A crowd of writers must not come back.** When that storm ended, 9,372 writers returned with 64 receipts each. The leader's table then counted as too large, and the change to hashed shards set off four elections. They now stay lent once it has 4,096. That has not run on those machines.
 
 Refused batches also filled the client's link with 50 million readings a second. So the Rust client now pauses for longer the larger its batches are, which sends one of 135 kB less than half as often. That gain is counted in a test, and was not timed.
 

@@ -121,6 +121,11 @@ impl DedupTable {
         own + others > LEADER_TIMES * busy_max
     }
 
+    /// How many more writers it takes with ease.
+    pub fn room(&self) -> usize {
+        (self.writers.busy_max() / 2).saturating_sub(self.writers.len())
+    }
+
     /// Answers a batch that cannot be let in. It may have been saved when it could.
     pub fn recall(&mut self, entry: &Entry, refusal: Refusal) -> Answer {
         match self.admit(entry, Receipt { wave: 0, time_ms: 0, index: 0 }, false) {

@@ -28,6 +28,8 @@ const BULK_BATCHES_PER_S: u64 = 4;
 const RECEIPTS_MAX: usize = 24_000;
 /// In one wave. Each of those stands still until its row is back.
 const RECALLS_MAX: usize = 256;
+/// More come back only while the leader's table is small, since each checkpoint has all of that, with their receipts.
+const FEW_WRITERS: usize = 1024;
 /// A leader that is full for this long has more than a backlog.
 const CROWDED_US: Micros = 3 * REVIEW_US / 4;
 /// Such a leader keeps this part of what it was asked for. It cannot tell how much of that it could have carried.
@@ -313,7 +315,7 @@ impl Lender {
         }
         let is_unanswered = |it: &Lent| it.recalled_us.is_some_and(|at_us| cx.is_past(at_us, OVERDUE));
         let mut places = Vec::from_iter((0..self.lent.len()).filter(|&place| is_unanswered(&self.lent[place])));
-        places.extend(self.that_fit_back(cx));
+        places.extend(self.that_fit_back(cx, books.dedup_table.room()));
         if places.is_empty() {
             places = self.rebalance(cx, books);
         }
@@ -326,8 +328,8 @@ impl Lender {
         }
     }
 
-    /// The places of the lightest writers, as far as the leader has room for them.
-    fn that_fit_back(&mut self, cx: &Context) -> Vec<usize> {
+    /// The places of the lightest writers, as far as the leader has room for their traffic, and its table for them.
+    fn that_fit_back(&mut self, cx: &Context, room: usize) -> Vec<usize> {
         let (lane_bytes, fixed_us) = (self.lane_bytes(cx), cx.settings.fixed_loan_ms.map(|ms| ms.saturating_mul(1000)));
         // Throttled writers look light. But a few small ones are not to wait behind bulk for as long as that lasts.
         let small: u64 = self.lent.values().filter(|it| it.size() == Size::Small).map(|it| it.rate(cx)).sum();
@@ -337,6 +339,8 @@ impl Lender {
         let mut places = Vec::from_iter((0..self.lent.len()).filter(|&place| is_ripe(&self.lent[place])));
         places.retain(|&place| may_return(&self.lent[place]));
         places.sort_by_key(|&place| self.lent[place].rate(cx));
+        let under_way = self.lent.values().filter(|it| it.recalled_us.is_some()).count();
+        let room = if self.lent.len() <= FEW_WRITERS { usize::MAX } else { room.saturating_sub(under_way) };
         let fits = |&place: &usize| {
             let (rate, size) = (self.lent[place].rate(cx), self.lent[place].size());
             let has_room = self.own.values().sum::<u64>() + rate <= lane_bytes / 2
@@ -344,7 +348,7 @@ impl Lender {
             self.own[size] += if has_room { rate } else { 0 };
             has_room || rate == 0 || fixed_us.is_some()
         };
-        places.into_iter().filter(fits).take(RECALLS_MAX).collect()
+        places.into_iter().filter(fits).take(room.min(RECALLS_MAX)).collect()
     }
 
     /// The places of the writers that are to go from each shard that has too much to the lightest.
@@ -400,6 +404,24 @@ mod tests {
             );
         }
         dedup_table.loans().unwrap().keys().filter(|name| name.starts_with(b"small")).count()
+    }
+
+    #[test]
+    fn a_crowd_of_quiet_writers_comes_back_only_as_far_as_the_table_has_room() {
+        for (lent, recalled) in [(1000, 1000), (3000, 500)] {
+            let (cx, mut lender, mut table) = (&mut Context::for_tests(), Lender::default(), DedupTable::new(1000));
+            table.share_out(Sharding { shards: 4, lends: true });
+            lender.leaving.extend((0..lent).map(|it| (it.to_string().into(), Default::default())));
+            for wave in 1..100 {
+                cx.now.mono_us = wave * 200_000;
+                lender.on_closing(
+                    cx,
+                    false,
+                    Books { wave, shards: 4, dedup_table: &mut table, log_commands: &mut vec![] },
+                );
+            }
+            assert_eq!(table.loans().unwrap().values().filter(|it| it.recalled.is_some()).count(), recalled);
+        }
     }
 
     #[test]
