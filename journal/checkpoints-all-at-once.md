@@ -69,5 +69,13 @@ Two changes would make the count true, and neither saves a byte at the device, s
 - Zeros written a page at a time gave a count of 2.2 at 16 kB, and took a fifth to a half more processor time.
 - Dropping the zeros from the cache gave the same count, but an append that ends within a new block must then read it first.
 
-On the real machines the devices wrote 2.1 times the log even during checkpoints, when the mean append was 60 kB. Our guess is that each small append at the file's end writes zeros, which large ones then overwrite.
-Going by the recent mean would then save a quarter. It was not tried.
+On the real machines the devices wrote 2.1 times the log even during checkpoints, when the mean append was 60 kB. One cause is that a small append at the file's end writes zeros, which large ones then overwrite.
+So zeros now go by the running mean too. A script played both rules on ext4, with 400 appends of log-normal sizes, once each:
+
+| Mean append | Bytes at the device for each, before | Now |
+|---|---|---|
+| 3 kB | 3.33 | 3.33 |
+| 15 kB | 2.23 | 2.27 |
+| 60 kB | 1.67 | 1.41 |
+
+That saves a sixth during checkpoints, and nothing between them. The bytes are not halved.

@@ -21,6 +21,8 @@ const SMALL_APPEND_BYTES_MAX: usize = 32 << 10;
 pub struct Appender {
     folder: Arc<Folder>,
     open: Option<OpenSegment>,
+    /// A running mean. Large appends would only overwrite the zeros that a small one between them makes.
+    usual_bytes: usize,
 }
 
 struct OpenSegment {
@@ -33,7 +35,7 @@ struct OpenSegment {
 
 impl Appender {
     pub fn new(folder: Arc<Folder>) -> Self {
-        Self { folder, open: None }
+        Self { folder, open: None, usual_bytes: 0 }
     }
 
     pub fn append(
@@ -83,9 +85,10 @@ impl Appender {
         };
         open.file.write_all_at(bytes, offset)?;
         open.end += bytes.len() as u64;
+        self.usual_bytes = (7 * self.usual_bytes + bytes.len()) / 8;
         if open.end > open.file_len {
             open.file_len = open.end;
-            if bytes.len() <= SMALL_APPEND_BYTES_MAX {
+            if bytes.len().max(self.usual_bytes) <= SMALL_APPEND_BYTES_MAX {
                 // All nodes append alike. With equal room, all would grow their files in the same wave, and hold it up.
                 let most = ZEROS_BYTES_MAX.min(bytes.len() * APPENDS_AHEAD);
                 let zeros = vec![0; most - getrandom::u32().map_or(0, |chance| chance as usize % (1 + most * 3 / 4))];
@@ -112,6 +115,18 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
+
+    #[test]
+    fn a_small_append_between_large_ones_writes_no_zeros() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Arc::new(Folder::lock(dir.path()).unwrap());
+        let (mut appender, mut end) = (Appender::new(folder.clone()), 0);
+        for len in [200_000, 200_000, 1_000] {
+            appender.append(3, end, &vec![1; len], false, || ()).unwrap();
+            end += len as u64;
+        }
+        assert_eq!(std::fs::metadata(folder.path_of(3)).unwrap().len(), end);
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig { cases: 12, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
