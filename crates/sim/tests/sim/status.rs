@@ -34,6 +34,19 @@ fn no_node_counts_on_an_emptied_one_before_it_has_its_vote_and_its_history() {
 }
 
 #[test]
+fn a_new_leader_goes_on_counting_the_nodes_that_were_too_far_away_to_elect_it() {
+    let scenario = r#"
+        nodes = 70
+        zones = 5
+        graph = { shape = "chain", reactors = 3 }
+        clients = { sinks = 0, visits_per_s = 0.0 }
+        links = { zone_round_trips_ms = [[10, 30, 60, 100], [20, 50, 90], [40, 70], [30]] }
+        fault = [{ at = 4, do = "destroy", nodes = "leader" }]"#;
+    let statuses = statuses(scenario, 0, 4.7);
+    assert!(statuses.iter().all(|it| it.leader.as_deref() != Some("n0") && it.can_lose == 33), "{:?}", statuses[0]);
+}
+
+#[test]
 fn a_node_that_hears_the_leader_but_is_not_heard_is_cut_off() {
     let scenario = r#"
         nodes = 3
