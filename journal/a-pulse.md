@@ -45,3 +45,8 @@ On 150 machines, with only the storm, a leader that was cut off cost 722 ms in o
 
 In two hand-overs on those machines, 65 and 118 ms passed between the election and the first wave. The new leader dealt the shares of all blocks since the checkpoint, though only a runner that starts anew needs them.
 It now deals saved blocks on request, the newest first.
+
+## Why the leader was busy
+
+While 4 million meters were corrected, a third of the leader's samples were in its tick. It judged the history's coverage anew whenever any of 150 members told of a new stock, which took 18%. And it reviewed all cells' places in each tick in which any was moving, or a verdict had changed, which took 8%.
+Stocks are now taken in every 400 ms, and moves are looked at every 250 ms. The rest of its profile is flat. Its gateway and the network's tunnel together take about as much as its own thread.

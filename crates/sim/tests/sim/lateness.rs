@@ -130,3 +130,26 @@ fn cells_leave_a_machine_whose_nodes_are_slow_in_turn() {
     let on_it = report.statuses[0].nodes.iter().filter(|node| node.zone == "c").flat_map(|node| &node.cells);
     assert_eq!(on_it.count(), 0);
 }
+
+/// The hosts have far too few cores for the storm, and writers keep what is refused.
+#[test]
+fn a_storm_that_is_far_too_large_is_refused_and_sets_off_no_repair() {
+    let scenario = "nodes = 120
+        zones = 10
+        seconds = 24
+        graph = { shape = 'mesh', reactors = 1200 }
+        traffic = { updates_per_s = 20000, batch = 50, writers = 200, storm = { at = 3, for = 6, times = 25 } }
+        clients = { sinks = 0, visits_per_s = 0.0, at_leader = 0.0, pipelined = 1.0 }
+        machines = { cores = 1, packet_us = 60, byte_ns = 600, dial_us = 150, host_cores = 24 }
+        settings = { relay_from_nodes = 64, patient_from_nodes = 0, ingest_shards = 8 }";
+    let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap());
+    let Report { violations, counters, .. } =
+        simulation.run(1, Watch { until: Some(20.0), ..Watch::default() }).unwrap();
+    // Writers can wait over 5 s in it, which docs/known-issues.md lists.
+    assert!(violations.iter().all(|it| it.promise == wavefront_sim::Promise::Timely), "{violations:?}");
+    assert!(counters.get("refused_at_head") > 0, "{counters:?}");
+    assert!(
+        counters.get("elected") == 0 && counters.get("detour") < 100 && counters.get("dialled") < 4_000,
+        "{counters:?}"
+    );
+}

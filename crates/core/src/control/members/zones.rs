@@ -14,15 +14,16 @@ use std::collections::BTreeMap;
 /// Among fewer nodes it may be chance. A zone with more than this part of the members is a site.
 const NODES_MIN: usize = 8;
 const SITE_PART: usize = 8;
-/// So many of its nodes have ailed within this time, and this many times the median zone's share.
+/// So many of its nodes have ailed within this time, and this many times the share in any zone but the worst.
 const AILING_PERCENT: usize = 25;
 const SPAN_US: Micros = 2 * LASTING_US;
-const USUAL_RATIO: usize = 3;
+const USUAL_RATIO: usize = 2;
 /// The others must have room for the work.
 const SHUNNED_PART: usize = 4;
 
 pub fn shun_ailing(cx: &mut Context, roster: &Roster, peers: &mut Peers) {
-    if !cx.bus.net.is_sparse() {
+    // Under load, chance decides who is slow.
+    if !cx.bus.net.is_sparse() || cx.bus.net.slack.is_loaded() {
         return;
     }
     let mut zones = BTreeMap::<&str, Vec<NodeId>>::new();
@@ -32,7 +33,7 @@ pub fn shun_ailing(cx: &mut Context, roster: &Roster, peers: &mut Peers) {
     let percent = |nodes: &[NodeId]| 100 * nodes.iter().filter(has_ailed).count() / nodes.len();
     let mut zones = Vec::from_iter(zones.into_iter().map(|(zone, nodes)| (percent(&nodes), zone, nodes)));
     zones.sort_by_key(|&(percent, ..)| Reverse(percent));
-    let least = zones.get(zones.len() / 2).map_or(0, |&(usual, ..)| USUAL_RATIO * usual).max(AILING_PERCENT);
+    let least = zones.get(zones.len() / SHUNNED_PART).map_or(0, |&(usual, ..)| USUAL_RATIO * usual).max(AILING_PERCENT);
     let members = roster.members.len();
     let mut shunned = peers.all().filter(|(_, peer)| peer.health.is_shunned()).count();
     for (percent, zone, nodes) in zones.into_iter().take_while(|&(percent, ..)| percent >= least) {
