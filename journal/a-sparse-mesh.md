@@ -36,7 +36,8 @@ One seed each, with 120 simulated nodes. Waits are p50, p99 and the longest, in 
 | | with all below | 2,560 | 3 | no election, but the backlog's batches waited up to 23 s |
 
 On 40 other machines, at 10 million updates a second, dials fell to about 1,000 a second, and sockets to 7,000 a machine. There was no election, though the leader's host took 40% of its time.
-The changes were made together, so what each gains alone is not known. Receipts still took 650 ms, and outputs were 0.9 s old. The late waves named the same few machines again and again, which led to the next three changes.
+The changes were made together, so what each gains alone is not known. With a better throttle in the clients, a later run served 30 million a second, with receipts after 510 ms.
+But before that, receipts took 650 ms, and outputs were 0.9 s old. The late waves named the same few machines again and again, which led to the next three changes.
 
 ## Keeping work off such hosts
 
@@ -51,6 +52,11 @@ The changes were made together, so what each gains alone is not known. Receipts 
 - **No node of a sick machine is slow for long.** Its timers pass the threshold about once in 40 s, and the verdict lasts for 5. But the four worst machines had 26 to 31 verdicts each, and most others under 5.
 - **A wrong first rule** compared a zone with the median one. In an overload, chance then shunned two sound zones, which is work that lateness causes. Nothing is now shunned under load.
 
+## A rebalance took a second
+
+When a storm of 10 million a second ended, the idle leader stood still three times in a row for 1.1 s, and was deposed. There is no profile of that, but a rebalance is due once a second, and for each of up to 85 moves it tries each runner on each host.
+With 1,000 hosts and 746 cells, of which the budget lets 32 move, one took 344 ms in a test, and found 38 moves. It now ends after a million tries, which took 29 ms and found 8. With all cells free it takes 27 ms either way.
+
 ## Special cases
 
 The rule that cells stay where three or more nodes are slow is gone: at this size it always held, and the budget for moves does its job. So is the leader's grace for late timers, which [the pulse](a-pulse.md) replaces.
@@ -61,4 +67,4 @@ The median of the timers still lengthens a follower's silence, and `are_loading`
 - A change of the program is cut and encoded for all members on the leader's thread. That took 1.8 s in one run, which no pulse excuses. Every node also reads the whole graph again, even if only the shards change.
 - A leader stays on a host that is short of cores.
 - In an overload the simulated cluster serves in bursts, as the allowance for load ebbs and returns.
-- A lost leader's machine costs 1.35 s in the simulator, with small states.
+- A lost leader's machine costs 1.35 s in the simulator, with small states. On 40 machines at 30 million a second it cost 3.9 s in one run, with one election: the bid came after 577 ms, the mandate after 1,087, the first wave was saved after 1,673, and its outputs waited until 2,370 for a cell that replayed from its checkpoint.

@@ -293,3 +293,29 @@ fn no_cell_starts_only_on_nodes_that_may_be_out_of_reach() {
     let placed = place(&independent([1000; 9]), &hosts, &[], 2, false);
     assert!(placed.iter().all(|nodes| nodes.len() == 2 && nodes.iter().any(|node| node.0 < 5)), "{placed:?}");
 }
+
+/// Without a limit it finds over 30 moves, and takes ten times as long.
+#[test]
+fn a_rebalance_among_very_many_tied_cells_stops_looking() {
+    use rand::{Rng, SeedableRng};
+    let names = Vec::from_iter((0..40).map(|zone| zone.to_string()));
+    let host = |id| Host {
+        id: NodeId(id),
+        zone: &names[id as usize % 40],
+        round_trip_us: 500 + id % 40 * 150,
+        memory_bytes: 32 << 30,
+        disk_bytes: 8 << 30,
+        ..Host::default()
+    };
+    let (hosts, mut rng) = (Vec::from_iter((0..1000).map(host)), rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1));
+    let mut cells = vec![CellShape { cost_ns: 300_000, reactors: 850, ..CellShape::default() }; 746];
+    cells[713].upstream = (0..713).collect();
+    let runners = |nodes: Vec<NodeId>| nodes.into_iter().map(|node| Assignment { node, caught_up: true }).collect();
+    let current = Vec::from_iter(place(&cells, &hosts, &[], 2, false).into_iter().map(runners));
+    for (at, cell) in cells.iter_mut().enumerate() {
+        (cell.cost_ns, cell.state_bytes) = (rng.random_range(200_000..9_000_000), rng.random_range(300_000..600_000));
+        cell.is_tied = at >= 32;
+    }
+    let moves = place(&cells, &hosts, &current, 2, true).iter().filter(|nodes| nodes.len() > 2).count();
+    assert!((1..20).contains(&moves), "{moves}");
+}
