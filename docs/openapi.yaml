@@ -274,6 +274,37 @@ paths:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Refused"}
 
+  /v1/graph/log:
+    get:
+      operationId: listChanges
+      summary: The latest changes of the graph, the newest first
+      x-role: ReadAll
+      responses:
+        "200":
+          description: At most 1,000 changes, within 1 MiB.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes]
+                properties:
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, base, wave, time_ms, holder, from_ms, edit, undo]
+                      properties:
+                        id: {$ref: "#/components/schemas/Count", description: The id of the new graph.}
+                        base: {$ref: "#/components/schemas/Count", description: The id of the graph before.}
+                        wave: {$ref: "#/components/schemas/Count", description: The new graph's first wave.}
+                        time_ms: {$ref: "#/components/schemas/Count"}
+                        holder: {type: [string, "null"], description: The token's holder. Null without TLS.}
+                        from_ms: {oneOf: [{$ref: "#/components/schemas/Count"}, {type: "null"}]}
+                        edit:
+                          description: Null if it or its undo has over 64 KiB.
+                          oneOf: [{$ref: "#/components/schemas/Edit"}, {type: "null"}]
+                        undo: {oneOf: [{$ref: "#/components/schemas/Edit"}, {type: "null"}]}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/graph:
     get:
       operationId: showGraph
@@ -1031,6 +1062,7 @@ components:
         sources: {$ref: "#/components/schemas/Graph/properties/sources"}
         reactors: {$ref: "#/components/schemas/Graph/properties/reactors"}
         remove: {$ref: "#/components/schemas/Names"}
+        afresh: {$ref: "#/components/schemas/Names"}
         rewire:
           type: array
           items:
@@ -1074,6 +1106,10 @@ components:
         ready: {type: boolean, description: Whether this node can take writes and serve frames now.}
         cluster_version: {type: [integer, "null"], description: "The version of the protocol, formats and rules that the nodes use."}
         settled: {type: boolean, description: Whether the next node may be restarted.}
+        differing:
+          description: Each node whose program computes otherwise, as its name and what has differed.
+          type: array
+          items: {type: array, items: {type: string}}
         health: {enum: [healthy, degraded, stalled, cut_off]}
         problems: {type: array, items: {type: string}, description: Why it is not healthy.}
         waiting_for: {type: [string, "null"], description: Why it is not ready.}

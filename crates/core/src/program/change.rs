@@ -4,7 +4,7 @@ use super::batch::{self, Batch, Entry};
 use super::moves::Moves;
 use super::plan::CellId;
 use super::{PackedProgram, Program};
-use crate::protocol::change_log::ChangeLog;
+use crate::program::change_log::ChangeLog;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use wavefront_graph::{Doubted, GraphError, Part, SignalId, Update};

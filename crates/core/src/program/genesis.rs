@@ -2,7 +2,7 @@
 
 use super::starts::Start;
 use super::{Part, Program, cell_state, plan};
-use crate::protocol::change_log::ChangeLog;
+use crate::program::change_log::ChangeLog;
 use crate::types::{Moment, Wave};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;

@@ -5,6 +5,7 @@ pub mod batch;
 pub mod cell_set;
 pub mod cell_state;
 pub mod change;
+pub mod change_log;
 pub mod codec;
 mod genesis;
 pub mod inflows;

@@ -4,7 +4,7 @@ use super::cell_state::Sizes;
 use super::change::Bridge;
 use super::plan::{self, CellId, Kept};
 use super::{Apply, Program};
-use crate::protocol::change_log::{ChangeLog, LoggedChange};
+use crate::program::change_log::{ChangeLog, LoggedChange};
 use crate::types::Version;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -6,7 +6,6 @@ pub mod block;
 pub mod bookmark;
 pub mod carry;
 pub mod catalog;
-pub mod change_log;
 pub mod checkpoint;
 pub mod cursor;
 pub mod cuts;

@@ -1,10 +1,10 @@
 //! What clients ask of a node, and its answers.
 
 use super::Selection;
-use super::change_log::ChangeLog;
 use super::findings::{Finding, Inquiry};
 use crate::program::Apply;
 use crate::program::batch::{Batch, Batches};
+use crate::program::change_log::ChangeLog;
 use crate::types::{NodeId, Receipt, Refusal, Version, Wave};
 use serde::{Deserialize, Serialize};
 

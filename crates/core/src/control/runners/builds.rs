@@ -1,14 +1,10 @@
 //! Tells a node whose program has changed from a reactor that is not deterministic. Both make one copy differ, but the
 //! first must cost no state: `journal/safe-fixes.md`.
 
-use super::quarantine::is_left_alone;
 use crate::context::Context;
-use crate::control::Leader;
-use crate::control::overview::overview;
 use crate::program::plan::CellId;
-use crate::protocol::message::{Difference, Failure, LeaderMessage, Misfit, Saving};
+use crate::protocol::message::{Misfit, Saving};
 use crate::types::roster::Incarnation;
-use crate::types::timeout::PROMISE;
 use crate::types::{NodeId, Wave};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,39 +57,15 @@ impl Builds {
     pub fn has_misfit(&self, is_up: impl Fn(NodeId) -> bool) -> bool {
         self.misfits.keys().any(|&node| is_up(node))
     }
-}
 
-impl Leader {
-    pub(in crate::control) fn on_build(
-        &mut self,
-        cx: &mut Context,
-        from: NodeId,
-        (process, build): (Incarnation, u64),
-        difference: Option<Difference>,
-    ) {
-        if self.builds.told.insert(from, (process, build)) != Some((process, build)) {
-            self.builds.confirmed.retain(|&(node, _)| node != from);
+    pub fn on_told(&mut self, node: NodeId, process: Incarnation, build: u64) {
+        if self.told.insert(node, (process, build)) != Some((process, build)) {
+            self.confirmed.retain(|&(confirmed, _)| confirmed != node);
+            self.misfits.remove(&node);
         }
-        let mut runners = self.peers.get(from).into_iter().flat_map(|peer| &peer.runners).filter(|it| it.is_paired);
-        if runners.any(|it| self.builds.is_untried(from, it.cell, &self.placement.assignments[it.cell as usize]))
-            && self.checkpoints.age_us(cx) > PROMISE.base_us
-        {
-            self.checkpoints.seal(self.sequencer.last);
-        }
-        self.builds.misfits.retain(|&node, misfit| node != from || misfit.process == process);
-        if let Some(Difference { cell, stuck, .. }) = difference.filter(|it| it.epoch == self.program.epoch())
-            && self.builds.is_alone(from, &self.placement.assignments[cell as usize])
-            && is_left_alone(overview!(self), &self.seeding, cell, &stuck)
-        {
-            let (graph, wave) = (self.program.graph(), stuck.wave);
-            let subject = match stuck.failure {
-                Failure::Deviated => format!("the outputs of wave {wave}"),
-                _ => format!("the output of the kind {} in wave {wave}", graph.kind(graph.visible(stuck.reactor))),
-            };
-            self.builds.blame(cx, from, subject);
-        }
-        if !self.builds.misfits.is_empty() {
-            self.send(cx, from, LeaderMessage::Misfits(self.builds.misfits.values().cloned().collect()));
-        }
+    }
+
+    pub fn misfits(&self) -> Vec<Misfit> {
+        self.misfits.values().cloned().collect()
     }
 }

@@ -7,6 +7,7 @@ pub mod homes;
 mod level;
 pub mod live_nodes;
 pub mod memory;
+mod misfits;
 mod moving;
 pub mod placement;
 pub mod quarantine;
