@@ -58,6 +58,21 @@ Times below are from three runs of each build side by side, on four cores of a m
 
 So no gain shows in the time of a series, and floats are as they were.
 
+## Five nodes against 0.5.0
+The runs alternated on the same four loaded cores, and every key was right in each. They include slots and open days. Figures are all nodes' processor time.
+
+| ns | 0.5.0 | with these steps |
+|---|---|---|
+| 200,000 meters, 2 days: in a series of 24 | 756, 520, 649 | 489, 453, 465 |
+| a single reading | 7,462, 4,769, 6,230 | 3,296, 3,076, 2,775 |
+| a correction | 86,700, 56,300, 71,500 | 42,200, 44,000, 37,000 |
+| a reading priced anew | 216, 106, 146 | 152, 148, 95 |
+| all nodes' memory after the day, in MB | 2,765, 3,031, 3,093 | **3,371, 3,303, 3,459** |
+| 20,000 meters, 32 days: a reading priced anew | 93, 107 | 99, 93 |
+| a bill's series of 30 days: p99, in ms | 42, 46 | 18, 23 |
+
+The aims were two fifths for a series, a third for a single reading and for repricing, a fifth for a correction, and 10 ms. None is met, and repricing shows no gain.
+
 ## Irregular times
 Each rise between two such readings was a run of its own that `bill` declined. If a price changes only on quarter hours, the rise is now cut at those, with the
 same rounding as the general plan uses, and priced as a regular run (`5160c511`). This waits for version 6, since a key may then keep other bytes.
