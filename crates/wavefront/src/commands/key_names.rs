@@ -11,7 +11,7 @@ use wavefront_graph::limits::NAMES_PER_REQUEST_MAX;
 use wavefront_graph::{AnyKey, Labels, Naming, Value};
 
 /// The lists in which an answer's objects have a `key`.
-const LISTS: [&str; 2] = ["updates", "readings"];
+const LISTS: [&str; 3] = ["updates", "readings", "steady"];
 /// The fields that lead to those. Others may hold values of users' types.
 const WAYS: [&str; 4] = ["signals", "alarm", "crossed", "why"];
 

@@ -380,3 +380,12 @@ fn every_new_name_counts_once_and_is_printed_while_leaders_and_gateways_die() {
     }
     assert!(heard.iter().all(|(name, count)| name.starts_with("meter ") && count == 1) && all == json!(heard));
 }
+
+#[test]
+fn an_explanation_has_the_unchanged_inputs_of_a_named_key() {
+    let (_cluster, _, shell) = start(1);
+    shell.ok("edit --source p --source q --reactor both max p,q --per meter");
+    shell.ok("write q 4 --key T1");
+    shell.ok("write p 9 --key T1");
+    assert!(shell.ok("explain both --key T1").contains("unchanged: q = 4"));
+}
