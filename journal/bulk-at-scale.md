@@ -9,7 +9,7 @@ The simulator's oracle is far too slow for millions of readings. `tried/national
 Jobs and the node's own turns take the time that they really took, and packets 80 µs and 10 ns a byte. The graph and the storm are those of the trial, but only a million of the meters are loaded.
 A simulated second takes 20 s, and a run 17 GB. It checks no value, and no two runs are the same.
 
-Its first run loaded 3.4 million readings a second, missed 1,000 to 3,000 frames a second, and had the alarms' p99 at 250 ms. Real machines had 4.5 million and 273 ms.
+Its first run loaded 3.4 million readings a second, missed thousands of frames a second, and had the alarms' p99 at 250 ms. Real machines had 4.5 million and 273 ms.
 
 ## The cause
 1. Each meters' cell sent its whole report of a `group_sum` to every cell of the feeders. With 18 of those in place of 2, that was nine times the bytes.
@@ -22,7 +22,7 @@ One run each, over 8 to 16 s of the load. Each row has the changes above it. Byt
 
 | | Million readings a second | Frames missed a second | Bytes a reading | Packets for 1,000 readings | Alarms' p99 in each 2 s, ms |
 |---|---|---|---|---|---|
-| before | 3.4 | 1,000 to 3,100 | 150 | 31 | 157 to 337 |
+| before | 3.4 | 1,100 to 3,100 in the first 6 s | 150 | 31 | 157 to 337 |
 | a report is dealt to the cells that own its groups | 7.2 | 700 to 2,000 | 70 | 14 | 128 to 382 |
 | keyed cells send their frames in strides of 100 ms | 9.2 | 370 to 1,160 | 46 | 9 | 120 to 441 |
 | each sender of bulk has its own relay, among the keyed cells' nodes | 13.2 | 0 to 220 | 45 | 13 | 103 to 343 |
@@ -65,7 +65,7 @@ The model missed two things.
 - **The cells that gather were stacked.** They have little state, so the quota of memory sent them all to the few nodes with one meters' cell: seven on one node. Those nodes were 100% busy for good, and every late wave named them.
   Each now has a node without another such cell, and without a deduplicator. The model gains nothing from that, since its nodes have no hosts and no tunnel.
 - **A checkpoint rewrites all 2.5 GB of state,** since each meter has had a reading since the last. That is 1 GB a second with the code, for 10 s in every 22 to 28. Bulk ran at about 19 million a second between those spells and 9 within, and outputs were up to 5 s old.
-  That is why `day` got slower. The model has a quarter of the meters.
+  That is why `day` got slower, and routine checkpoints have since gone back to taking turns. The model has a quarter of the meters.
 
 **Alarms were 30 s late for 90 s of the third run.** The leader's core was full, its waves had batches left over, and so it lent the storm's 400 writers. They waited behind bulk at the shards, and their client halved its window at each refusal.
 Left-over batches are now no reason to lend: they come of bulk, or of a backlog, and a leader that is its writers' gateway gains nothing. A full link still is, but not while bulk is lent.
@@ -76,6 +76,8 @@ Those nodes then served all 10 million updates a second, where they had served 5
 **A crowd of writers must not come back.** When that storm ended, 9,372 writers returned with 64 receipts each. The leader's table then counted as too large, and the change to hashed shards set off four elections. They now stay lent once it has 4,096. That has not run on those machines.
 
 Refused batches also filled the client's link with 50 million readings a second. So the Rust client now pauses for longer the larger its batches are, which sends one of 135 kB less than half as often. That gain is counted in a test, and was not timed.
+
+**Left open.** From cold, 30 million updates a second on 1,000 nodes take 30 s to be reached. A few refusals in each round trip keep the client's window growing by an eighth at most. Faster growth would also raise the share that a real overload refuses, and was not tried.
 
 ## What failed
 - **No relays for bulk:** 11.3 million a second, against 13.2. Each feeders' runner then has 2,100 packets a second and as many acknowledgements, and the mean core was 44% busy in place of 35%.
