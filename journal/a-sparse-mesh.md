@@ -59,8 +59,9 @@ With 1,000 hosts and 746 cells, of which the budget lets 32 move, one took 344 m
 
 ## Special cases
 
-The rule that cells stay where three or more nodes are slow is gone: at this size it always held, and the budget for moves does its job. So is the leader's grace for late timers, which [the pulse](a-pulse.md) replaces.
-The median of the timers still lengthens a follower's silence, and `are_loading` stays. No general rule covers a start, in which no answer comes at all.
+The rule that cells stay where three or more nodes are slow is gone: at this size it always held, and the budget for moves does its job.
+I also deleted the leader's grace for late timers, since [the pulse](a-pulse.md) seemed to replace it. That was wrong: it is how followers first hear of a load. With 200 simulated nodes on two cores, three seeds sent 11 to 20 blobs again without it, and 0 to 10 with it.
+So `stall_us` stays, and so does `are_loading`. No general rule covers a start, in which no answer comes at all.
 
 ## What is left
 
