@@ -41,6 +41,7 @@ impl Leader {
         };
         // Later waves, and their blobs, were saved by the present runs of the present members.
         let changed = self.checkpoints.blobs_from(self.membership.latest_change()) - 1;
+        let changed = if crate::types::planted!(cx, OldBlobsNotRenewed) { 0 } else { changed };
         let floor = self.checkpoints.floor();
         let k_max = history_k(roster, peers).unwrap_or(roster.k_max());
         Roll {
