@@ -25,6 +25,8 @@ fn betrays(bug: Bug, violation: &Violation) -> bool {
         _ if OF_STRIPES.contains(&bug) => violation.promise == Promise::Durable,
         Bug::OldCodeFreedEarly => loses_history,
         Bug::UncoveredHistoryExcused => violation.message.contains("history would not outlive"),
+        // The audit of the disks ends the run before anything is lost.
+        Bug::OldBlobsNotRenewed if violation.message.contains("history would not outlive") => true,
         Bug::NoRepair => violation.promise == Promise::Timely,
         // The log then names a parcel that no disk has, which stops the intake or leaves a hole in the history.
         Bug::BlobOfferedUnsaved if loses_history || violation.message.contains("no write was acknowledged") => true,
