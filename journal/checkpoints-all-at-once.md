@@ -39,7 +39,8 @@ One run each on 150 machines, with other changes between the programs:
 | `day`, readings a second | 5.5 million | **3.9 million** |
 | on the disks after it | 55 GB | **156 GB** |
 
-Bills were 3 to 5 s old in each burst, so the turns and the long rest are back, and only the second blob stays. That mix was not measured when this was written.
+Bills were 3 to 5 s old in each burst, so the turns and the long rest are back, and only the second blob stays. With that mix, in one run, such a checkpoint took 31 to 36 s, and the alarms and the bulk rate were back where they had been.
+After a power cut in that load, a leader was elected in 2.5 s, but alarms stood for 36, where the target is 8. All cells fetched and replayed from a checkpoint that was 95 s old, and the leader refused the storm meanwhile.
 
 The blobs took about 10 s of those 25. By arithmetic, 9 more went on *naming* them, at 256 MB a second, and that is now four times as fast when something waits.
 
