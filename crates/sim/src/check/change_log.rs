@@ -3,17 +3,17 @@
 use crate::editions::{Editions, OPERATOR};
 use std::collections::BTreeMap;
 use wavefront_core::{LoggedChange, Refusal, Reply, Wave};
-use wavefront_graph::{Edit, Graph, RuleSet};
+use wavefront_graph::{Edit, Graph};
 
 /// `waves` has the answer to each change that is in force, and `advised_ms` the dates that some were sent again with.
+/// A cluster that began at version 5 lists only the changes since its raise.
 pub fn judge(
     reply: &Reply,
     editions: &Editions,
     waves: &[Wave],
     advised_ms: &BTreeMap<usize, u64>,
+    lists_all: bool,
 ) -> Result<(), String> {
-    // A cluster that began at version 5 lists only the changes since its raise.
-    let lists_all = editions.graphs[0].0.rule_set() >= RuleSet::Six;
     let entries = match reply {
         Reply::ChangeLog(log) => log.entries()?,
         Reply::Refused(Refusal::Invalid(_)) if !lists_all => return Ok(()),
