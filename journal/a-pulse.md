@@ -36,10 +36,11 @@ On 150 machines, with only the storm, a leader that was cut off cost 722 ms in o
 - If all keepers are lost with the leader, the first bid came after 904 ms in place of 539, in one simulated run.
 - A host that stands still for over about 130 ms still deposes its leader. A keeper allows for the longest such silence that it has lately seen end.
 
-## Two wrong turns
+## Wrong turns
 
 - At first a keeper added its own stalls to its patience, as the failure detector does. But among 1,000 nodes the heir is busy for 160 ms with telling all others. The kernel's record is right whenever it is read, so a silence now counts from the first knock without an answer.
 - A node that had lately stood still ignored the keepers' word, for fear of unread heartbeats. That made the heir wait for the long patience. The pulse guards against that case too.
+- At first a late heartbeat let any bid through. When 74 of 150 machines came back from a cut, two of them, which knew of no pulse, deposed a leader that was 150 to 370 ms late, and alarms waited 38 s. Until the leader is stuck, only keepers' bids are now answered. That has not run on those machines.
 
 ## The new leader's first turn
 

@@ -111,6 +111,13 @@ fn a_busy_leader_stays_while_its_machine_answers_but_a_stuck_one_does_not() {
 }
 
 #[test]
+fn nodes_that_come_back_from_a_cut_do_not_depose_a_busy_leader() {
+    let faults = "{ at = 2, do = 'partition', nodes = 'zone e', for = 3 },
+        { at = 4.8, do = 'pause', nodes = 'leader', for = 0.6 }";
+    assert_eq!(run_large(7, faults, "", None).counters.get("elected"), 0);
+}
+
+#[test]
 fn an_heir_warms_its_links_before_it_takes_over() {
     let report = run_large(5, "{ at = 4, do = 'stop', nodes = 'leader' }", "", None);
     assert_eq!(["links_warmed", "campaign", "elected"].map(|name| report.counters.get(name)), [1; 3]);

@@ -21,6 +21,8 @@ type Probe = (u64, usize, RosterVersion);
 pub(super) struct Deferred {
     came_us: Micros,
     probe: Probe,
+    /// It is answered only once this node gives its leader up.
+    pub must_wait: bool,
 }
 
 impl Deferred {
@@ -33,6 +35,8 @@ impl Election {
     /// `succeeds` is the term whose leader has asked for the bid.
     pub fn on_probe(&mut self, voter: &mut Voter, from: NodeId, (token, rank, roster): Probe, succeeds: Option<Term>) {
         let is_invited = self.has_leader() && voter.follower.leader.is_some_and(|(_, term)| Some(term) == succeeds);
+        // Only a keeper knows of the leader's pulse. Another bidder may just have been cut off.
+        let must_wait = self.has_leader() && self.pulse.is_taken() && !voter.keepers().contains(&from);
         let Voter { cx, store, .. } = voter;
         // It could not keep a promise, so the candidate must look for a mandate without it.
         if store.is_stuck(cx) {
@@ -40,8 +44,8 @@ impl Election {
         }
         let is_leader_late = (self.has_leader() && self.leader_timeout.was_leader_late) || self.is_in_doubt(cx);
         let is_trusted = |node| node != from && !is_leader_late && !cx.bus.net.is_stalled(node);
-        if !is_invited && self.state.stands_by(cx.me).is_some_and(is_trusted) {
-            self.deferred.insert(from, Deferred { came_us: cx.mono_us(), probe: (token, rank, roster) });
+        if !is_invited && (must_wait || self.state.stands_by(cx.me).is_some_and(is_trusted)) {
+            self.deferred.insert(from, Deferred { came_us: cx.mono_us(), probe: (token, rank, roster), must_wait });
             return;
         }
         let (testimony, promised, checkpoint) = (store.testimony(cx), store.promised(), store.checkpoint());

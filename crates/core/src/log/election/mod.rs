@@ -140,8 +140,12 @@ impl Election {
 
     pub fn deadline_us(&self) -> Micros {
         let knock_us = self.pulse.knock_us().filter(|_| self.has_leader());
-        let answer_us = self.trusted_until_us().filter(|_| !self.deferred.is_empty());
+        let answer_us = self.trusted_until_us().filter(|_| self.owes_a_keeper());
         [self.vacancy.late_us, knock_us, answer_us].into_iter().flatten().fold(self.step_us(), Micros::min)
+    }
+
+    fn owes_a_keeper(&self) -> bool {
+        self.deferred.values().any(|probe| !probe.must_wait)
     }
 
     fn trusted_until_us(&self) -> Option<Micros> {
@@ -429,7 +433,7 @@ impl Election {
         if self.has_leader() {
             self.pulse.knock(voter.cx);
         }
-        if self.is_in_doubt(voter.cx) && voter.cx.mono_us() < self.step_us() {
+        if self.is_in_doubt(voter.cx) && self.owes_a_keeper() && voter.cx.mono_us() < self.step_us() {
             self.answer_deferred(voter);
         }
         let now_us = voter.cx.mono_us();

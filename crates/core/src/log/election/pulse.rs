@@ -2,7 +2,7 @@
 //!
 //! A keeper whose heartbeat is late *knocks*: it sends the leader empty packets. The leader's kernel acknowledges those
 //! even while its node waits for a core or is in a long turn, and that is the *pulse*. Keepers bid soon only if there is
-//! none. All other nodes just stop turning bids away, and bid themselves only once the leader counts as stuck.
+//! none. All other nodes just stop turning keepers' bids away, and bid themselves only once the leader counts as stuck.
 
 use crate::context::{Context, Output};
 use crate::net::LINKS_MAX;
@@ -64,6 +64,10 @@ impl Pulse {
         while let Some(knock_us) = watch.unanswered_us.pop_front_if(|knock_us| *knock_us <= felt_us) {
             self.longest_us = self.longest_us.max(felt_us - knock_us);
         }
+    }
+
+    pub fn is_taken(&self) -> bool {
+        self.stuck_us > 0
     }
 
     /// Until then this node does not bid.
