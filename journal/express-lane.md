@@ -96,3 +96,16 @@ Two planted bugs are found within a hundred seeds that lend writers: a batch tha
 - While shards are awake, the leader and the shards each get half of the disks' credit, which is not exact. Seed 973's full disks had [another cause](bugs/room-of-disks-that-do-not-count.md).
 - Shards that carry little are not merged. They fall asleep only when their writers fit in the leader's lane.
 - A writer that sends both bulk and alarms is lent with both.
+
+## What it costs on one machine
+`d2ec2291` and `5dda854c` ran in turns, three times, on 32 idle cores. Only the first two cases were verified.
+
+| Case of `benchmarks/run.py` | 0.5.0 | now |
+|---|---|---|
+| `storm`, 60 s: p99 in ms | 6.7, 7.0, 5.8 | 7.7, 6.4, 6.1 |
+| its cores | 3.9, 4.1, 3.9 | 4.2, 3.9, 3.9 |
+| `writers`, 20,000 of them: thousand batches a second, of 200 offered | nothing is acknowledged for 60 s, with 14 to 24 elections | 35, 42, 39, with p99 38 to 47 s |
+| `rate-40m`, 15 s: million updates a second | 29.5, 30.9, 36.3 | 38.8, 36.1, 32.0 |
+| Halvard times 10 on 30 nodes, 15 s: p99 in ms | 118, 110, 91 | 85, 90, 108 |
+
+So the lane costs nothing that shows here, and a wave is no cheaper. With 20,000 writers there are 6 to 8 waves a second, and the disks take 140 to 255 MB a second. That points to the table of receipts in each checkpoint, but it was not traced.

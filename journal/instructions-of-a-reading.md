@@ -113,3 +113,23 @@ At rest it is level with 0.5.0. **Under load it is still 5 to 14% higher.** The 
 2. A correction still spends 8,100 instructions on following the dial, 5,000 on pages, and 3,400 in the general plan of `close`, which has a second period open.
 3. Repricing goes key by key, and not by day pages.
 4. Floats have no runs, and plain dated sources do not share a store.
+
+## On a quiet machine
+`d2ec2291` and `f55633d3` ran in turns, three times, on 32 idle cores. Each figure is the median, with the worst run in brackets. Every key was right, and one engine's hashes were equal. Flink did not run beside them.
+
+| | 0.5.0 | now | ratio | must |
+|---|---|---|---|---|
+| one engine, 200,000 meters: a reading in a series of 24, ns | 217 (221) | 107 (127) | 0.49 | 77 ns |
+| a single reading, ns | 3,476 (3,523) | 861 (964) | 0.25 | 734 ns |
+| a correction, µs | 22.3 (23.1) | 9.9 (9.9) | 0.44 | |
+| five nodes, a million meters: a reading in a series of 24, ns | 940 (957) | 720 (724) | 0.77 | 0.4 |
+| a reading of the history, ns | 557 (593) | 518 (526) | 0.93 | |
+| a single reading, ns | 9,377 (9,658) | 4,604 (4,658) | 0.49 | 0.33 |
+| a correction, µs | 100 (100) | 63 (63) | 0.63 | 0.2 |
+| a reading that is priced anew, ns | 158 (164) | 138 (142) | 0.87 | 0.33 |
+| a bill's series, p99 in ms, with 2 days of history | 9.6 (13.9) | 7.2 (7.5) | 0.75 | 10 ms |
+| **memory after the singles, GB** | 10.8 (11.1) | 11.9 (12.3) | **1.11** | 0.63 for each meter |
+| **a move to another supplier, µs** | 178 (227) | 268 (270) | **1.5** | |
+| **statements read, millions a second** | 1.80 (1.80) | 1.37 (1.35) | **0.76** | |
+
+Two copies of the engine are now under a third of what a reading in a series costs the cluster. The phases last 1 to 8 s, so it matters whether a checkpoint falls into one. That may be all of the move's loss, which one engine does not show.
