@@ -140,3 +140,62 @@ One run each. The hosts took 11 to 16% of the cores, and up to 23% of the leader
 | the same, with dated readings | 162 | 446 | 590 | 23 |
 | `d5ff623d` for 60 s: the leader is cut off | | | 722 | |
 | then two leaders get SIGTERM, 0.6 s apart | | | 637 | |
+
+### The table for `b7888b9e`
+One run on other machines, with default settings, 4 days of history, `--window 32` and no fault. Every key and every frame was right. The limits are counted as in the first table. The timed corrections and mappings did not run.
+
+| Phase | Took, s | Limit, s | Half, 90%, all finished | Computing | Messages | Disk | The host | Idle | Alarms' p50, p99, longest, ms | The idle ones wait for | The last are last by |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| only the storm, its first 2 s | | | | 0% | 27% | 1% | 10% | 62% | 153, 275, 316; the limit is 63 | one save, and the leader | |
+| `setup` | 12 | 0.3 | 9, 12, 12 | 10% | 38% | 2% | 13% | 37% | 135, 444, 562 | refused batches | a full machine, whose host took 23% |
+| `history`, 1.5 billion readings | 89 | 4.5, or 29 through the one client | 82, 84, 89 | 7% | 42% | 2% | 12% | 37% | 144, 382, 529 | the fullest machines: a third of the batches sent were refused | no tail |
+| `day` | 26 | 1.2, or 7 | 23, 25, 26 | 7% | 42% | 2% | 12% | 38% | 142, 325, 399 | the same | no tail |
+| `singles` | 8.5 | 0.4, or 2 | 9, 9, 9 | 8% | 40% | 2% | 13% | 37% | 146, 313, 381 | receipts: almost nothing was refused | no tail |
+| `month_close` | 39 | 5 | 38, 39, 39 | 3% | 37% | 3% | 15% | 42% | 194, 1,732, 2,161 | four checkpoints, of 23, 9, 5 and 2 s | no tail |
+| `corrections` | 28 | 0.9 | 23, 27, 28 | 13% | 38% | 2% | 16% | 31% | 430, 1,869, 1,992 | the slowest keyed cells, up to 5 s behind, and the leader at 97% | more work, and a host that took 48% |
+| `spot_reissue`, 1 billion priced anew | 4.3 | 0.1 | 2, 4, 4 | 10% | 30% | 2% | 12% | 45% | 141, 469, 514 | a few full machines | more work |
+| `supplier_move` | 5.4 | 0.2 | 3, 5, 5 | 13% | 30% | 2% | 13% | 42% | 144, 485, 512 | the same | more work |
+
+| One request at a time, in ms | p50 | p99 | Limit |
+|---|---|---|---|
+| a meter's last 30 days | 180 | 294 | 31 |
+
+- **Bulk is 20 times from the limit, and 3 times from the one client's.** It was 60 and 9. In `history` the nodes sent 60 GB and logged 30, the devices wrote 50, and each node synced 40 times a second.
+- **What stands in the way is messages,** at six times the computing. The storm alone takes 27% of all cores for them.
+- **The alarms' p99 is 2 to 12 times its target.** The leader's machine was 85 to 99% busy, of which its host took about 20 points, and its node's thread about as much. Seconds in which the host took little had a p50 near 100 ms.
+- **Routine checkpoints take turns and rest again.** That ended the bursts, and bulk rose further. The price is an older checkpoint: the edit went from 26 s back to 39, and a power cut replays up to 95 s.
+- There was no election. Three live nodes were called down in `corrections` or just after it, and one during the check.
+
+| Fault in `history`: the alarms' longest wait | `a9ef07cc`, 12 days | `b7888b9e`, 9 days |
+|---|---|---|
+| the leader gets SIGTERM | 0.39 s | |
+| the leader's machine is destroyed | | 0.96 s. Back empty, it counted in `can_lose` after 50 to 60 s |
+| one site is cut off for 8 s | 0.9 s | |
+| two sites are cut off, or paused | 2.2 s, and 1.1 s | |
+| 74 nodes are cut off, or 73 as the load ends | 3.5 s, and **39 s** after the cut's end | 0.8 s, and 2.1 s after its end |
+| all lose power | 36 s. A leader was elected after 2.5 s, and refused the storm while all cells fetched and replayed | |
+| history, million readings a second | 9.2, and about 18 before the first fault | 18.3 |
+
+The 39 s came from two nodes of the far side. When the cut ended, their bids were answered, since the leader was a little late. The winner gathered 4,400 waves over far links for 28 s. `b7888b9e` answers only keepers then.
+
+## 1,000 nodes
+`b7888b9e` on 40 machines of 8 cores, with 30 million updates a second for 120 s. One run. Its check takes over 20 minutes on 8 cores, and did not end, so this run is not verified and has no figures for the waits.
+[Lateness and load](lateness-and-load.md#1000-nodes-with-the-express-lane) has the runs before it.
+
+The limit is the traffic's own 120 s, with 39 cores by 0.1.0's measurement. It took 177 s and about 115 cores for the nodes. Half of the machines had finished after 162 s, 90% after 165, and all after 166.
+
+| Seconds | Served, million a second | To the receipt, mean | Computing | Messages | Disk | The hosts | Idle | The idle ones wait for |
+|---|---|---|---|---|---|---|---|---|
+| 0 to 20 | 0 to 16 | up to 4 s | 6% | 30% | 4% | 16% | 45% | the leader, which all 9,372 writers ask first. One turn took 1.7 s, and it was deposed |
+| 20 to 120 | 16 to 36 | 470 ms | 7% | 36% | 7% | 21% | 29% | the clients' throttles, which refusals keep from growing |
+| 120 to 177 | 24, falling | 430 ms | 7% | 33% | 6% | 19% | 34% | the last generators, on hosts that took 30 to 41% |
+
+A receipt alone takes about as long as the target allows for the p99. Over the run, the leader shunned 19 of the 40 machines as slow, each for a minute.
+
+| A second cluster | Outcome |
+|---|---|
+| 10 million for 70 s, every frame right | p50 634 ms, p99 5.1 s, longest 8.5 s, on 91 cores. The first 12 s made the tail. Later seconds had a p50 of 450 to 1,300 ms, and a longest wait of 1 to 6 s |
+| in it, the leader's machine is destroyed | Elected after 767 ms, first outputs after 1,594, the backlog's after 4,285. The longest wait was 4.8 s |
+| then 120 million for 20 s, from writers that shed | 4.8 million served, and a wait of 25 s. The leader stood still for 3.5 s and was deposed. Its successor had a backlog of 739 MB. The cluster was ready 15 s after the end, and normal waits were not measured |
+
+**Next:** a storm's first seconds should not pass through the leader. A gateway could send an unknown writer's batches to a shard by its hash, once the leader says that it is crowded.
