@@ -166,10 +166,12 @@ One run on other machines, with default settings, 4 days of history, `--window 3
 - **Routine checkpoints take turns and rest again.** That ended the bursts, and bulk rose further. The price is an older checkpoint: the edit went from 26 s back to 39, and a power cut replays up to 95 s.
 - There was no election. Three live nodes were called down in `corrections` or just after it, and one during the check.
 
+The storm alone, without meters, had p50 61, p99 111 and a longest wait of 230 ms on these machines, in 40 s and on 9.1 cores. Two further runs had faults, and every key and frame was right in both.
+
 | Fault in `history`: the alarms' longest wait | `a9ef07cc`, 12 days | `b7888b9e`, 9 days |
 |---|---|---|
 | the leader gets SIGTERM | 0.39 s | |
-| the leader's machine is destroyed | | 0.96 s. Back empty, it counted in `can_lose` after 50 to 60 s |
+| the leader's machine is destroyed | | 0.96 s. Back empty, it counted in `can_lose` after 56 s |
 | one site is cut off for 8 s | 0.9 s | |
 | two sites are cut off, or paused | 2.2 s, and 1.1 s | |
 | 74 nodes are cut off, or 73 as the load ends | 3.5 s, and **39 s** after the cut's end | 0.8 s, and 2.1 s after its end |
