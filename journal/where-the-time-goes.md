@@ -181,10 +181,10 @@ The storm alone, without meters, had p50 61, p99 111 and a longest wait of 230 m
 The 39 s came from two nodes of the far side. When the cut ended, their bids were answered, since the leader was a little late. The winner gathered 4,400 waves over far links for 28 s. `b7888b9e` answers only keepers then.
 
 ## 1,000 nodes
-`b7888b9e` on 40 machines of 8 cores, with 30 million updates a second for 120 s. One run. Its check takes over 20 minutes on 8 cores, and did not end, so this run is not verified and has no figures for the waits.
+`b7888b9e` on 40 machines of 8 cores, with 30 million updates a second for 120 s. One run, and every frame was right. The p50 was 17 s, the p99 82 s and the longest wait 88 s, nearly all of it in the generators' backlog: no receipt came over 1.7 s before its frame. The check took 10 minutes on 8 cores.
 [Lateness and load](lateness-and-load.md#1000-nodes-with-the-express-lane) has the runs before it.
 
-The limit is the traffic's own 120 s, with 39 cores by 0.1.0's measurement. It took 177 s and about 115 cores for the nodes. Half of the machines had finished after 162 s, 90% after 165, and all after 166.
+The limit is the traffic's own 120 s, with 39 cores by 0.1.0's measurement. It took 177 s and 108 cores for the nodes. Half of the machines had finished after 162 s, 90% after 165, and all after 166.
 
 | Seconds | Served, million a second | To the receipt, mean | Computing | Messages | Disk | The hosts | Idle | The idle ones wait for |
 |---|---|---|---|---|---|---|---|---|
