@@ -138,8 +138,17 @@ impl Oracle {
 
     /// Whether it is true that the edit changes a part of a price which goes by the waves, and so cannot wait for a date.
     pub fn confirms_price_by_waves(&self, refusal: &str, plan: &ChangePlan) -> bool {
-        let is_changed =
-            |part| [&plan.replaced, &plan.rewired, &plan.retuned].into_iter().flatten().any(|it| it == part);
+        let graph = &self.state.graph;
+        // A replaced input is another signal under the same name.
+        let reads_another = |part| {
+            let mut inputs =
+                graph.find(part).filter(|&id| !graph.is_source(id)).into_iter().flat_map(|id| graph.inputs(id));
+            inputs.any(|&input| plan.replaced.iter().any(|it| it == graph.name(input)))
+        };
+        let is_changed = |part| {
+            [&plan.replaced, &plan.rewired, &plan.retuned].into_iter().flatten().any(|it| it == part)
+                || reads_another(part)
+        };
         refusal.contains("goes by the waves, and so takes the change")
             && refusal.split('"').nth(3).is_some_and(|price| self.goes_by_the_waves(price))
             && refusal.split('"').nth(5).is_some_and(is_changed)
