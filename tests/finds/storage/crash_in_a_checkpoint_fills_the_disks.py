@@ -28,13 +28,14 @@ def await_burst(c: Cluster, size: float) -> None:
 
 def test(control: bool) -> "str | None":
     books = Books(float(os.environ.get("TIMES", 3)) * STATE / Books.BYTES)
-    c, kills = books.c, []
+    c, kills, struck = books.c, [], []
     if not (books.rewrite(60) and books.backup()):
         raise CannotRun("the rows were not rewritten")
 
     def kill_in_bursts() -> None:
         for _ in range(KILLS):
             await_burst(c, float(os.environ.get("PART", 0.85)) * STATE)
+            struck.append(now())
             c.kill(*c.members)
             log("killed, with", [c.used(i) >> 20 for i in c.members], "MB in use")
             for i in c.members:
@@ -47,7 +48,7 @@ def test(control: bool) -> "str | None":
     rounds_after = 0
     while rounds_after < 4:
         rounds_after += control or len(kills) == KILLS
-        if not (books.rewrite(30) and books.backup()):
+        if not (books.rewrite(30) and books.backup(lambda: any(now() - at < 2 for at in struck))):
             return books.stall()
         if not rounds_after and now() - T0 > 90:
             raise CannotRun(f"only {len(kills)} of {KILLS} kills found a checkpoint")
