@@ -53,8 +53,9 @@ bench)
     ;;
 profile)
     perf record --quiet --all-cpus --freq 299 --output "$folder/perf.data" -- sleep "${2:-6}"
+    # At full priority, the report can cost a leader with one core its place.
     for by in comm comm,symbol; do
-        perf report --input "$folder/perf.data" --stdio --quiet --percent-limit 0.05 --sort $by
+        nice -n 19 perf report --input "$folder/perf.data" --stdio --quiet --sort $by | tr -s ' ' | cut -c -300
     done > "$logs/$1.profile"
     ;;
 stop)

@@ -1284,7 +1284,10 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         wave: {$ref: "#/components/schemas/Count"}
         time_ms: {$ref: "#/components/schemas/Count"}
-        changed: {type: boolean}
+        changed:
+          type: boolean
+          description: Without a `wave` in the request, false means that it never has, or that its last change is not available.
+        unsearched: {type: integer, description: "If the search for a key's last change gave up: the wave to go on from, with `through`."}
         last_change: {type: [integer, "null"], description: The last wave up to this one in which it changed.}
         alarm:
           description: Only for a reactor whose value is a bool.
@@ -1322,8 +1325,8 @@ components:
         kind: {type: string}
         before: {$ref: "#/components/schemas/Value"}
         value: {$ref: "#/components/schemas/Value"}
-        causes: {type: array, items: {type: string}, description: The inputs that changed or were written.}
-        steady: {type: array, items: {$ref: "#/components/schemas/NamedValue"}, description: The first other inputs.}
+        causes: {type: array, items: {type: string}, description: "The inputs that changed, were written, or passed on a change of their past. With none, time or an edit woke the reactor."}
+        steady: {type: array, items: {$ref: "#/components/schemas/NamedValue"}, description: The first 16 other inputs.}
         updates:
           type: array
           items:

@@ -65,6 +65,15 @@ decoding took 620 ms and 88 MB, and an engine for its reactors takes 20 ms and 1
 - *The extra step to a section is free.* It was 1.3 ns of 16 for an update by id. Skipping the type check where all sources are ints paid for it.
 - *Checking 22 million edges is the cost of decoding.* It was 4%. Most was the hash table of names, until a counting sort built it.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+A *program* is a graph with its cut. Whoever makes one works out its tables and *folds* them, which means compressing them in sections of 16,384 signals.
+Every node has all sections, so it can resolve any name, run any cell or lead without fetching anything. It opens a section when one of its cells,
+writers or sinks first needs it, and keeps it open until the program changes. Only the distinct params and the links between cells are
+always open. A graph also holds the rules of the time zones in its params. See `program/layout.rs`, and `folded.rs` in the `graph` crate.
+
 ## What is not reached
 - Every node still holds the whole graph **compressed**, and in full its distinct params, the links between cells, and each route's cells.
   For Halvard that is under half a byte a signal. A graph with other params for every reactor gains less.

@@ -46,6 +46,17 @@ A destroyed leader cost 1.2 s in that run, beside bulk. So on those hosts the sh
 - **Padding all the time.** Linux closes an idle window unless BBR is allowed, so it would have to be sent several times a second.
 - **Larger fragments for the backlog,** so that the three nearest sites suffice to save it. It gained 24 ms on a destroyed leader and lost 16 on a hand-over, which is chance.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+Followers give up on a leader whose heartbeat is 320 ms late, counted from when it was sent. Above 32 nodes it gets the allowance for load on top, or up to 500 ms while most nodes' timers are late. There a keeper bids only if the leader's machine has no *pulse*, which is its kernel's acknowledgements (`log/election/pulse.rs`), and other nodes only answer keepers' bids.
+So a busy leader stays, until its heartbeat is 700 ms late. A leader resigns only if it cannot save,
+or if waves are late although it has little to do and a majority is far better off (`control/leadership/resignation.rs`). A candidate on bad links lets a fitter one go first.
+A leader that is drained or gets SIGTERM *hands over*: it asks a keeper to bid, and goes on leading until that one asks for promises.
+
+From 64 nodes up, a failover is shorter in four ways.
+
 ## What is left
 
 After the election, 240 ms remain, against 190 with open windows. Most of that is the processors of the new leader and its roots, which pass on 400 kB and start 212 streams of shares again.

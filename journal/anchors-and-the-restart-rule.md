@@ -102,6 +102,22 @@ the dead member's place in one joint change.
   went around single cuts. The last version finds it in 6 of the 42 seeds in a thousand that draw it.
 - An operator still acts in about one drawn seed in six, since most have under 10 nodes and lose power often.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md).
+
+An old copy of a data folder looks valid, so each node notes in its anchors how far it has got. An append is synced, then noted in the anchor in memory, and only then acknowledged.
+The anchor on disk, which outlasts a power cut, is written every few seconds and at each change of the members. Each start of a process is a new *run*, in one of three states:
+
+| State | When | Effect |
+|---|---|---|
+| verified | its folder has everything that the anchor in memory names | it counts as if it had only paused |
+| damaged | its folder is behind either anchor, or is from before the machine was emptied or rolled back | no quorum rests on it until it has caught up. Until then, its anchor keeps what it found, to judge the next folder by |
+| unverified | otherwise, as after a reboot | it counts within the limit of `old_images_max` |
+
+To found a cluster, the founder has a majority sync an *invitation*, then syncs the first blocks itself, and only then announces the roster. Until the second checkpoint,
+an invited node that has missed the roster is unverified, and not damaged. So a power cut at any moment leaves either a founding that starts again or a cluster that can elect a leader.
+
 ## Wrong guesses
 - We thought that an anchor need only refuse rosters that it has outgrown, two changes back. The model showed that one change is enough for a fork,
   if the node that synced it is wiped. So a damaged node counts as silent for a candidate that lacks its change.

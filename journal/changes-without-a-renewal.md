@@ -31,3 +31,17 @@ One run on 150 machines with 4 million meters, in the load. Checkpoints then too
 | the newcomer has joined | not noted | 99 s |
 
 So the target of 60 s was missed, and checkpoints are all that is left of it. They have since been [made faster when awaited](checkpoints-all-at-once.md#on-real-machines).
+
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+Every step of a change of the members ends in the same way: a later checkpoint is saved, and the waves above its floor are covered, since they name its older blobs.
+Where no refill will do, or the minority shrinks, the state is written again instead (`control/backfill/settling.rs`). Only stripes have a rule of their own.
+
+## A repair that was never going to be made
+Seed 837 stalled for good: two of five machines were replaced, and all lost power six seconds later. The roster was still joint, so the restart rule rightly waited for an operator. The fault was that the change took so long.
+The same scenario failed in 12 of 60 seeds on `e07181bb`, so the bug was older than the changes that made this seed meet it.
+
+Without the later faults the change ended after 10 s, which is the refill's patience. The leader falls back to a renewal after 1 s if no repair is due for the awaited waves. But it counted repairs of thin waves, and those are not dealt while a change waits.
+Now only urgent repairs count, and those 60 seeds all pass. This cause was read from the code and the events' times. Why two waves stayed uncovered after their repair was not traced.

@@ -87,6 +87,20 @@ in the background would have needed no new format, but the states are in them, s
 - **That a skipped segment keeps its seal.** One start took it from the summary and the next from the rotten bytes, so a repaired node counted as damaged.
 - **That the simulator would see a missing renewal.** The repair of history hid it, until disks were lost within 100 ms of the last one's return.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+For a checkpoint, the leader marks a wave, and both twins save their states after it. One is taken when the log since the last is up to four times what that wrote,
+or would take longer to replay than that takes to load (250 ms at least), or after 10 s. The work of regions that are apart counts for much less, since it delays only their own results. Once the log outweighs the checkpoint, 2,048 waves suffice, or an eighth of those that a small disk holds.
+
+The heartbeats announce a checkpoint shortly before. Cells of standard kinds then encode their changed signals in slices between waves, so the marked wave
+encodes only keyed parts and what has changed again (`program/cell_state/freezer.rs`). A background job packs and hashes the result while the cell runs on (`dataflow/saves.rs`).
+
+A user's state is saved in postcard behind a hash of its *shape*, which is traced from its `Deserialize`, and which nodes also
+compare with each other. What postcard cannot read is saved in a self-describing form. Each save is read back and compared, and if that fails, the reactor is
+quarantined. See `storage/state` in the `graph` crate.
+
 ## Left
 
 - Blocks still have their own saver, index and fetch. They share the code, the quorum rule and the records with blobs.

@@ -102,5 +102,54 @@ So thin LTO gained neither size nor speed on this load. The storm was not compar
 
 **A wrong guess** was that its 24 minutes would be saved: it only moves the making of code from the crates to the link. Dropping it pays with each further program, which now only links. CI has four.
 
-**The targets are missed:** 50 MB, and half the time. Of 52 MB of code, dropping takes 4.9, B-trees 5.1, collecting into vectors 2.0 and sorting 2.8. Those are the copies to cut next.
-`core` takes longer to build than `graph`, though its library has half the size. Nobody has looked at why.
+## Where the code comes from
+The program then grew to 69.8 MB. All that follows was measured at loads of 100 to 250 on 32 cores, so user times are higher than those above, and compare only with each other.
+
+| Crate | User time, s | Copies of functions | Share of its intermediate code that is not a copy |
+|---|---|---|---|
+| `graph` | 839 | 194,000 | 7% |
+| `core` | 436 | 90,000 | 15% |
+| `runtime` | 310 | | |
+| `node` | 193 | 39,000 | 18% |
+| `sim` | 164 | 37,000 | 17% |
+| `workload` | 98 | 26,000 | 16% |
+| `parquet` and `arrow-select` | 131 and 96 | | |
+| all else, with C | 717 | | |
+
+So `core` is not slow: it has half of `graph`'s code, and takes half the time. It only ends later, since it waits for `graph`'s types.
+The counts are from `-Zdump-mono-stats`. Most copies are of the standard library's iterators, B-trees and sorts, and the largest single function has 2% of a crate.
+
+Of 55 MB of machine code, dropping has 5.4, B-trees 5.1, Parquet and Arrow 4.7, and sorts 2.9. Functions that are there twice or more, from different units or crates, waste 7.2.
+**A wrong guess** was that a few of our generic functions would explain it. The sorts come from about 300 places. The best single cuts are each about 1% of the program, so none was made:
+reflection for the standard migrations of `bill`, one parser of edits for all crates, and a `Graph::judge` that is not generic.
+
+| Release profile | MB | User time, s | The simulator's time, as a ratio |
+|---|---|---|---|
+| 16 units | 69.8 | 2,984 | 1 |
+| `opt-level = "s"`, 4 units, and 1 for dependencies | 51.4 | 2,052 | 1.8 |
+| **4 units, 1 for dependencies, and four cold ones for size** (on a later commit) | 63.6 | 2,986 | 1.02, 0.97 |
+
+Optimising for size shares generic code between crates, which keeps it from being inlined. Each large crate has a hot path (`runtime` has the importer), so none can take it.
+The cold dependencies gave little: `arrow-select` went from 96 s to 58, and all other changes of time are within the noise. On three nodes, history took 725, 878 and 890 ns, against 662, 1,092 and 818 before.
+The price is the wait on many cores, since `graph` now builds on four. A user's crate would build no sooner with this profile, so the tutorial does not give it.
+
+**Both targets are missed.** Even the build that is 1.8 times slower has over 50 MB, and takes two thirds of the time. What is left needs less code: Parquet read without Arrow, and `past` as a crate that is optimised for size. Neither was tried.
+
+## The simulator's tests, and the finds about storage
+CI took 40 minutes, of which the simulator's tests had 940 s and the finds 750. No check was dropped or made smaller. Each step was measured by itself, and the whole run was not timed again.
+
+- **The debug build.** `opt-level = 1` also shares generic code, and builds hardly sooner than 3: Parquet took 122 s against 131. So `.ci/optimised.toml` gives 2 to the crates that the simulator runs.
+  Four seeds then took 11.7 s with all assertions, against 10.9 in a release build and 23.3 before. That last build was incremental, without inlining between units, so the gain in CI may be less.
+- **The upgrades in the simulator** start last, and played their seeds one after another. Side by side, their 271 s of work took 86 s.
+- **Not adopted: sharing cores among the finds about storage.** The 82 take 3,900 s and keep 0.37 cores busy each. With three on four cores, about 490 s would become 160, and all gave their expected verdicts like that, once, on a busy machine.
+  Commit 4c2e49ea did so, and started the sharing finds while the simulator still ran. It was reverted, since all of them had never run together beside the simulator, and one chance failure fails a whole run. It is the next thing to try.
+- **Sharing failed** for the finds that time a change of the graph: two of eight failed. So those must keep their cores.
+- **One step costs more.** The install from git is optimised again, as users get it, and reports the size. It has no connectors, so it can share no crate of ours with the release build. That adds about 2,500 s, or 80 s of all cores.
+
+20 minutes is out of reach of any order. The debug build takes 6,900 s, three optimised builds 3,000 each, and the earlier releases about as much as two more. That alone is 11 minutes of 32 cores.
+
+## One library for the finds
+Ten folders each had their own code to start nodes, find ports, remove anchors, speak HTTP and end a script. `tests/finds/harness.py` now has that once. Each folder keeps its own `Cluster` on top, since hundreds of scripts use those methods, and their timeouts and retries are part of what a script shows.
+One class for all was not tried: it would have changed every script. The two scripts of `restart` start their nodes themselves, as containers and from images.
+
+The longest test of the simulator is one seed, 530000991. The oracle's prices take it seven minutes on one core, so no CI run can end sooner until those are faster.

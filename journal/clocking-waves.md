@@ -27,3 +27,11 @@ waves bought 0.3 ms of median and no p99, for half as much CPU again.
 
 At 40 million a second, waves grow to 30 ms and more, and we suspected the pace of feeding on itself. It does not: a tick of 4 ms
 served 32, 36 and 23 million, where the pace served 39. The leader's thread was simply full.
+
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md).
+
+The leader closes a wave as soon as a batch is waiting, but no faster than the cluster can follow. The shortest gap is the largest of
+three measured times: what a wave's packets cost the busiest node, what the slowest cell needs for a wave (unless it is slow work), and the queueing seen in
+saves. Below 64 nodes, the first of those may double where a quorum is far away, since that hardly adds to the wait.

@@ -184,6 +184,27 @@ and a renewal at a time, and an idle cluster renews nothing. Without the rest of
 Two runs of a client that checks every bill, 2,000 meters for 40 days on five real nodes, had replicas wiped throughout, each as soon as `can_lose` allowed. That was 35 and 41 disks, with about 70 stripes, and every value was right.
 When we deleted `cold` on four of five running nodes, the status named 15 lost stripes after 0.6 s. The runners wrote them again from their own pages, and `can_lose` was 2 after 1.5 s.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+Old readings are too large to write again at every change of the members, so *sealed* pages, which no longer change, do not count towards the floor. A cell's writer packs them into *stripes*, and its state then names only each page's stripe and offset.
+Each member has a *slot* in the roster, and holds the fragment with that number of every stripe, so no join or drain shifts them. The code gives the same fragment however many slots there are (`protocol/stripe_fragment.rs`).
+
+Each checkpoint has a *catalog* of the stripes that it and its history need. Who holds them is never stored. Instead, each run of a node tells the leader what it has synced
+(`store/cold.rs`). A stripe is *covered* while k + f members hold it, among both the old and the new members during a change.
+
+| Rule | Where, in `control/stripes` |
+|---|---|
+| A checkpoint names a new stripe only while it is covered. If that takes too long, the pages go into blobs, so cold state never stops checkpoints | `seals.rs`, and `take_in` in `mod.rs` |
+| A member that lacks a stripe is a replica only while it is covered without it | `judgement.rs` |
+| A change of the members begins and ends only once the new members cover every stripe. Only a join, or an eviction beside members that are given up, does without the silent | `are_handed_to` in `steps.rs` |
+| Before a member leaves, the others *audit* their disks: they read all fragments and the log. Only those that have done so count | `audit.rs` |
+| A founder puts a backup's sealed pages into stripes before the first checkpoint | `founding.rs` |
+| Repair sends only what a member has not reported, the least covered first. The work goes round the members, as bulk, and in background jobs unless something waits for it | `repairs.rs` |
+| A code that is too wide for the next members, or half as wide as they allow, is replaced under a new name | `recoding.rs` |
+| A node deletes a fragment only if a saved catalog does not list it, and its name is below the *horizon*, which the leader moves past the names that it has given up | `Verdict` in `protocol/stripe.rs` |
+
 ## Left
 - Nothing larger than this has run on real disks. The leader's work for 110,000 stripes is arithmetic: a pass over them for each checkpoint and, at most every 0.2 s, for each change of a listing.
 - Repair fetches k fragments even where a runner has the pages.

@@ -1,6 +1,6 @@
 # Earlier figures from separate machines
 
-[Scale](../docs/scale.md) has the present ones, and [the slice](the-slice.md) has its own entry.
+[Scale](../docs/scale.md) has the present ones, and [where the time goes](where-the-time-goes.md) those of earlier builds of 0.6.0.
 Latency runs from a batch's due time until a sink holds its wave. Every frame and final value was verified, and settings are the defaults, unless the text says otherwise.
 
 ## 150 small machines
@@ -112,3 +112,29 @@ A cluster that is offered too much refuses writes, falls behind, and catches up.
 and were offered 28 served 6 to 11, in four runs. Acknowledged updates reached the sink within 1.6 s. In the simulator, an overloaded cluster with shards on links of
 100 Mbit/s goes on while it loses 15 of its 40 nodes.
 
+
+## 400,000 meters for 430 days
+
+This is the national load at the size `slice`: 16.5 billion readings on 15 small machines, so each holds its share of the full 430 days. It ran on an early build of 0.4.0, with `history_s=60`, and larger machines loaded it.
+After all the faults, half of the bills were priced anew from their readings, and every key was right. [The slice](the-slice.md) has more.
+
+| Case | Target | Measured |
+|---|---|---|
+| a node's memory | | 0.5 to 1.1 GB, and 2.8 GB while all days are priced anew |
+| both runners of a cell are killed in the storm, whose outputs were not checked | longest wait 2 s | 1.5 s |
+| all nodes restart, without load | serving after 10 s | 7.4 s |
+| one machine is replaced | `can_lose` is back in 4 minutes | 61 s |
+| seven disks are wiped at once, twice | | longest wait 7.9 s; `can_lose` was back after 4.2 minutes |
+
+## 1,000 nodes on one machine
+
+Nearly idle, such a cluster recovers from an outage. 1,000 processes ran on one quiet 32-core AMD EPYC machine, and their network was cut for 3 s, in three alternating runs of each program:
+
+| Program | Longest time without a write afterwards | Most sockets |
+|---|---|---|
+| 0.4.0 | 16, 13 and 3 s | 1.4 million |
+| `b3ec1c52`, shortly before 0.5.0 | 2 s in all three | 37,000 |
+
+The writers pause for 2 s, so that is the floor.
+
+On that kind of machine, 1,000 processes also carried 20 s of a small storm, at 0.3 million updates a second, with right outputs. In three runs the p99 was 284 to 414 ms on `cf878a51`, shortly before 0.5.0, and 292 to 437 ms on 0.4.0.

@@ -1,7 +1,129 @@
 # Figures of earlier releases
 
-These were in the manual until 0.4.0. The machines were virtual, with 32 AMD EPYC cores and one disk. Unless a row says otherwise, the load is the storm on 5 nodes.
+These were in the manual before 0.6.0. The machines were virtual, with 32 AMD EPYC cores and one disk. Unless a row says otherwise, the load is the storm on 5 nodes.
 Three figures are three runs, and a missed target is bold.
+
+## Measured on 0.4.0
+
+These figures are from one large machine, and from builds shortly before 0.4.0.
+Most targets are missed, and a figure that misses one is bold.
+
+The machine is virtual, with 32 AMD EPYC cores and one disk. All nodes share them, and talk over loopback. Every write is synced, settings are the defaults, and builds have thin LTO.
+Unless a row says otherwise, the load is Halvard's storm (300,000 updates a second) on 5 nodes, through gRPC. Latency runs from a batch's due time until a sink holds its wave.
+Cores are those of all nodes together.
+
+```sh
+cargo build --release
+benchmarks/run.py storm,seconds=60     # or another name from a "case" column
+```
+
+### Against 0.3.0
+
+The two releases ran in turns, three times for 60 s. A range goes from the best run to the worst, and any other figure is the worst.
+
+| What | Case | Target | p50, ms | on 0.3.0 | p99, ms | on 0.3.0 | Cores | on 0.3.0 |
+|---|---|---|---|---|---|---|---|---|
+| the storm | `storm` | p99 3.6 ms, on half the cores | 3.6 | 2.8 | **5.9 to 13.4** | 6.8 to 9.4 | **4.2** | 6.0 |
+| with every update dated ¹ | `storm-dated` | twice the storm's p99 | 6.1 | 44 | **34 to 36** | 225 to 282 | 12.4 | 9.4 |
+| 20 million updates a second ¹ | `rate-20m` | p99 20 ms, on 5 cores | 10.1 | 7.2 | **35 to 69** | 24 to 49 | **13.6** | 13.5 |
+| Halvard times 10 on 30 nodes ¹ | `storm,scale=10,nodes=30` | p99 20 ms | 21 | 20 | **92 to 104** | 94 to 97 | 16.6 | 15.3 |
+| 200,000 bills, 60,000 updates a second ² | `bills` | p99 10 ms | 2.3 | 2.9 | **12.5 to 14.4** | 118 to 170 | 3.0 | 3.4 |
+
+| One retune among 800,000 signals (`retune`) ² | Target | 0.4.0 | 0.3.0 |
+|---|---|---|---|
+| the longest wait of a write | 100 ms | **254 to 273 ms** | 562 to 841 ms |
+| until the edit is in force | 100 ms | **3.2 to 3.8 s** | 2.4 to 3.0 s |
+
+¹ The third run of 0.3.0 is left out, because the host was very short of CPU in it.
+² These two cases ran at the same time, on separate cores and the same disk, while the storm before them was checked.
+
+Only the outputs of the storm and the bills were checked in these runs. Those of the cases marked ¹ were right in runs of 3 or 4 s.
+
+So 0.4.0 has far shorter tails wherever the state is large, but it is slower than 0.3.0 in some ways:
+
+- Dated updates of plain sources take a third more CPU. They fill the disks at **84 MB/s**, against 267 on 0.3.0 and a target of 20.
+- At 20 million updates a second the waits are about 40% longer, and Halvard times 10 takes 8% more CPU.
+- An edit of a large graph takes about 30% longer to come into force.
+- Under overload it serves about a quarter less.
+
+[Another entry](slower-than-the-release.md) has the profiles and what was tried.
+
+### Overload
+
+`overload` offers 120 million updates a second for 60 s, in batches of 50. Writers get 429s, and drop what they have no room for. This is one run, and its outputs were not checked.
+
+| | Target | Measured |
+|---|---|---|
+| the longest from a receipt to the sink | 2 s | 133 ms |
+| served | | 23.5 million updates a second |
+| p99 and the longest wait, with refusals and retries | | 2.6 and 11.7 s |
+| p99 of the plain storm, two seconds after the overload | | 12 ms |
+| the largest node's memory, after 10 s and after 60 s | | 0.9 and 1.1 GB |
+
+In runs of 14 s, 0.4.0 served 19 and 22 million updates a second, and 0.3.0 served 26.5.
+
+### Ten minutes of dated updates
+
+This is one run. Its check fell behind and was ended, so only the first three minutes have latencies, and only their outputs are known to be right.
+
+| | Target | Minute 1 | 2 | 3 | 10 |
+|---|---|---|---|---|---|
+| p99, ms | level | **35** | **41** | **45** | |
+| all nodes' memory, GB | | 3.6 | 4.2 | 4.6 | 5.7 |
+| all data folders, GB | | 4.9 | 10 | 15 | 39 |
+
+### Your own kinds
+
+`own-kinds` runs the storm on 30 nodes with links of 1 to 50 ms. It ran three times for 60 s beside the same with standard kinds, on 16 cores each. Outputs were checked.
+
+| | Your own kinds | Standard kinds | Target |
+|---|---|---|---|
+| p99, ms | **237 to 299** | 174 to 182 | 1.2 times |
+| cores | 7.3 | 4.3 | |
+
+### Keyed signals
+
+This is [the national load](../docs/benchmarks.md#the-national-load), with every key checked. Five nodes and the benchmark had only ten cores of a busy Intel Xeon, and the builds had no LTO.
+Each figure is from one run. The *wide* size has 4 million meters for 2 days, with the storm and `history_s=40`. The *deep* size has 40,000 for 430 days, with `history_s=10` and no storm.
+
+| What | Size | Target | Measured |
+|---|---|---|---|
+| loading history | wide; deep | | 6 and 14 million readings a second |
+| CPU for a reading in a series of 24 | wide | 77 ns | **982 ns** |
+| for a single reading | wide | 367 ns | **9,650 ns** |
+| for a reading that is priced anew | deep | 2.9 ns | **190 ns** |
+| scattered corrections | wide | | 15,750 a second |
+| the storm's p99 in the phases of the load | wide | 25 ms | **31 to 498 ms** |
+| its longest wait | wide | 250 ms | **707 ms** |
+| reading out 4 million statements | wide | 10 s | 4.7 s |
+| a correction of any age, p99 from receipt to sink | deep | 100 ms | 43 ms |
+| a mapping of any age | deep | 100 ms | **850 ms** |
+| one meter's last 30 days, p99 | deep | 20 ms | 18 ms, or **40** on shared cores |
+| all nodes' memory for a meter | wide | 2 KB | **4.8 KB,** and 6.6 at the peak |
+| a node's peak memory | deep | 400 MB | **930 to 1,190 MB** |
+| kept on all disks for a reading | deep | 8 bytes | **8.7** |
+| written to them | deep | 20 bytes | 17.7, or **21.0** in a slower run |
+
+[Another entry](the-wide-size.md) says why each target is missed.
+
+### Interfaces
+
+Each figure is from one run of [its script](../docs/benchmarks.md#interfaces), on 3 nodes. Totals were checked, but what goes to MQTT was only counted. The Kafka connector has not been measured on that release.
+
+| Interface | Load | Target | Measured |
+|---|---|---|---|
+| HTTP and JSON, on 5 nodes (`http,seconds=10`) | 2 million updates a second | | p99 12 ms, on 11 cores |
+| Python, one writer | one update, or one read | | 1.6 ms a call |
+| | 1,000 updates a call | | 320,000 updates a second |
+| | 100 series of 96 a call | | 1.4 million readings a second |
+| `import` | 19 million readings as CSV, one to a row | 2 million a second, in 500 MB | 2.2 million, in 232 MB |
+| | a day to a row | | 2.8 million, in 278 MB |
+| | Parquet | | 2.3 million, in 273 MB |
+| `series` | the same readings, to CSV or Parquet | | 6 million a second |
+| from MQTT | one reading to a message, or 96 | | 116,000 or 445,000 readings a second |
+| to MQTT | 200,000 statements | | 6 to 7 s |
+| to PostgreSQL | 4 million statements, as a snapshot or a wave | 60 s | 50 or 38 s, in 1.6 GB |
+| | and the connector is killed meanwhile | | 69 s |
 
 ## Measured on a83d7f6
 

@@ -44,16 +44,34 @@ none, and 17 of 2,000 seeds went wrong. It now tells the end of what it has lost
 
 **The oracle was wrong three times,** all about when an input counts as unused or as wired: `facts::traced` has the shrunk runs.
 
-## What is left
-A `linear` that divides a `group_sum` can round an undated amount otherwise by one, since the group keeps one sum for a stretch that no reader cuts. It shows only in a reader that takes the undated amounts of a period
-and not its readings, as one that was added while the clocks were ahead. Sums by quarter hour would mend it, but a group keeps its sums for ever, so that costs 35,000 entries for each group and year.
+## Rounding behind a group
+A `linear` that divides ints rounds each amount by all that lie before it. An undated amount under set-back clocks has two times, the clocks' and wave time, and a divisor puts it at the start of the clocks' quarter hour.
+A group keeps one sum up to the next edit or bound of a period, so behind a group the amount comes at the end of that sum. Only a reader with an edit's date between the two times can tell.
 
-No other place in the order helps. At the end of time, each reading would round all such amounts anew. At its start, each of them would revise every closed period. At wave time, the group lacks the same cut.
-The keys still have the readings, so a group could be gathered anew when the clocks go back. That was not built: it is a pass over all meters for each quarter hour of the wrong time, to move a rounding by one.
+Keyed seed 389 showed 212 where the oracle had 211. A `so_far` had been added behind a divisor of 3 while the clocks were six hours ahead, and then they went back.
 
-Keyed seed 389 is this case (`scenarios/open/rounding-behind-a-group.toml`). A `so_far` is added behind a group, a divisor of 3 and a sum of all groups while the clocks are six hours ahead. When they go back it shows 212, where the rule gives 211. So the engine deviates, and the oracle is right.
-**A wrong guess** was that the edit under set-back clocks lacked a cut at the start of its quarter hour. Regathering from there left the run's trace as it was: the reader comes *before* the clocks go back, and no edit need follow.
-Sums by quarter hour only behind a divisor would not end the kind either. A divisor that is added while the clocks are ahead finds the coarse sums of before.
+**Both are right.** Take two clusters. The clocks of one were fast and are mended. Those of the other were right and are set wrong. Both log the same waves, so nothing tells when between its two times the amount came.
+It must be rounded after all that lies before both times, and before all that lies after both, and either order does that. Where a reader can tell the orders apart, the group's sum ends between the two times. Elsewhere the reader takes both the sum and the amount, and gets the same.
+211 is the result for the first cluster, and 212 for the second. A user would expect 212, since the `so_far` takes the amount *because* it came after the edit, and that is where it is rounded.
+In either order the amounts add up to the value, and a whole period gets the difference of the rounded values at its ends.
+
+The oracle still wants an exact value. Behind a divided group it tries the quarter hour, and then the end of the sum by each calendar of the graph (`oracle/keyed/strays.rs`).
+It does not for invoices, and knows no sums that a removed reader has cut, so it may still reject a right value there.
+It is weaker than before: it chooses the order for each reactor, key and wave, so it would miss a value that flips between the two.
+
+**The proof failed for the mirror case, which was a bug.** An edit *under* set-back clocks gives a new reader the readings since the clocks, and not the undated amounts between them. Those had one time, and the group has not kept their order among the readings.
+A test got 0 for 1. That edit is now refused with a date, as it always was for a divisor without a group.
+
+None of these ways to one answer was built:
+
+| Option | Why not |
+|---|---|
+| Sums by quarter hour behind a divisor | 35,000 entries for each group and year, which each old correction divides again. A first divisor, and any upgrade, would still find coarse sums |
+| Gather the group anew when the clocks go back, or at each edit | A pass over all meters, to move a rounding by one. It fails once the readings have expired |
+| Round at the latest edit's date, also without a group | An unrelated, back-dated edit would revise closed periods |
+| An error | A doubt makes the sum of all groups an error for good |
+
+**A wrong guess** was that the edit lacked a cut at the start of its quarter hour. Regathering from there left the run's trace as it was, since the reader comes *before* the clocks go back.
 
 ## A price that is recorded wave by wave
 Following the advice showed a bug that needs no wrong clock (2 of 2,000 seeds). Such a price has only the values that it showed, and it shows a new definition at once. So an edit that was dated ahead priced the time

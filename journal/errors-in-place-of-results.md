@@ -12,7 +12,7 @@ In each case, two histories leave the same state and have different right result
 | They began to wait under version 4 | Even their sum |
 | A mapping moves amounts that a key had from a removed signal | That key's share of its group's sums |
 | A division gets an amount for a time of a removed input | The numerator at each later bound, which decides the period that gets the unit of rounding |
-| A late price for a time of 0.3.0 or earlier | What [those releases did not record](../docs/backup.md#what-earlier-releases-did-not-record) |
+| A late price for a time of 0.3.0 or earlier | What [those releases did not record](../CHANGELOG.md#what-earlier-releases-did-not-record) |
 
 ## What has been built since
 

@@ -91,3 +91,68 @@ The witness test was vacuous, and its message is gone. A model that had written 
 
 Nobody else has read two later changes. The search for the planted deletion of history missed it once the seeds had shifted, and now has more load and sinks.
 And `.ci/determinism` expects two late sinks. Seed 976 still fails: after a power cut, the restart, the hang's time-out and the rerun take over 2 s. Seed 954 is new since the seeds shifted: a rewinding sink replays while four of 14 nodes are gone.
+
+## A fifth reading, for 0.6.0
+A model that had written none of it read all that had changed since 0.5.0 in the oracles, the simulator, `checks`, `.ci`, `scenarios` and `tests/finds`, and each Rust test that had gone.
+Of the tests in `graph` and `wavefront` that stayed but changed, it read about half.
+
+### Made stricter
+None of these found a fault of the cluster, in CI's keyed seeds or in 150 seeds of `keyed-prices-that-fail`.
+
+| Check | It allowed | Now |
+|---|---|---|
+| A keyed bill whose keyed formula fails or lacks a reading | any value, once it had an amount of that time | The next good price, or an error if the failure goes by the hour. Only a formula over a `lookup` stays unjudged while it has no price. 0.5.0 did not judge a keyed `sum` that lacked a reading either |
+| A retuned dial | The oracle took the engine's word for which readings had expired, so both could forget a young one | only before the horizon |
+| A level's "not kept" | any key and time, if any source behind it had lost any later update | The error must name a source on which that key rested then, and the time must lie among that key's expired readings, or before an undated one |
+| The rows' invariant for mappings | It skipped every key with an undated update | only those from before the source was a mapping. A row's time is still not compared after a withdrawal, a span or an undated update, since that needs pages |
+| A refused price that goes by the waves (seed 447) | any changed signal as the cause | It must lie behind that price. That a replaced input changes it is true |
+| A batch for a source that never comes back | The audit ended there (seed 700003838) | It must be refused, and the values are judged as if it were in no wave |
+| A storm that is far too large | any lateness, and the run ended before its last checks | It runs to its end. No output may be late. One writer still waits over 5 s |
+| `eviction-meets-a-damaged-minority` | With 2.01 s the damage ended before the eviction, in three seeds of three, and the test still passed | 2.16 s is right. The test now demands the eviction |
+
+### What CI's seeds meet
+Each run now counts whether it had formulas and models, saved a name, took a run by slots, and set nodes apart for the live path. `.ci/determinism` fails if fewer than ten seeds reach one of those, a level's series or a loan.
+
+Seeds 0 to 1,200 have no formulas. They turn live nodes on in 114 clusters, but hardly any is large enough to spare a node. So CI also runs 200 seeds with formulas, and 40 of a new range with 12 more nodes, all of which set some apart.
+The patch that draws formulas in all seeds would change the workloads of a quarter of them, and is not applied. Its late seeds 837 and 904 were not traced.
+
+**One of the 200 fails, and CI expects that.** In 500000168 the smallest disk fills while a named sink is behind, and its node is still no replica after 60 s. That fits a listed bug, and needs no formula:
+0.5.0 fails in the same way in one of 12 seeds of that scenario without them. It was not fixed. That run's values are all checked first.
+
+### As strict, or asked for
+
+| Check | Verdict |
+|---|---|
+| A backup that is begun again in `crash_in_a_checkpoint…` | As strict. Only "connection refused" within 2 s of the script's own kill of all nodes counts, and the backup must then succeed |
+| The planted `OldBlobsNotRenewed` | As strict. The audit of the disks finds it before the loss, and no sound seed fails that audit |
+| Four `keys::lapsed` tests | Stricter. Two were expected to fail, and all name exactly what is listed. The source now sets the whole reading aside: "refuse at the door" |
+| The throttle's tests | They follow a new rule, by which a refusal takes one off and a round trip at most half. Each former bound is kept, for a burst |
+| Null counts of an invoice | Only where the manual has them, or where both would be 0. The counts are new |
+| "Unknown" after a failing formula, in a plain bill | Exact: only while an amount lacks a price for good |
+| A young interval that is set aside | Only if it overlaps an expired one that counts, as the manual says |
+| `checks/promises` above nine nodes | History is to be repaired "lazily, by coverage". The next fault comes sooner, and the check now waits for `can_lose` |
+| 600 ms in `leader-lost-in-the-storm` | That is the target. The first writer's longest wait is 499 ms |
+| 409 `already_saved` for a batch whose type has left | 0.5.0 failed that find. The design asks for no receipt, only for an answer that is not false |
+| Seed 19 of `large-state-on-a-slow-link` | A miss, but 0.5.0 had that scenario open for an easier seed. The node votes again after 51 s, behind two checkpoints of 20 s each, and is no replica after 60 |
+| One lent writer in `alarms-beside-churn` | With 16 demanded it fails, since two are lent. Its loaders send two batches a second, and bulk begins at three. So it shows the alarms' wait beside a load that mostly stays with the leader |
+| The refills' tests, a minority's return, the recut history | Stricter, and the former scenario is kept |
+
+### Weaker than on 0.5.0
+- **Five finds in `operator/`** demanded the right number after an upgrade through 0.4.0, and got it. They now demand a refusal or a listed entry, as "one mark ends all the rows about what older releases did not record" asks. No number is wrong, but late prices that 0.5.0 counted are set aside.
+- **The simulated operator may give an edit up,** if it is refused with a date and without. The oracle confirms the second refusal, but not the first, and the later edits of that run are not made. 0.5.0 put such edits off.
+- **Behind a divided group, the oracle accepts either of two roundings** of an undated amount under set-back clocks, since [the log does not tell its order](edits-under-set-back-clocks.md#rounding-behind-a-group). It chooses for each reactor, key and wave, so it would miss a value that flips between them.
+- **The oracle takes the leader's doubt about the clocks from the log.** Too great a doubt would only hold a reading that should be set aside.
+- **`withdrawn_hour_undoes_a_correction`** has lost `--resent`, which CI never ran, and lets a reading of the repeated hour be missing without being listed. [`resent-hour.patch`](unfinished/resent-hour.patch) restores that variant, and wants each reading counted or listed. It has not run, since it needs a build with connectors.
+- **`price_that_hung_under_version_4…` is gone,** since no program speaks that version. It was expected to fail, and the bug is listed.
+
+### Seed 976
+It is excused as on 0.5.0, but now goes on to the checks of safety. All six nodes lose power while a reactor hangs, with three links broken and delays of up to 50 ms. The wave is 140 ms late.
+
+| From the restart | ms |
+|---|---|
+| The election, which needs all nodes and so waits for detours | 560 |
+| Two runners hang again, and time out | 1,080 |
+| The third, which began later, times out too | 240 |
+| The quarantine and the rerun | 260 |
+
+Not waiting for the third would be enough. But a copy that gets past the wave is the only proof that the machines were slow and not the reactor, so that would trade a late value for a needless error. It was not tried.

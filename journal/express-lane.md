@@ -89,6 +89,25 @@ writers are hashed, waves are as long as before.
 
 Two planted bugs are found within a hundred seeds that lend writers: a batch that the leader both logs and sends on, and a loan without receipts. The second shows that repeats do cross a hand-over.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+Whoever does not own a writer answers `Moved`, and changes nothing. The gateway then holds that writer's batches until the earlier ones are back, and sends them on in order
+(`ingest/gateway/owners.rs`). Clients notice only the delay. From 64 nodes up, a gateway asks for the owner before it sends the leader a batch of over 32 KiB. The leader goes by the traffic (`control/sequencing/lender.rs`):
+
+| When | The leader |
+|---|---|
+| batches of over 8 KiB bring it 512 KiB in a second | lends their writers |
+| all batches bring it 8 MiB in a second | lends the heaviest writers, until half of that is left |
+| its own link has been full for 750 ms, and no writer of large batches is lent | the same, until an eighth of its traffic is left |
+| a shard has over 8 MiB a second, or its primary refuses batches | moves up to half of its traffic to the lightest shard, which wakes that if it has no writers |
+| a writer has been lent for 5 s, its traffic would fit in the express lane again, and no lane has been full for 5 s or all small writers would fit with ease | recalls it. While over 1,024 are lent, it does so only until it has half of `busy_writers` |
+
+In three cases there is no express lane, and all writers are *hashed* to the shards: with the setting `ingest_shards`, in version 5, and with very many writers, since a
+shard's table is saved like a cell's state. Without the setting, such a cluster has a shard for every 125,000 sources or expected keys, but at most one for every 8 nodes, and none if that
+makes fewer than two. Very many writers get one at least. A wave then waits up to a quarter longer for a shard that is late.
+
 ## Left open
 
 - A cluster with very many writers has no express lane. Shards could lend their live writers to the leader, by the same three steps.

@@ -23,6 +23,24 @@ None of these was built, so the reasons are estimates.
 **It saves whole pages.** Under sparse writes to millions of keys, each checkpoint will rewrite nearly all rows. It needs a log of changed rows that is sealed by the waves,
 never by saves, before the target for disk writes can be met.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/graph/src`, unless they name another crate.
+
+A keyed signal is one signal of the graph, so names, edits and dates work as for any other. Its keys are divided into *parts*, which have ids of their own so that they can be saved, moved and routed.
+A cell holds many parts, usually those with the same numbers of all signals of a key space. It reports a wave's changed keys as one packed delta for each signal, and the hub joins those.
+
+Each keyed reactor has an *operator*, which runs for each part that has new input (`engine/keyed`). Amounts at regular times travel as columns of ints with a key, a start and a step, and
+all others as pieces. A running total passes on its amounts only as finely as its readers' periods and mappings need. A late price, a mapping or an edit pulls the amounts again, key by key.
+One key may have millions, so a pull hands them on in batches of a few thousand, which are priced or summed at once (`engine/metering/batches.rs`, [why](busy-keys.md)).
+
+The usual runs of ints take a shorter way (`engine/keyed/slots`, [why](slots.md)). A key has a *slot*, whose row holds its values, its newest mappings and a few words of each operator.
+An operator takes such runs once a wave for all parts, and hands any that it declines to its part. Rows are a write-back cache over the parts' state, so nothing that a cell reports or saves depends on them.
+
+A key's name is the first value of that key in a source of type `name`. A node saves it and reads it back before the first write, and prints it from a cache, so the core sees only numbers (the `graph` crate's `types/names`, the `node` crate's `key_names`, [why](names.md)).
+
+A kind that aggregates over keys has a *partial* side in each cell of its input, and a final side that adds those up. Each cell of the final side hears only of its own groups. All other kinds run unchanged, with an encoded state for each key.
+
 ## Prices for amounts that have expired
 The first version took any old price or mapping, and its readers then showed a lasting error: one stale spot price made every bill unknown. A model tester found that.
 A source cannot see its readers' amounts, since every copy must judge alike from its own updates. So it notes the horizon of its first wave, and sets aside a reading that would

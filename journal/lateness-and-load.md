@@ -102,6 +102,21 @@ The target of p99 500 ms is missed by far. What stands in the way:
 
 These runs have no express lane yet.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+Lateness never causes work. When the median node's answers come late, the cause is *load*, and the leader allows four times that lateness for it, up to 2 s. Silence is not load, so lost sites are judged as quickly as ever.
+The allowance halves in about 2 s. Above 32 nodes, heartbeats pass it on to all.
+
+- Every time-out that sets off work grows by the allowance: verdicts, changes of the tree and of the code, detours, elections, and whatever is sent or asked again. Time-outs that refuse writes do not.
+- Waves get longer, by a quarter of the allowance beyond 200 ms.
+- No cell moves for speed alone.
+- Above 32 nodes, a leader whose majority is suspect waits 2 s for it, if the latest answers that it did get were late.
+
+Each node pays for repair from one budget of bytes (`context/repair.rs`). It grows while it is used up and the node is on time, and falls to 1 MB/s under load.
+What is sent again, and the states that new runners fetch, cannot wait and are paid on credit. Covered history and stripes, and moves for speed, wait for it.
+
 ## 1,000 nodes with the express lane
 **The questions:** with the lane, what holds the waits up at 10 and 30 million updates a second? What does the loss of the leader's machine cost, and does the cluster recover from four times what it serves?
 

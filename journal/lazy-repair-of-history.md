@@ -83,3 +83,19 @@ Seed 700003666 was the audit's own error: a heartbeat to a few nodes had let the
 - Each election, and all of a joint roster, made every gap look like a loss. On 150 machines that took `can_lose` to between 0 and 10 during checkpoints. Now only a new run does, and the waves from before the joint roster.
 
 The last was not measured on real machines. Without a leader, `can_lose` is still 0.
+
+## A judgement that grew with the history
+With 32 days on 150 machines, alarms waited up to 31 s in each replacement at a new address. The leader had no idle time, and a profile gave `Coverage::new` with its maps over a third of its core.
+Under load every member misses some waves, so nearly each wave is a span of its own, and a judgement took 40 to 50 ms after five minutes. Stocks are taken in every 400 ms, but in every tick while a change waits. Runs of four days had never shown it.
+
+The times are for 150 members and 30,000 waves, of which each member lacks one in twenty. They are single runs of a test build with its assertions, on a crowded machine.
+
+| Option | A few stocks change | All 150 change | Verdict |
+|---|---|---|---|
+| Judge all, as before | 287 ms | 287 ms | |
+| Keep the gap of 400 ms during a change | | | Not built. Each judgement still stalls the leader, and grows |
+| Judge on another thread | | | Not built. The machine has one core, and a late judgement would be of an old roster |
+| Chapters of 256 waves, judged again where a stock differs | 2.2 ms | 95 ms | Finding the differences sorted all edges |
+| **The same, with the runs compared in one pass** | 1.6 ms | 21 ms | Chosen |
+
+A verdict on a node, or a new roster, still has all chapters judged. For that, a wave with plenty of holders is now passed by its counts alone, and debug builds assert that the full rule agrees. That step's own gain was not measured.

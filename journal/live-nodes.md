@@ -50,6 +50,26 @@ New cells start from their declared costs. The number grows by a quarter each se
 
 Which nodes are live is not stored either. Those that run only live cells stay so while they are near the leader, so a leader in a neighbouring site moves no keyed cell.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+A *live* cell rests on no keys, and does more than feed keyed cells. From 128 nodes up, each node has a *purpose* (`program/plan/place/live.rs`).
+
+| Nodes | Run |
+|---|---|
+| the leader and the roots | no cell |
+| the *live nodes*, in the nearest zones | only live cells, with at most 400 reactors and a quarter of a core's measured work on each |
+| all others | keyed cells, the cells behind them, and deduplicators |
+
+A storm adds live nodes within seconds, and the calm gives one back each minute (`control/runners/live_nodes.rs`). At most three nodes in ten are kept from bulk work, and further live nodes run both.
+A cell that gathers from over 32 others shares its node with no other such cell, nor with a deduplicator. A purpose is only a preference, so a cell that has no better place runs anywhere. A graph whose live reactors would need over half of the nodes is spread over all nodes.
+
+From 64 to 127 nodes, live cells are placed in the same way, but other cells share all nodes with them at a low priority.
+
+From 64 nodes up, bulk also keeps out of the way of each save. A primary closes a small blob of keyed or large batches only every 100 ms, and a blob's fragments wait for the sync of the next block.
+Bulk's relays are the nodes of keyed cells, and each sender uses another. Where many cells that rest on keys feed many others, they send the frames of 100 ms together (`dataflow/fan.rs`, [why](bulk-at-scale.md)).
+
 ## Limits
 
 - Moves are paid from the budget of 2 MB a second. An upgraded cluster with a long history takes hours to clear its live nodes of keyed cells, and shares them meanwhile.

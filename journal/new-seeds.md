@@ -82,3 +82,19 @@ The table leaves out the first digits, 70000.
 | 1689, 1823 | An edit is refused that the simulator thinks fit | not traced |
 | 0342 | A node is no replica after 60 s | not traced |
 | 1052 | Repairs leave 1,188 fragments of 529 blocks | not traced |
+
+### Traced later
+| seed | side | cause | now |
+|---|---|---|---|
+| 700001829 | engine | A first price is corrected after earlier amounts have expired, and an invoice needs each of them. The bill is a named error, as the manual says | open: `scenarios/open/corrected-first-price.toml` |
+| 700003838 | simulator | The operator gave up an edit, so a batch for a removed source never got a receipt. The audit cannot see into the blobs of lent writers, and could not rule it out | no fault of the cluster |
+| 700003971 | not known | It passes on `e07181bb`, whose draws differ | not traced |
+| 477 | not known | It passes on `e07181bb` | not traced |
+| 900000088 | engine | In a drain from three nodes to two, a compared cell with three runners did not count as moving. So it was reviewed once a second, and each time the far newcomer seemed a wave behind | fixed |
+
+## 200 seeds for 0.6.0
+The aim was 20,000, which take about 25 core-hours. The machine had none to spare: at idle priority, the first 500 did not end in an hour. **Only 1100010000 to 1100010200 ran,** on `e07181bb`. None missed a limit on time, and one failed otherwise.
+
+| seed | side | cause | now |
+|---|---|---|---|
+| 1100010098 | engine | A price of a group was sent ahead, and the clocks jumped by more than `retain_days`. The group's amounts expired in the wave in which the price fell due, so the bill was unknown | a group lets nothing expire in the first wave after a gap |

@@ -29,3 +29,9 @@ roster before it acknowledges a block sent under it. One rule settles every chan
 - Where an election needed everyone, suspects become *witnesses*: their acknowledgements count at once, and their votes after the checkpoint. Only
   promises from the incarnations that the probe saw count for this.
 - Joining and leaving go through a joint roster, in which blocks and elections must satisfy both the old and the new members.
+
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md).
+
+A read that fails is not answered, so that no history is given up because of it. If the device keeps failing, the segment is refilled after 10 s, and counts as lost after 10 minutes.

@@ -27,9 +27,10 @@ Nothing tells those clusters from the ones that lost a meter: both have the same
 **Where the mark does not serve.** A level that becomes a total has a like gap. But that hits fresh clusters, where setting a reading aside would take it from its other readers.
 So an edit records the level's sources for each reader instead (`former_levels.rs`), and a late reading gives the error that a timely one would.
 
+**A replaced total with a state** seemed to leave no trace once 0.5.0 had edited the graph. But version 4 wired the successor to its readers for all times, and version 5 does so from the edit on. The mark now goes by that (`has_a_holder`).
+It is needless where a user has dated such a wiring back for all times.
+
 ## What has no trace
 
 - A graph does not say that it was ever on version 4. So once 0.5.0 has raised it, a reader of a division equals one that 0.5.0 founded. A test in `keys::lapsed` compares their bytes.
-- A replaced total with a state leaves only the fact that it is gone, as it does when version 5 replaces a total together with its sources. **That is no proof.** A test found 15 bytes that differ:
-  version 4 wired the successor to its readers for all times, and version 5 from the edit on. Marking by that (`has_a_holder`) caught the damaged graphs, but a sound one too, for a cause that was not traced.
 - A first period that has less than its kept readings began before its reactor did. The amount that it should have had is unknown, so nothing shows whether a removed meter is in it.

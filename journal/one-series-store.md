@@ -17,7 +17,7 @@ These were dropped on paper, and never built:
 - **Deltas between neighbours.** They save a bit or two, but each lookup would add up a segment.
 
 ## A day against a week
-`crates/graph/src/store/measure.rs` has all three layouts. Dials rise by about 400, with log-normal noise and sizes. The first two loads have 1,000 days, keep 4,000 readings
+`crates/graph/src/storage/store/timing_tests.rs` has all three layouts. Dials rise by about 400, with log-normal noise and sizes. The first two loads have 1,000 days, keep 4,000 readings
 and are saved daily. The others have 16,000 scattered keys and 14 days. "Quarter by quarter" is saved ten times a round, as in the review, and the rest every 24 rounds' worth.
 Bytes and times are for each reading, and "written" is the root and the new chunks of every save. Times are the range of three runs, at a load of 20 to 50 on 32 cores, so **trust the bytes, and the times only as ratios**.
 

@@ -71,6 +71,35 @@ the leader 150 ms, heartbeats were late, and followers elected another.
 On real machines, offered 2.4 million a second for 30 s, it served 1.87 million with no election. The longest from a receipt to the sink was 110 ms. The writers
 dropped what they had no room for before any node had to answer 429.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+Two nodes talk through a *session*, which outlasts TCP connections. It has a channel for each of three *classes*: control, live waves and bulk.
+A channel delivers in order and once, and a higher class always goes first. Messages are cut into segments, so a heartbeat waits at most for one segment
+and for what the socket holds. A segment is about what the link has lately carried in 25 ms, and at least 16 KiB. Bulk traffic needs credit: a node has only as much in flight as arrived in the last two round trips and 25 ms,
+or 512 KiB. A node starts at 32 KiB, rises to that as its link proves fast, and falls while bulk queues for over 100 ms (`net/ceiling.rs`). The wait for a node's own link counts against no time-out of a checkpoint. Whoever waits for bulk from a peer counts the time from that peer's last segment.
+
+A segment is sent again only when the receiver shows that it is missing, so a slow link gets no second copy. When nothing is acknowledged,
+the path is *stalled*, and the node asks other members for a route. Each probes its own path to the peer, once for all who ask, and offers it if it works.
+If the present path is still silent, the session takes the shortest such *detour*, and goes back as soon as the direct path answers a ping.
+Above 32 nodes, searches are paid from a budget, which a node earns only while its timers are on time.
+If TCP is backing off, a new connection takes its place, and a node has at most 32 such dials unanswered. A stalled session drops what is over 2 s old, since by then the senders have dealt with the silence.
+
+The leader holds one verdict for each node, which placement, coding and the tree all use (`health/detector.rs`).
+
+| Verdict | When | Effect |
+|---|---|---|
+| up | none of the below | |
+| slow | it delays others, and its timers or links are worse than the median node's, or a twin is 25 times faster | its work moves elsewhere, as far as the budget for moves goes. Above 32 nodes, one that keeps falling silent is slow for 10 to 80 s after it returns. Under load, only a node that is far worse off than the median is slow |
+| suspect | its answer to a heartbeat is 200 ms late | it gets nothing new, and a cell with only such runners gets another |
+| down | it has been silent for 550 ms. Above 32 nodes that is 2 s, if it is no primary, twins carry on for it, and at most an eighth of the members are suspect. For any other it counts from its last packet, up to 1.1 s | its runners are replaced |
+
+Past 200 nodes, all nodes of a small zone count as slow for a minute if far more of them were slow than elsewhere (`control/members/zones.rs`). No quorum then needs them.
+
+The round trip is added to each of these times. While most nodes' timers are late, the silence may be up to 1 s longer. Time in which the leader itself was paused counts against nobody, and neither does time in which a reactor delays
+every copy of a cell. All layers share one table of time-outs, which grow a little with each node past 200 (`types/timeout.rs`).
+
 ## What this step gained by itself
 In the simulator at 40 µs and 30 ns, where 0.1.0 collapses: no election, p50 187 ms, p99 368 ms, and the busiest core at 83%. That includes relays for the leader's packets.
 The rest came from [trees](trees.md).

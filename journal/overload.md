@@ -36,6 +36,23 @@ On a quiet machine with a fast disk, alternately, `4751d15` against `dd93eb8`. O
 
 So the peak is about 7% lower, and a sudden load may meet a few refusals.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+Every place where writes wait follows one rule: it takes in only as much as has lately got through it (`ingest/admission.rs`).
+
+| Place | Its limit |
+|---|---|
+| a wave | what is saved in 25 ms |
+| the leader's unsaved blocks | what it saved in 100 ms and two round trips |
+| a gateway's unanswered batches | what was answered in 200 ms |
+| a cell's unfinished work | what it has lately done in 300 ms, and nothing new while it is a second behind |
+| the unfinished keys of a costly source | at first 300 ms by the declared costs, and then what was lately done in that time (`ingest/inflows.rs`) |
+| a shard's links | a queue of 300 ms. A gateway sends a shard less once an answer was a second late, or while its link has such a queue (`ingest/valve.rs`) |
+
+A source is *costly* if a keyed reactor behind it is of a user's kind or declares a microsecond, or if very many keys read it (`program/inflows.rs`). With shards, each primary keeps those limits.
+
 ## What is left
 In the simulator, disks of 16 MB/s under twice their load cost no election in six seeds (`cases/disks-overloaded`), and cost 14 before. At 8 MB/s the floors are
 too high, and one seed in six still has elections. While a node of five is out, a second slow one holds up bulky waves until it counts as quiet.

@@ -115,6 +115,16 @@ A node without room on disk had the opposite fault, and fetched each page alone.
 
 With that, no sink is late in 40 seeds of `pages-after-a-restart.toml`, and the longest wait is 1.55 s.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+Only jobs read pages, and a job may block. It asks the driver's `PageStore`, which has a cache in memory and one on disk, and checks each page by its hash. For a few readings it reads and checks only their 4 KB. On a miss, the driver asks the node, which finds
+the page in the states that it came from or in its cell's latest checkpoint, and fetches it (`store/page_fetch.rs`). The watchdog counts none of that wait, and another thread takes the waiting one's place.
+Neighbouring pages come along, and are written to disk behind the job. Without room there, the job holds them itself, and gets more of them the more round trips it has made.
+
+A page that cannot be fetched unwinds the whole job, past the guard that turns a reactor's panic into a value. The job then has no result, so a runner starts again, and a request is refused.
+
 ## Left
 - Tables stay in memory, and so do the amounts that a user's kind with `per` has told, which grow with its readings.
 - A restore holds the hot state on its founder, and an offline replay the pages that it makes.

@@ -127,6 +127,22 @@ The longest wait now meets its 250 ms in every phase. **The p99 of 25 ms is stil
 Wrong guesses were the hub, the sink's process, and that a repricing's empty waves slowed the pace. The last led to judging standard cells by the quickest of 32 empty waves,
 which showed no gain by itself.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+A bulk load or a repricing must not delay alarms. So cells advance independently, and a batch waits only for the cells that it reaches. The leader tracks unfinished work by *region*, which is a cell, or a few in a large
+graph (`program/regions.rs`, `control/sequencing/backlogs.rs`).
+
+A region that needs over 4 ms for a wave is *apart*. It does not set the pace of waves, its batches are let in at its own pace, and the waves between are empty for it.
+During one long wave of such a region, small batches go on until 64 MiB of log have piled up. The leader does not see a shard's batches. A blob waits until one of its batches is due, and gateways refuse batches for a region that is behind.
+Cheap plain signals that keyed ones read, such as prices, get a cell of their own, or else every batch for their cell would reach the keyed cells.
+
+Small batches whose cells are far quicker than the slowest are *live*. While there are live batches, only a few milliseconds of large ones may be unsaved, and long jobs of keyed and slow cells run
+at a low priority, unless they have users' kinds. If any job turns out to be long, another thread takes over the jobs that wait behind it (the `node` crate's `workers`).
+
+A checkpoint waits for a busy cell, and delays nobody meanwhile. An edit first lets large batches drain, so that it holds the waves only briefly.
+
 ## What is left
 
 - State blobs share appends with live waves, and a keyed job starts at the normal priority.

@@ -23,6 +23,19 @@ Rate against latency for batches in the log and for references is in [batches-or
 - **"A 4xx saved nothing."** The leader can fence an old copy of a request; a new head cannot. A gateway therefore turns a refusal of
   a batch that it sent twice into a 503. No simulator check sees this guard: a bug planted there was never found, and was removed.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+A *blob* is data that is coded and saved on all nodes like a block, but before it has a place in the log. The *deduplicator* is a cell upstream of those that it feeds, whose
+state is its writers' receipts, and the *primary* is that cell's first runner. So a primary has nothing to lose, and a shard fails over like any
+cell. The leader takes a blob only if it was saved under the present roster, so that a later checkpoint still completes a change of the members.
+
+A block names the cells that each shard's blobs feed. A cell waits for a deduplicator only in those waves, and listens to it only while they keep coming (`dataflow/shard_inlets.rs`).
+
+All primaries close their blobs on the heartbeat of a wave and use the same relay, so a node syncs a wave's fragments together.
+Past 200 nodes, blobs are cut into a third more pieces than blocks, and the leader judges no node's health while most are unpacking the graph.
+
 ## Wrong guesses
 - *Parcels need no repair, since history survives until three quarters of the disks are replaced.* True on 1,000 nodes. On small
   clusters with shards forced on, seeds lost named sinks' history, and the simulator's check was briefly loosened to let that pass.

@@ -59,6 +59,34 @@ After a restart of all, two of five nodes once got all the state. The first lead
 
 The property test found that preferring to relieve a node over its quota, ahead of one in a shared zone, made the move for the zones' sake again for ever.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+The graph is cut into cells, which form a DAG. The cut goes by edges, costs and state: fewest hops first, then fewest
+links, then balance. Reactors share a cell only if they depend on the same users' kinds, so that a kind that hangs delays nothing else.
+
+Each cell has two runners, in different zones. Both send to both runners of each cell downstream, so nobody waits when one dies. A cell with a user's kind has three.
+A job that is likely to be brief runs on the node's own thread, unless the graph has users' code. If it takes more than a few milliseconds after all,
+a new thread goes on as the node (`workers/standby.rs` in the `node` crate).
+
+Placement goes by zones, then by each node's *quota* of state in memory and of pages on disk, and then by work (`program/plan/place`).
+Nodes tell the leader what memory they have taken and left, from which it works out what each cell takes. A runner that no output needs starts only where it fits,
+and a resized cluster is cut anew only once each node has room for its cells twice (`control/runners/memory.rs`).
+The leader announces who runs what in a *view*. Each checkpoint also logs the *homes* of large cells, where they start again after a full stop (`control/runners/homes.rs`).
+Moves of large cells for speed alone are paid from a budget of bytes, and the price includes the replay once the checkpoint is over 10 s old (`control/runners/moving.rs`). Above 32 nodes, each move costs at least 1 MB of it.
+A costly cell that still has enough runners waits 3 s for a silent node, and only a few such cells are repaired at a time.
+Above 32 nodes, the leader runs no large cell, and with ingest shards it runs none at all. Where a reactor may have to be quarantined, the log also names each cell's
+processes before they get any share.
+
+A runner always starts in the same way. The leader names the cell's state at the latest checkpoint, and the runner fetches what its node lacks of that, and pulls the
+frames since. That one mechanism serves for:
+
+- repair, when one or both runners are lost;
+- moving a cell, by adding a runner and dropping another once it has caught up;
+- a twin that fell too far behind;
+- rollback, when a runner has run a wave that the next leader's log does not have.
+
 ## Limits
 - A cell whose homes are both late starts elsewhere, and only one of them gets it back. A single node that restarts gets cells by the usual rules, and not those whose pages it has.
 - Zones come before load. If one zone has a single node and the other has all the rest, that node runs every cell.

@@ -46,6 +46,15 @@ Among drawn seeds, which crowd their faults, a hang placed just before one had w
 - A runner that replaces a dead twin during a hang would hang for its own second, and the proof would wait for it. It now gets no state while its twin's job looks like a hang.
   At first that ended when the twin gave up, and 57 of 360 simulated partitions during a hang took over 1.8 s to a quarantine. Now one does, with 1.84 s.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md).
+
+A reactor is quarantined if no two jurors agree on its outputs, or if it runs past `reactor_timeout_ms` or overflows its stack. Its value
+is an error from the wave that it could not release. The leader first proves that no client has seen that
+wave: the log lacks its fingerprint or, in a cell without those, the runners' reports show that no two have released it. If it cannot, the runners get ten times as long, and after that the waves up to the present are withheld from the reactor's dependents.
+That voids their cells' fingerprints. So the other users' reactors of such a cell keep those waves only if a copy that gave all logged outputs votes on them again.
+
 ## What is left
 When both runners are lost during a real hang, the cell's other signals wait for ten time-outs, and no checkpoint completes meanwhile. A shorter wait would stop sound
 reactors on slow machines for good. Running the rest of the cell past the slow reactor would need progress for each signal.

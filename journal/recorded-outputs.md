@@ -2,7 +2,7 @@
 
 ## The problem
 A value that a sink had seen could change once both its voters were lost. [Only a save before the sink gets it](what-no-vote-can-mend.md) prevents that.
-So the log now has a hash of each wave's outputs, a *fingerprint*, for each cell with users' kinds. [The architecture](../docs/architecture.md#fingerprints) has the rules.
+So the log now has a hash of each wave's outputs, a *fingerprint*, for each cell with users' kinds. [The architecture](../docs/architecture.md#comparing-users-kinds) has the rules.
 
 ## Who waits for the save
 Only the last of these was built.
@@ -57,6 +57,21 @@ The simulator, five nodes, a chain of three reactors beside one of a user's kind
 - A watch gave up the old program's last frames just before it could have had them, because it counted the hold as their delay.
 - The extra waves thinned out the cells' mean costs to a quarter, and busy cells no longer moved.
 - To tell a hang from a slow replay after a restart, we first asked whether the cell had stood still for 450 ms at the end of the log. That missed three seeds of four. Now the first try has the usual time-out.
+
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+Those rules keep a value while one juror that agreed on it stays. So that it outlasts them all, the log has a *fingerprint*, a hash of the outputs, for each wave of a cell with users' kinds.
+
+| Rule | Where |
+|---|---|
+| Runners report what they release, and the leader logs it once two have | `dataflow/clerk.rs`, `control/runners/register.rs` |
+| A client gets a wave once its fingerprints of all such cells upstream are saved. Cells do not wait for that | `serve/watch.rs`, `serve/scans.rs` |
+| On a wave from before a juror left, a logged fingerprint decides in place of the ballots | `dataflow/twins.rs` |
+| If copies differ from the log, the verdict waits up to a second for one that does not. Its ballot names the reactor, and it votes when the waves run again | `control/runners/quarantine.rs` |
+| When a second juror is lost before a wave is logged, a *retrial* has all who took that wave forget it. It is a quarantine that stops no reactor | `control/runners/seeding.rs` |
+| A checkpoint takes a state only once the leader has the fingerprints before it | `control/checkpoints/states.rs` |
 
 ## What is left
 - If no copy bears the log out within a second, sound reactors lose the waves that a sibling in their cell no longer computes. A second hash that locates one differing reactor would fail as soon as that has a reader in the cell.

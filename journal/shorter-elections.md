@@ -42,3 +42,18 @@ The last column is noisy. Only its 90th percentile moved with passing on a resig
 | 150 small machines saved nothing while a minority was wiped every 78 ms (31500010 with `--nodes 150`) | Each restart made a roster, and sending those filled the leader's link. Repeated returns are now noted once a second |
 | A node that had caught up was convicted by its anchor (11700174; 8 of 60 seeds of its scenario, then none) | One start read a corrupt segment, and the next took its summary's word, so the seals differed |
 | A writer waited 12 s on each dead node (31400264) | Its longest patience was doubled twice |
+
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+Each node is following a leader, has promised a candidate, is waiting for its turn, or is bidding.
+A candidate probes, syncs its own promise, and collects the others'. Each promise brings that node's fragments of the blocks since
+the last checkpoint that the candidate lacks. If that would be much, they bring only the last waves, and a few nodes send the rest ([why](a-long-log-in-an-election.md)). Keepers lack few, so they bid first, also after a restart. A bid that fails is withdrawn, so that the next can begin at once.
+
+A bid dials every member, so only the first 8 to 24 nodes in line are *eager*, fewer in a larger cluster (`log/election/turns.rs`). Each later node has a turn of its own, at least 250 ms after the one before,
+and waits while a rival probes. Above 32 nodes, a late or repeated bid asks only 32 members until one answers, and a sample of up to 8 more if those are silent. A bid's time doubles while its answers come too late.
+
+For each wave in turn, the new leader looks at the blocks that it can rebuild and that follow from the one before, and takes the one from the highest term.
+It stops at the first wave with none, and saves again those that are not known to be saved. If the promises do not suffice, the status says whom
+the cluster waits for, and an operator can vouch for the disks.

@@ -13,7 +13,7 @@ Four loads were slower than on 9cf80ea, and none had been traced. These are the 
 | a retune among 800,000 signals ¹ | in force after **4.5 s** | 2.2 s | | |
 
 All runs below are single ones of 8 to 25 s, unchecked, on 32 virtual cores with no other work. The host was at times short of CPU: 9cf80ea's median at 20 million a second was 8 ms on one
-machine and 22 on another. So only runs from one machine are compared. The profiles are from a crowded machine, at a lower rate and a fixed pace. [Performance](../docs/performance.md) has the long runs.
+machine and 22 on another. So only runs from one machine are compared. The profiles are from a crowded machine, at a lower rate and a fixed pace. [The earlier figures](earlier-figures.md#against-030) have the long runs.
 
 ## A tally for each source
 

@@ -8,7 +8,7 @@ and `/readyz` 200, as both looked only at who answered beats.
 ## The choice
 The driver measures the room: the segments plus what is free. It does so on the thread that deletes, so no deletion is counted twice.
 A node reports two waves, which change with each segment at most: up to where it would like to delete, and up to where it must. The leader
-raises `history_wave` when more than a minority say so, and only then do nodes delete. [The manual](../docs/history.md#how-much-is-kept) has the steps.
+raises `history_wave` when more than a minority say so, and only then do nodes delete. [The manual](../docs/storage.md#how-much-is-kept) has the steps.
 
 | Option | Why not |
 |---|---|
@@ -31,6 +31,18 @@ The real run passed at the first try. Drawn disks of about 100 to 500 kB did not
 | Checkpoints were 10 s apart on a disk that held 15 s, so a named sink 4 s behind lost its history | A checkpoint after an eighth of the waves that the disk holds, if the log has outgrown the last |
 | The waves that a disk holds were judged from its size and the history's length, which on a new node gave the full horizon again | A running mean of the bytes written for each wave |
 | My own first idea, a checkpoint whenever the disks were crowded, took one every 400 ms and filled them faster | Only after 64 waves |
+
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+A checkpoint's *floor* is the wave of the oldest blob that it needs. The disks must keep and repair the log from there. To raise the floor, unchanged state is *renewed*:
+it is written again, oldest first, in step with other writes, and faster when a change of the members needs it or a disk fills up (`control/checkpoints/renewal.rs`).
+
+History is deleted when at least half of the nodes are short of room, but never past a named sink's saved position. The leader logs that decision, and acts on it once it is saved (`control/checkpoints/expiry.rs`).
+Each heartbeat says up to which wave no sink needs the log.
+A node that is past its budget may delete that much within a second of hearing so, and nothing else. A keeper whose disk fills with a sink's history gets fragments instead of whole blocks.
+See `log/store/budget.rs` and `control/disks/reserves.rs`.
 
 ## What is left
 What no checkpoint has replaced cannot be deleted. If that fills most disks, the checkpoint that would free it has no room either, and writes stop until

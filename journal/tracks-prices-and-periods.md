@@ -69,6 +69,30 @@ keeps its numerator's terms: by quarter hour for periods, and as they came for a
 A level's changes have no dates, so nothing that adds them up is right once dated readings move it. Refusing every such wiring would break graphs that only get undated updates,
 and those are right today. So the error begins with the first dated reading.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/graph/src`, unless they name another crate.
+
+A dated result is a function of the *facts*: the readings as last revised, and the graph's definitions with their dates. Readings has the rules for users.
+
+| Part | Job | Where |
+|---|---|---|
+| source | tells a new reading from a resend, a correction, a withdrawal and an overlap. It gives a *change*: a span, a value to take back and one to add | `source` |
+| series | keeps a signal's updates once, by key and time, in bit-packed pages and buckets of days. A keyed meter's open days lie in its row, and each is [sealed once](open-days.md) | `store` |
+| track | turns a signal's samples into a dial's rises or a power's energy. It belongs to the signal, so no state moves with a meter | `engine/metering/tracks` |
+| piece | is the one form in which amounts travel: the original amount and span, the window of it that counts, and a factor. So parts add up exactly, however they are cut | `types/piece.rs` |
+| tap | is one listing of an input for one stretch of time. It cuts pieces to that stretch | `engine/plain/taps.rs`, `engine/plain/gather.rs` |
+| price | is worked out for any time from its sources' series and its dated definitions, or read from the record of its values. All bills of a cell share it | `engine/metering/prices` |
+| book | has one key's periods of an `invoice`, with a few numbers for each line. What those cannot tell is pulled again ([why](invoices.md)) | `engine/metering/invoices` |
+| tip | has a keyed book's open period, and how far its meter has reported. Usual readings change nothing else ([why](billing-costs.md)) | `engine/metering/invoices/book/tip.rs` |
+
+A `bill` keeps only its total. When a price changes for a past time, the bill *pulls* that time's amounts from the series behind it, takes them back at the old price,
+and adds them at the new one (`engine/plain/amounts.rs`). A reactor passes pieces on only if some reader needs them, and sums them by quarter hour if no reader can tell the difference.
+Undated ints skip all this, and are added up as they are written.
+
+The engine knows no kind by name. A standard kind declares its properties (`types/traits.rs`), and the graph works out from those what each cell must keep (`model/graph/demands.rs`).
+A user's kind gets changes instead of pieces, with corrections called *amends* where the wiring on a change's date differs from the present one.
+
 ## How it was checked
 `tests/finds/readings/model.py` works every wave out from the facts, in Python, and shares nothing with the engine or its oracle. Taught the spans and the errors of levels, it agreed with
 16 seeds of `generated.py` on real nodes under kills, in every wave. `checks/real-meters` gives exact bills for a month of SimBench's loads as dials, through swaps, moves, a back-dated plan and the leader's death.

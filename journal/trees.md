@@ -43,6 +43,21 @@ Relays alone saved packets but no bytes: fragments at k = 38 are four times the 
 A typical wave then stayed open for 21 ms, was saved 39 ms after it closed, and was at the sink after 54 ms. The floor is about 30 ms for the quorum, half a wave, and four short hops.
 [Another entry](earlier-figures-at-scale.md) has the final figures.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md).
+
+A wave thus crosses each slow link once. A cell with many inputs or many readers uses other members of each group as relays in the same way,
+and twins use different ones. A node that misses a heartbeat is called directly, and a block that is sent again goes directly, so a lost root
+costs one time-out. With more than 12 groups, the leader cuts the fragments and the roots pass them on.
+Past 200 nodes the mesh is *sparse*, above all while machines are late ([why](a-sparse-mesh.md)). Fragments, fetches and repairs go through one member of each group, also when they are sent again.
+No route is sought, and no stuck connection dialled again, if either end is slow or down. The gaps between views, and between waves with shards, grow to 325 and 84 ms at 1,000 nodes.
+
+Trees are used above 32 nodes once the packets that they save are measured to cost more than the extra hop, and always from `relay_from_nodes` up.
+
+Without live nodes, placement gives each cell one runner among the third of the nodes that are nearest to the leader, unless those would then set the pace.
+Small blocks are coded so that near nodes suffice to save them. So the first frame and the acknowledgement wait for no far site.
+
 ## Wrong guesses
 - That placement would follow once round trips were known. The founder placed cells before it had measured any, and a move takes a checkpoint, so the first 10 s were slow. It now pings first.
 - That nearness should always win. A test with costly reactors then piled 6 cells on each near node. A near node now takes work only up to 2 ms a wave.

@@ -87,6 +87,21 @@ In the sites the median is 1.04 times theirs, and in the one run that was traced
   did not compare what different sinks had seen of withheld waves. Now they do.
 - With 80 µs for a packet, jurors on the leader's one core made the median 311 ms in one seed and 100 ms in another. They now avoid the leader where distance crowds the near nodes.
 
+## The finer rules in 0.6.0
+
+These add to the [architecture](../docs/architecture.md). Paths are within `crates/core/src`, unless they name another crate.
+
+When runners change, two different pairs could each agree on another value. These rules prevent that.
+
+| Rule | Where |
+|---|---|
+| The jurors are the three processes that the saved log has named for longest. A fourth has no vote | `control/runners/enrolment.rs` |
+| On the waves that a juror got before it left, only the two most senior vote | `protocol/jury.rs` |
+| As a juror leaves, one that was outvoted loses its seniority, if the other has released all that it voted on | `control/runners/seeding.rs` |
+| A ballot names the jury that its runner knew, and counts with no earlier one. A runner gets shares only once it knows the present one | `control/runners/seeding.rs` |
+| A process votes once on a wave, also if its runner starts again. A quarantine frees it only for the signals that it changes | `dataflow/votes.rs` |
+| A runner that is moved first *retires*: it gets no further wave, and keeps its seat until two others have released all that it got | `control/runners/retirement.rs` |
+
 ## What is left
 - After a loss only two vote. [A second release](a-second-release.md) keeps most differences just then from withholding waves.
 - A reactor with few possible outputs, such as a bool, always has two copies that agree. Sinks then get that value until the quarantine.

@@ -17,7 +17,7 @@ A review of 0.2.0 listed where its documents promised less than the project set 
 | The upgrade from 0.1.0 | | earlier readings: known issue. Lost states, and no way back: [backup](../docs/backup.md#formats) |
 | Reactors that are not deterministic | | [reactors](../docs/reactors.md#determinism), and a known issue. Standard kinds: [settings](../docs/operations.md#settings) |
 | Changed code and overflows that go unnoticed | [tagged types](bugs/release-builds-and-tagged-types-hide-changes.md) | `VERSION` and overflow: [reactors](../docs/reactors.md#new-code-for-a-running-kind). `flatten`: known issue |
-| Alarms see only the ends of waves | | [shell](../docs/shell.md#import), [graphs](../docs/graphs.md), [monitoring](../docs/monitoring.md#the-dashboard) |
+| Alarms see only the ends of waves | | [shell](../docs/import.md), [graphs](../docs/graphs.md), [monitoring](../docs/monitoring.md#the-dashboard) |
 | Jumps of sums, and slow time | [a jump is no growth](bugs/statements-lacked-growth-or-took-a-jump-for-it.md) | time at half speed: [monitoring](../docs/monitoring.md#clocks) |
 | Another cluster, or a cut-off node, answers | | [guarantees](../docs/guarantees.md#other-assumptions), [changes](../docs/changes.md#limits) |
 | Sinks lose their history | [full disks stop writes first](bugs/a-full-history-costs-a-named-sink.md) | known issues, [guarantees](../docs/guarantees.md#other-assumptions), [backup](../docs/backup.md#restore) |

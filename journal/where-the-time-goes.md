@@ -8,7 +8,7 @@ One machine cannot answer these: 150 nodes would share its cores, and its hosts 
 3. What does it cost to lose the leader's machine and get it back empty, and to replace machines at new addresses?
 
 ## The first table: `c703c80d`
-One run, with default settings, 4 million meters, 8 days of history, and the storm throughout. Every key and every frame was right. [Scale](../docs/scale.md#150-small-machines) has the machines, and `benchmarks/machines.py` took a sample of each in every second.
+One run, with default settings, 4 million meters, 8 days of history, and the storm throughout. Every key and every frame was right. [The earlier figures](earlier-figures-at-scale.md#150-small-machines) have the machines, and `benchmarks/machines.py` took a sample of each in every second.
 From 149 s into `history` on, two machines were replaced at new addresses, and the leader's was destroyed and came back empty. The second replacement was not through until `supplier_move`.
 
 A machine has *finished* once it has done 95% of its computing in the phase. The shares are of all processors' time until 90% had. *Messages* are the node's own thread, its clients' threads, and the kernel with the network's tunnel.
@@ -201,3 +201,145 @@ A receipt alone takes about as long as the target allows for the p99. Over the r
 | then 120 million for 20 s, from writers that shed | 4.8 million served, and a wait of 25 s. The leader stood still for 3.5 s and was deposed. Its successor had a backlog of 739 MB. The cluster was ready 15 s after the end, and normal waits were not measured |
 
 **Next:** a storm's first seconds should not pass through the leader. A gateway could send an unknown writer's batches to a shard by its hash, once the leader says that it is crowded.
+
+## The full size under churn
+**The questions,** which one machine cannot answer, since the state does not fit it and 150 nodes would share its cores:
+
+1. Do 32 days of 4 million meters load while a machine is replaced every minute, and is every key right in an audit?
+2. What do alarms and bills wait meanwhile, how many live nodes are called down, and how soon is `can_lose` whole with that much history?
+3. Where does the leader's one core go, by symbol?
+4. On 1,000 nodes, do the changes to a storm's first seconds and to edits end the elections, and are 30 million updates a second served?
+
+### The first run: `e07181bb`
+One run with default settings and debug events in the log. The program was an incremental build, on which the simulator takes 1.5 times as long as on a release.
+Twelve machines were replaced in the first 16 minutes, five of them at new addresses and one the leader's. **Every key and frame was right.** Then 74 disks were wiped at once, and an audit priced all days anew: every key was right again.
+
+| Phase | Took, s | Half, 90%, all finished | Computing | Messages | Disk | The host | Idle | Alarms' p50, p99, longest, s |
+|---|---|---|---|---|---|---|---|---|
+| `history`, 12.3 billion readings | 1,556 | 1,471, 1,499, 1,528 | 6% | 39% | 4% | 14% | 37% | 0.4, 26, 31 |
+| `day` | 60 | 54, 58, 60 | 5% | 42% | 4% | 12% | 37% | 0.3, 1.8, 3.2 |
+| `month_close` | 44 | 40, 43, 43 | 5% | 35% | 5% | 12% | 43% | 1.1, 6.3, 7.9 |
+| `corrections` | 50 | 44, 50, 50 | 11% | 34% | 4% | 13% | 38% | 20, 32, 34 |
+| the timed corrections, with no bulk | 182 | | | | | | | 21, 45, 48 |
+
+It showed what runs of four days, without a change of the members, had not:
+
+- **The leader judged all of the history again and again.** While members changed, that filled its core, and it refused the storm for minutes. [Lazy repair](lazy-repair-of-history.md#a-judgement-that-grew-with-the-history) has the fix.
+- **After any edit, the storm's batches were packed by name,** since its writers keep the first graph's numbers. The clients' thread rose from 10% of the leader's core to about a third. With the first cause, that left the leader too slow for the storm alone, and six elections followed.
+  A gateway now looks each name up once for each graph, and gives a batch of ints the new numbers. The other option was for clients to renumber, which every client would have had to learn. It was not built.
+- **History slows down as it grows:** 7.9 million readings a second overall, and about 5.5 near its end, with no fault. Checkpoints then rewrote 3.3 of 4.1 GB. The feeders' cells, which share nodes with two meters' cells, were 1 to 2 s late and set the admission.
+- **A dead member left 63 to 195 s after its drain.** Meanwhile `can_lose` fell as low as 12, for up to a minute.
+- **After the 74 wipes,** outputs were back in 45 s, but `can_lose` was still 0 after 12 minutes. The stripes were whole by then, and the log's 500 GB were not.
+- **There were at least eight needless elections, and twelve verdicts on live nodes.** The first election came while `perf report` ran on the leader's core, so `trial.sh` now runs that at the lowest priority. The second came just after a profile too.
+- A series of `all/energy` by days got no answer in time during the load.
+
+The leader's machine in `history`, by a profile and its threads' counters: the node's thread ran for 23% of the time and was queued for 57%, behind the tunnel (27%), the clients' thread (9%) and the host (13%). No function of its own had over 2%.
+
+### 1,000 nodes, on the way
+Each is one run of 60 s at 30 million updates a second, on an incremental build and its own machines, and was not verified. The hosts took 12 to 26% of the cores.
+
+| Build | Served, million a second | p50, p99, s | Syncs a second | Elections |
+|---|---|---|---|---|
+| `e07181bb`, hashed to 32 shards from the start | 22 | 11, 32 | 22,000 | none in the storm, and nine in the 26 s after the founding |
+| with gateways that hold a crowd, and default settings | 19 | 15, 56 | 50,000 to 110,000 | none |
+| the same cluster, offered 120 million for 20 s by writers that shed | 21 | 1.6, 7.3 | | none |
+
+## The release candidate
+A release build of `9c60edce` with [interim states](interim-states.md) and [the last changes for crowds](a-crowd-at-the-gateways.md), on other machines than the first run. Settings were the defaults. [Scale](../docs/scale.md) has the faults.
+
+Every key was right, and again in an audit, which took 15 s. The storm's frames were right until all nodes were restarted. Then its sink got none for 60 s, and the benchmark gave it up and **failed the run for that**.
+So from `day` on, the waits are those of a second writer with a fiftieth of the storm's rate, beside the storm. Those may be shorter than the storm's own. The limits are counted as in the first table.
+
+| Phase | Took, s | Limit, s | Half, 90%, all finished | Computing | Messages | Disk | The host | Idle | Alarms' longest wait, s | The idle ones wait for | The last are last by |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| only the storm, its first 2 s | | | | 0% | 25% | 1% | 8% | 65% | 0.29; the limit is 0.06 | one save, and the leader | |
+| `setup` | 13 | 0.3 | 12, 13, 13 | 10% | 36% | 2% | 13% | 39% | 0.41 | refused batches | no tail |
+| `history`, 12.3 billion readings | 1,162 | 35, or 232 through the one client | 1,077, 1,118, 1,158 | 7% | 41% | 4% | 14% | 34% | 0.51 before the faults | refused batches, and replays after the faults | no tail |
+| `day` | 31 | 1.2, or 7 | 26, 29, 31 | 6% | 38% | 3% | 11% | 42% | 0.9 in its second half | refused batches | no tail |
+| `singles` | 18 | 0.4, or 2 | 14, 18, 18 | 4% | 40% | 5% | 12% | 38% | 2.2 | the same | no tail |
+| `month_close` | 31 | 5 | 30, 30, 31 | 4% | 35% | 5% | 11% | 45% | 4.4 | checkpoints | no tail |
+| `corrections` | 33 | 0.9 | 28, 32, 33 | 11% | 37% | 6% | 11% | 34% | 1.4 | the fullest machines: bills were up to 6.5 s behind | more work |
+| `spot_reissue`, 6 billion priced anew | 17 | 0.3 | 7, 17, 17 | 14% | 26% | 3% | 9% | 48% | 0.9 | a few full machines | more work, and a host that took 22% |
+| `supplier_move` | 29 | 0.2 | 25, 28, 29 | 16% | 30% | 3% | 10% | 41% | 0.7 | the same | more work |
+
+| One request at a time, in ms | p50 | p99 | Limit |
+|---|---|---|---|
+| a meter's last 30 days | 326 | 611 | 31 |
+| a bill, from its wave to a sink, with only the storm | 210 | not taken; the longest in 50 s was 403 | 63 |
+
+Bills' waits were taken by a sink of 300 keys, from each frame's `time_ms` until it came.
+
+- **History is 33 times from the limit, and 5 times from the one client's.** Messages still cost six times the computing. The nodes sent 954 GB and logged 420, for readings of 33 GB.
+- **The two fixes ended the long spells.** In replacements, the alarms' longest wait fell from 31 s to 3.6, and to 13 in the last one. There was no needless election in them, or after the edit, against eight. This run also had a faster build and other changes, so neither fix was measured alone.
+- **The leader's core is still full in a replacement.** In the last one it was 2% idle, and refused the storm. It also read and sent fragments for repairs, and its traffic was 11 MB a second each way.
+- **Six live nodes were called down** during the nine replacements, and none in the 150 s before them.
+- **What stands in the way after a large fault is the checkpoint's age.** A cut of two sites took both runners of some keyed cells and deduplicators. The new ones had 1,200 waves of bulk to replay, and after 30 s the hindmost had done one. Each further fault began that again, and no checkpoint was saved meanwhile.
+  The cuts were 30 to 35 s apart, so the time that one of them alone costs the bills is unknown. It is over 35 s. Two of the three cuts ended in an election.
+- **Interim states did not bring the storm's sink back.** After the restart a leader saved waves within 7 s, and runners were started from such states. But that sink resumed from a wave that was 2,400 past the checkpoint. A later sink from about that wave got its first frame after 125 s, beside the load and three other such replays.
+  A sink that starts from a snapshot was not timed. The restart killed all nodes and removed their anchors in memory, but lost no unsynced writes.
+- **Three nodes were killed for lack of memory** after the load, at 3.7 GB. Each time, a plain `bench` was reading the values of all signals, which here have 4 million keys each. That cause is inferred from the times, and from the thread for reads being busy on the first. So the storm beside idle meters was not measured, but for the load's first 2 s.
+
+| The storm alone for 40 s, in ms | p50 | p99 | longest | |
+|---|---|---|---|---|
+| 0.5.0, not verified | 101 | 182 | 224 | before the load |
+| this build, verified | 109 | 265 | 327 | after it, with nine machines replaced |
+| again, not verified | 134 | 356 | 520 | |
+
+The leader's machine was one of the nine, and its host took 37% of the core in both runs. So these do not compare the builds, and a regression since `b7888b9e`'s 111 ms is not ruled out. The leader did not resign.
+
+### 1,000 nodes
+The same build, with 30 million updates a second for 120 s. Every frame was right, and there was no election. The limit is the traffic's own 120 s, with 39 cores. It took 121 s, and 115 cores.
+
+| Half, 90%, all finished | Computing | Messages | Disk | The hosts | Idle | p50, p99, longest | The idle ones wait for | The last are last by |
+|---|---|---|---|---|---|---|---|---|
+| 118, 119, 120 s | 8% | 38% | 4% | 19% | 30% | 0.85, 4.8, 11 s | two saves and waves of 84 ms: a write took 350 to 500 ms at its gateway | the first 15 s, and then likely the 6 to 14 machines whose hosts took over 30% |
+
+Syncs fell to 13,000 a second. The storm reached its full rate after 7 s, against 20 for `b7888b9e`. Ten live nodes were called down.
+
+The waits during the edit are unknown: `bench --parts` sends numbers whose names it has not resolved, so its writers stop at any edit. The last storm of 10 million a second stalled for 5 s at its end, which was not traced.
+
+## Three builds on the same machines
+The last trial left two questions, which need 150 machines and the same leader for every build.
+
+1. Is the storm alone slower on the release than on `e07181bb` and on 0.5.0?
+2. After a power cut in the national load, do interim states shorten the alarms' wait, do nothing, or lengthen it?
+
+All ran on one set of machines, with release builds, default settings, fresh folders and the same founder. Each build was driven by its own `bench`.
+
+### The storm alone
+The builds took turns, for 40 s each. Every frame was right, and the founder led throughout.
+
+| Round | Build | p50 | p99 | longest, ms | The leader's host took |
+|---|---|---|---|---|---|
+| 1 | 0.6.0 | 69 | 222 | 283 | 11%, but 35 to 55% for 7 s |
+| | `e07181bb` | 67 | 114 | 169 | 11%, and at most 29% |
+| | 0.5.0 | 147 | 408 | 567 | 44% |
+| 2 | 0.6.0 | 114 | 421 | 575 | 43% |
+| | `e07181bb` | 100 | 246 | 343 | 36% |
+| | 0.5.0 | 104 | 220 | 327 | 20% |
+| 3 | 0.6.0 | 74 | 128 | 172 | 9% |
+| | `e07181bb` | 80 | 134 | 195 | 11% |
+| | 0.5.0 | 93 | 167 | 246 | 9% |
+
+**No regression shows, and the same machine was not enough to compare builds.** Its host's share changed from second to second, and the waits followed it. In the first run, the eight seconds with a p99 over 180 ms coincide with the host's spell.
+Only round 3 had like conditions. There the release equals `e07181bb`, and beats 0.5.0 by a fifth.
+
+The release still had the worse p99 in two of three pairs, so a greater sensitivity to a starved leader is not ruled out. Its leader sent 7% more bytes than that of `e07181bb`, and used no more processor time.
+
+### A power cut
+The load had 4 million meters, 5 days and `--window 32`. Nearly a minute into `history`, all nodes lost their power, their unsynced writes and their anchors in memory. There was no other fault, and one run of each build. Times count from the cut.
+
+| In s | 0.6.0 | `e07181bb` |
+|---|---|---|
+| all nodes were started again by | 3.8 | 4.7 |
+| a leader was seen | 5, at 10 ms from the writers | 7, at 60 ms |
+| a new sink of one alarm had a frame by | 12 | 16 |
+| **the longest wait of the storm's sink** | **15.1** | **16.5** |
+| its waits were under 1 s again | 17 | 31, after a second stall of 8 |
+| bills were back | 39 | 32 at most |
+| `can_lose` rose from 0 | 64 | 55 |
+
+The release went on to the end, and every key was right. The other run was stopped after a minute, unchecked.
+The bills' sink spent its first 30 s on a dead connection. That hides the older build's true figure, but not the release's, which still answered 503 at 34 s.
+
+[Interim states](interim-states.md#on-real-machines) did the alarms no harm, and did not shorten their longest wait by more than the restart's own spread. The earlier 36 s, on other machines, and the 60 s after a series of faults were not seen again.

@@ -11,6 +11,8 @@
 **Fix.** The raise to version 6 [marks](../one-mark-for-the-unrecorded-past.md) the sources behind the successor, if a reader holds the former's amounts. They refuse that time, so all readers have the same facts.
 A dated doubt for the readers was the other option. It was not built: every running total behind the successor would be an error for good, after one old correction.
 
-**What stays.** A dial that was silent from before the replacement has one rise that began before it. The successor counts that from the replacement on, as 0.4.0 did for every timely dial, and lists the rest as set aside.
+**The rise across the replacement.** The successor counts it from that date on, and sets the start aside. Nothing can count that, since the graph lacks the dates from which the former total and its readers were wired.
+Refusing the reading would refuse every later one too. A doubt would stop a sum of all meters for good, though 0.4.0 has dropped the same part of each timely dial from it.
+But the invoice called such a period `complete`, with 220 of a rise of 480. It now is not, as for a doubted reading. That also holds for timely dials whose readings are kept, and where a total of the user's own kind was replaced.
 
-**Test.** `keys::lapsed::a_source_refuses_what_cannot_reach_the_reader_of_a_total_that_version_4_has_replaced`.
+**Tests.** `keys::lapsed::a_source_refuses_what_cannot_reach_the_reader_of_a_total_that_version_4_has_replaced` and `an_invoice_is_not_complete_without_the_start_of_a_rise_that_is_set_aside`.

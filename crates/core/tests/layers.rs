@@ -1,5 +1,5 @@
 //! Each folder of the core is a layer, and may name only itself, the layers below it and `past`. Within most, no files
-//! import each other in a circle.
+//! import each other in a circle. The `graph` crate has layers too, and no crate has two types of one name.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -176,36 +176,117 @@ fn the_node_takes_the_outcome_of_every_task() {
     assert!(tasks > 0);
 }
 
-/// Those of the `graph` crate, from the bottom up.
+/// Those of the `graph` crate, from the bottom up. All may name `past`, but only by its seam.
 const GRAPH_LAYERS: &[&str] = &["types", "storage", "model", "engine", "standard", "past", "top"];
 
-/// The files of that crate which still import upward, each with a layer that it names. The list may only shrink.
-const GRAPH_EXCEPTIONS: &str = include_str!("graph_layer_exceptions.txt");
+/// The files of a crate by their paths in it, without tests and comments.
+fn code_of(root: &Path) -> BTreeMap<String, String> {
+    let read = |path: PathBuf| {
+        let text = fs::read_to_string(&path).unwrap();
+        let code = text.lines().take_while(|line| !line.ends_with("mod tests {"));
+        let code = Vec::from_iter(code.filter(|line| !line.trim_start().starts_with("//")));
+        (path.strip_prefix(root).unwrap().to_str().unwrap().to_owned(), code.join("\n"))
+    };
+    sources(root)
+        .into_iter()
+        .filter(|path| path.extension().is_some_and(|it| it == "rs"))
+        .map(read)
+        .filter(|(file, _)| !file.contains("tests"))
+        .collect()
+}
+
+fn graph_code() -> BTreeMap<String, String> {
+    code_of(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../graph/src"))
+}
+
+/// What a file of the `graph` crate names above itself, or of `past` beside the seam. `lib` is the crate's root.
+fn forbidden_paths(file: &str, code: &str, lib: &[Module]) -> Vec<String> {
+    let rank = |name: &str| GRAPH_LAYERS.iter().position(|layer| *layer == name);
+    let own = rank(file.split('/').next().unwrap()).unwrap_or_else(|| panic!("{file} is in no layer"));
+    let depth = file.split('/').count() - usize::from(file.ends_with("mod.rs"));
+    let is_forbidden = |path: &Module| {
+        let ups = path.iter().take_while(|name| *name == "super").count();
+        let Some(from_root) = (path[0] == "crate").then(|| &path[1..]).or((ups == depth).then(|| &path[ups..])) else {
+            return false;
+        };
+        // Most files name others by the crate's exports.
+        let export = lib.iter().find(|export| rank(&export[0]).is_some() && export.last() == from_root.first());
+        match export.map_or(from_root, Vec::as_slice) {
+            [past, seam, ..] if past == "past" && seam == "seam" => false,
+            [layer, ..] => rank(layer).is_none_or(|layer| layer > own),
+            [] => true,
+        }
+    };
+    paths(code).into_iter().filter(is_forbidden).map(|path| format!("{file}: {}", path.join("::"))).collect()
+}
 
 #[test]
-fn the_graph_crate_imports_upward_only_where_it_is_listed() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../graph/src");
-    let rank = |name: &str| GRAPH_LAYERS.iter().position(|layer| *layer == name);
-    let code_of = |path: &Path| {
-        let text = fs::read_to_string(path).unwrap();
-        let code = text.lines().take_while(|line| !line.ends_with("mod tests {"));
-        paths(&Vec::from_iter(code.filter(|line| !line.trim_start().starts_with("//"))).join("\n"))
-    };
-    // Most files name others by the crate's exports.
-    let exports = code_of(&root.join("lib.rs"));
-    let exports = BTreeMap::from_iter(exports.iter().filter_map(|path| Some((path.last()?, rank(&path[0])?))));
-    let mut found = BTreeSet::new();
-    for path in sources(&root) {
-        let file = path.strip_prefix(&root).unwrap().to_str().unwrap();
-        if file == "lib.rs" || file.contains("tests") {
-            continue;
-        }
-        let own = rank(file.split('/').next().unwrap()).unwrap_or_else(|| panic!("{file} is in no layer"));
-        let named = code_of(&path).into_iter().filter(|path| path[0] == "crate");
-        let named = named.filter_map(|path| rank(&path[1]).or_else(|| exports.get(&path[1]).copied()));
-        found.extend(named.filter(|&layer| layer > own).map(|layer| format!("{file} {}", GRAPH_LAYERS[layer])));
+fn no_layer_of_the_graph_crate_names_one_above_it() {
+    let mut files = graph_code();
+    let lib = paths(&files.remove("lib.rs").unwrap());
+    let found = Vec::from_iter(files.iter().flat_map(|(file, code)| forbidden_paths(file, code, &lib)));
+    assert!(found.is_empty(), "move what these need down, or add it to past::seam: {found:#?}");
+}
+
+#[test]
+fn every_way_of_reaching_upward_in_the_graph_crate_is_found() {
+    let lib =
+        paths("pub use engine::plain::{Engine, Slot}; pub use past::instance::Instance; pub use types::value::Value;");
+    for (code, is_forbidden) in [
+        ("use crate::engine::plain::Facts;", true),
+        ("use crate::{Slot, Value};", true),
+        ("use super::super::engine::Facts;", true),
+        ("use crate::past::graph::Traces;", true),
+        ("use crate::{Value, past};", true),
+        ("use crate::Instance;", true),
+        ("use crate::past::seam::{Traces, history};", false),
+        ("use crate::{Value, storage::Table};\nuse super::spec::Merge;", false),
+    ] {
+        assert_eq!(!forbidden_paths("model/edit.rs", code, &lib).is_empty(), is_forbidden, "{code}");
     }
-    let listed = BTreeSet::from_iter(GRAPH_EXCEPTIONS.lines().map(str::to_owned));
-    assert!(found.is_subset(&listed), "move what these need down: {:#?}", &found - &listed);
-    assert!(listed.is_subset(&found), "take these off the list: {:#?}", &listed - &found);
+}
+
+/// Those that a file declares outside any function.
+fn type_names(code: &str) -> impl Iterator<Item = &str> {
+    code.lines().filter_map(|line| {
+        let mut words = line.split([' ', '<', '(', ')', ':', ';']);
+        words.position(|word| ["struct", "enum", "trait", "type"].contains(&word))?;
+        let starts = ["pub", "struct", "enum", "trait", "type"];
+        words.next().filter(|name| name.starts_with(char::is_uppercase) && starts.iter().any(|it| line.starts_with(it)))
+    })
+}
+
+/// A call of a method names no path. So `past` hides those that it adds to live types, and the compiler does the rest.
+#[test]
+fn only_the_seam_gives_live_code_methods_of_past() {
+    let mut files = graph_code();
+    files.retain(|file, _| file.starts_with("past/") && !file.starts_with("past/seam/"));
+    let (own, mut found) = (BTreeSet::from_iter(files.values().flat_map(|code| type_names(code))), vec![]);
+    for (file, code) in &files {
+        let mut is_of_live_type = false;
+        for line in code.lines() {
+            if line.starts_with("impl") {
+                is_of_live_type = !line.split(|letter: char| !letter.is_alphanumeric()).any(|word| own.contains(word));
+            } else if is_of_live_type && line.starts_with("    pub(crate) fn") {
+                found.push(format!("{file}: {}", line.trim()));
+            }
+        }
+    }
+    assert!(found.is_empty(), "make these pub(in crate::past), or move them to past::seam: {found:#?}");
+}
+
+#[test]
+fn no_two_types_of_a_crate_share_a_name() {
+    let (mut found, mut count) = (vec![], 0);
+    for folder in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("..")).unwrap() {
+        let root = folder.unwrap().path().join("src");
+        let (files, mut homes) = (code_of(&root), BTreeMap::new());
+        for (file, name) in files.iter().flat_map(|(file, code)| type_names(code).map(move |name| (file, name))) {
+            let first = *homes.entry(name).or_insert(file);
+            found.extend((first != file).then(|| format!("{name}: {first} and {file} in {}", root.display())));
+        }
+        count += homes.len();
+    }
+    assert!(count > 1000, "only {count} types were seen");
+    assert!(found.is_empty(), "give the newer of each a name that says what it is of: {found:#?}");
 }

@@ -37,23 +37,18 @@ mod storage;
 mod top;
 mod types;
 
-#[doc(hidden)]
-pub use engine::metering::prices::{BarMark, BarredKeys, PriceBar};
+pub use engine::author::builder::{Feeds, GraphBuilder, Signal, Space, WiresTo};
+pub use engine::author::history::{History, Shift};
+pub use engine::author::per_input::PerInput;
+pub use engine::author::ports::{Input, Inputs, Level, Levels, Ports, Tally, Timeline, Updates, View, reads};
+pub use engine::author::reactor::{Reactor, Wave};
+pub use engine::author::view::{InputView, InputsView};
 #[doc(hidden)]
 pub use engine::plain::{Blueprint, Forerunner};
-pub use engine::plain::{Crossing, Engine, Outputs, Passed, Rise, SignalState, Slot, Unsaved};
+pub use engine::plain::{Engine, Passed, Slot};
 #[doc(hidden)]
 pub use engine::rows::{Extract, GapQuery, Gathering, Holders, LevelRows, PagePlace, RowPage, SeriesQuery};
 pub use engine::rows::{Gap, GapCause, SeriesRow};
-pub use model::author::builder::{Feeds, GraphBuilder, Signal, Space, WiresTo};
-pub use model::author::data::{Custom, Data, ValueType};
-pub use model::author::growth::Growth;
-pub use model::author::history::{History, Shift};
-pub use model::author::keyed::{FrozenKeys, Keyed, KeyedParts};
-pub use model::author::per_input::PerInput;
-pub use model::author::ports::{Input, Inputs, Level, Levels, Ports, Tally, Timeline, Updates, View, reads};
-pub use model::author::reactor::{Reactor, Wave};
-pub use model::author::view::{InputView, InputsView, Reading};
 pub use model::edit::{Edit, Retune, Rewire};
 pub use model::graph::Graph;
 #[doc(hidden)]
@@ -75,12 +70,13 @@ pub use model::graph::spaces::Part;
 pub use model::graph::tables::Lists;
 #[doc(hidden)]
 pub use model::graph::uses::Use;
+pub use model::keyed::{FrozenKeys, Keyed, KeyedParts};
 pub use model::kinds::Kinds;
 #[doc(hidden)]
 pub use model::kinds::{Code, check_code};
+pub use model::outputs::{Crossing, Outputs, Rise};
 pub use model::spec::{GraphSpec, KeySpaceSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
-#[doc(hidden)]
-pub use past::counted::{Amend, Amending};
+pub use model::state::{SignalState, Unsaved};
 #[doc(hidden)]
 pub use past::graph::handovers::Handover;
 #[doc(hidden)]
@@ -101,14 +97,14 @@ pub use storage::key_map::KeyMap;
 #[doc(hidden)]
 pub use storage::paging::{ChunkSource, NewPage, PagePart, Prospect, with_pages};
 #[doc(hidden)]
-pub use storage::state::shape_of;
-#[doc(hidden)]
 pub use storage::store::bits;
 #[doc(hidden)]
 pub use storage::store::{fuzz_page, fuzz_row, sample_page, sample_row};
 pub use storage::table::{Key, Row, Table, TimeSeries};
 pub use top::harness::Harness;
 pub use top::keyed_harness::KeyedHarness;
+#[doc(hidden)]
+pub use types::amend::{Amend, Amending};
 #[doc(hidden)]
 pub use types::amounts::{Run, Shape};
 #[doc(hidden)]
@@ -117,11 +113,13 @@ pub use types::append::append;
 pub use types::append::take_if_any;
 pub use types::aside::{Aside, Cause, SetAside};
 pub use types::change::{Amount, Change};
+pub use types::data::{Custom, Data, ValueType};
 pub use types::dating::check_at_ms;
 pub use types::error::GraphError;
 pub use types::exact::{ExactSum, FloatSum, IntSum, Number};
-pub use types::fact::{Fact, OnConflict, Sender};
+pub use types::fact::{Fact, OnConflict, Reading, Sender};
 pub use types::failure::{Error, Result};
+pub use types::growth::Growth;
 #[doc(hidden)]
 pub use types::key_delta::{KeyDelta, KeyIndex};
 pub use types::limits;
@@ -133,12 +131,18 @@ pub use types::names::{AnyKey, KeyName, Labels, NameTaken, Naming, key_of};
 #[doc(hidden)]
 pub use types::names::{Claim, NameCache};
 #[doc(hidden)]
+pub use types::price_bar::{BarMark, BarredKeys, PriceBar};
+#[doc(hidden)]
 pub use types::quality::Revision;
 pub use types::quality::{Quality, check_revision};
+#[doc(hidden)]
+pub use types::reflection::shape_of;
 #[doc(hidden)]
 pub use types::rule_set::RuleSet;
 #[doc(hidden)]
 pub use types::series::{IntReadings, Steps};
+#[doc(hidden)]
+pub use types::stoppage::Stoppage;
 pub use types::time::{Clocks, WaveTime};
 #[doc(hidden)]
 pub use types::traits::{Keying, OfCombined, Sort, Tracking, Traits};

@@ -27,12 +27,12 @@ pub struct Catalog {
     elections: u8,
     /// A rule to drop
     #[arg(long)]
-    without: Option<Rule>,
+    without: Option<CatalogRule>,
 }
 
 /// A rule that can be dropped.
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
-pub enum Rule {
+pub enum CatalogRule {
     /// Only the catalog of a saved checkpoint condemns a stripe
     Saved,
     /// A catalog lists the stripes of all checkpoints on offer, and not only its own
@@ -62,7 +62,7 @@ type Name = (u8, u8);
 
 /// What a catalog says: all stripes below the horizon are garbage, unless it lists them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Verdict {
+struct CatalogVerdict {
     listed: Set,
     horizon: Name,
 }
@@ -73,11 +73,11 @@ struct Checkpoint {
     named: Set,
     /// The oldest checkpoint that it offers.
     oldest: usize,
-    verdict: Verdict,
+    verdict: CatalogVerdict,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct State {
+pub struct CatalogState {
     term: u8,
     names: Vec<Name>,
     on_disk: Set,
@@ -89,11 +89,11 @@ pub struct State {
     /// The oldest checkpoint that the leader offers.
     oldest: usize,
     /// All that any leader has acted on.
-    verdicts: BTreeSet<Verdict>,
+    verdicts: BTreeSet<CatalogVerdict>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Step {
+pub enum CatalogStep {
     /// The leader gives out a name. One that is deposed may go on doing so, to no effect.
     Grant {
         term: u8,
@@ -121,7 +121,7 @@ pub enum Step {
     },
 }
 
-impl State {
+impl CatalogState {
     fn latest(&self) -> Checkpoint {
         self.saved[self.saved.len() - 1]
     }
@@ -136,67 +136,67 @@ impl State {
 }
 
 impl Catalog {
-    fn keeps(&self, rule: Rule) -> bool {
+    fn keeps(&self, rule: CatalogRule) -> bool {
         self.without != Some(rule)
     }
 
-    fn condemns(&self, verdict: &Verdict, name: Name, stripe: usize) -> bool {
-        let horizon = if self.keeps(Rule::Horizon) { verdict.horizon } else { (u8::MAX, 0) };
+    fn condemns(&self, verdict: &CatalogVerdict, name: Name, stripe: usize) -> bool {
+        let horizon = if self.keeps(CatalogRule::Horizon) { verdict.horizon } else { (u8::MAX, 0) };
         is_garbage(name, verdict.listed >> stripe & 1 == 1, horizon)
-            && (name.0 == horizon.0 || self.keeps(Rule::EarlierTerms))
+            && (name.0 == horizon.0 || self.keeps(CatalogRule::EarlierTerms))
     }
 
-    fn horizon(&self, state: &State) -> Name {
-        let is_pending = |stripe: &usize| state.pending >> stripe & 1 == 1 && self.keeps(Rule::Pending);
+    fn horizon(&self, state: &CatalogState) -> Name {
+        let is_pending = |stripe: &usize| state.pending >> stripe & 1 == 1 && self.keeps(CatalogRule::Pending);
         let pending = (0..state.names.len()).filter(is_pending).map(|stripe| state.names[stripe]);
         pending.fold(state.next_name(state.term), Name::min)
     }
 
-    fn write(&self, state: &mut State, named: Set) {
+    fn write(&self, state: &mut CatalogState, named: Set) {
         state.pending &= !named;
-        let listed = named | if self.keeps(Rule::History) { state.offered() } else { 0 };
-        let verdict = Verdict { listed, horizon: self.horizon(state) };
+        let listed = named | if self.keeps(CatalogRule::History) { state.offered() } else { 0 };
+        let verdict = CatalogVerdict { listed, horizon: self.horizon(state) };
         state.written = Some(Checkpoint { named, oldest: state.oldest, verdict });
-        state.verdicts.extend((!self.keeps(Rule::Saved)).then_some(verdict));
+        state.verdicts.extend((!self.keeps(CatalogRule::Saved)).then_some(verdict));
     }
 
-    fn take(&self, state: &mut State, step: Step) -> Option<()> {
+    fn take(&self, state: &mut CatalogState, step: CatalogStep) -> Option<()> {
         match step {
-            Step::Grant { term } => {
+            CatalogStep::Grant { term } => {
                 state.pending |= Set::from(term == state.term) << state.names.len();
                 state.names.push(state.next_name(term));
             }
-            Step::GrantAgain { stripe } => state.pending |= 1 << stripe,
-            Step::Deposit { stripe } => state.on_disk |= 1 << stripe,
-            Step::GiveUp { stripe } => state.pending &= !(1 << stripe),
-            Step::Write { named } => self.write(state, named),
-            Step::Save => {
+            CatalogStep::GrantAgain { stripe } => state.pending |= 1 << stripe,
+            CatalogStep::Deposit { stripe } => state.on_disk |= 1 << stripe,
+            CatalogStep::GiveUp { stripe } => state.pending &= !(1 << stripe),
+            CatalogStep::Write { named } => self.write(state, named),
+            CatalogStep::Save => {
                 let checkpoint = state.written.take()?;
                 state.verdicts.insert(checkpoint.verdict);
                 state.saved.push(checkpoint);
             }
-            Step::Disown => {
-                let written = state.written.filter(|_| self.keeps(Rule::WrittenListed)).unwrap_or_default();
+            CatalogStep::Disown => {
+                let written = state.written.filter(|_| self.keeps(CatalogRule::WrittenListed)).unwrap_or_default();
                 let (listed, horizon) = (state.latest().verdict.listed | written.verdict.listed, self.horizon(state));
                 // One that condemns nothing new would only multiply the states.
                 let is_news = |(stripe, &name)| {
-                    self.condemns(&Verdict { listed, horizon }, name, stripe)
+                    self.condemns(&CatalogVerdict { listed, horizon }, name, stripe)
                         && !state.verdicts.iter().any(|known| self.condemns(known, name, stripe))
                 };
-                (self.keeps(Rule::Disowning) && state.names.iter().enumerate().any(is_news)).then_some(())?;
-                state.verdicts.insert(Verdict { listed, horizon });
+                (self.keeps(CatalogRule::Disowning) && state.names.iter().enumerate().any(is_news)).then_some(())?;
+                state.verdicts.insert(CatalogVerdict { listed, horizon });
             }
-            Step::Expire => {
+            CatalogStep::Expire => {
                 state.oldest += 1;
-                let verdict = Verdict { listed: state.offered(), ..state.latest().verdict };
-                state.verdicts.extend((!self.keeps(Rule::LoggedExpiry)).then_some(verdict));
+                let verdict = CatalogVerdict { listed: state.offered(), ..state.latest().verdict };
+                state.verdicts.extend((!self.keeps(CatalogRule::LoggedExpiry)).then_some(verdict));
             }
-            Step::Elect { keeps_written } => {
+            CatalogStep::Elect { keeps_written } => {
                 state.written = state.written.filter(|_| keeps_written);
                 state.oldest = state.written.unwrap_or(state.latest()).oldest;
                 (state.term, state.pending) = (state.term + 1, 0);
             }
-            Step::Sweep { stripe } => {
+            CatalogStep::Sweep { stripe } => {
                 state.verdicts.iter().find(|verdict| self.condemns(verdict, state.names[stripe], stripe))?;
                 state.on_disk &= !(1 << stripe);
             }
@@ -205,21 +205,21 @@ impl Catalog {
     }
 
     /// The next checkpoint may need their room.
-    fn frees(&self, state: &State) -> bool {
-        let mut state = State { pending: 0, ..state.clone() };
-        let sweeps = (0..state.names.len()).map(|stripe| Step::Sweep { stripe });
-        for step in [Step::Save, Step::Disown].into_iter().chain(sweeps) {
+    fn frees(&self, state: &CatalogState) -> bool {
+        let mut state = CatalogState { pending: 0, ..state.clone() };
+        let sweeps = (0..state.names.len()).map(|stripe| CatalogStep::Sweep { stripe });
+        for step in [CatalogStep::Save, CatalogStep::Disown].into_iter().chain(sweeps) {
             self.take(&mut state, step);
         }
         state.on_disk & !state.latest().verdict.listed == 0
     }
 
-    fn sweeps(&self, state: &State) -> bool {
-        let mut state = State { pending: 0, ..state.clone() };
-        self.take(&mut state, Step::Save);
+    fn sweeps(&self, state: &CatalogState) -> bool {
+        let mut state = CatalogState { pending: 0, ..state.clone() };
+        self.take(&mut state, CatalogStep::Save);
         let named = state.latest().named;
-        let sweeps = (0..state.names.len()).map(|stripe| Step::Sweep { stripe });
-        for step in [Step::Write { named }, Step::Save].into_iter().chain(sweeps) {
+        let sweeps = (0..state.names.len()).map(|stripe| CatalogStep::Sweep { stripe });
+        for step in [CatalogStep::Write { named }, CatalogStep::Save].into_iter().chain(sweeps) {
             self.take(&mut state, step);
         }
         state.on_disk & !state.offered() == 0
@@ -227,53 +227,57 @@ impl Catalog {
 }
 
 impl Model for Catalog {
-    type State = State;
-    type Action = Step;
+    type State = CatalogState;
+    type Action = CatalogStep;
 
-    fn init_states(&self) -> Vec<State> {
-        vec![State { saved: vec![Checkpoint::default()], ..State::default() }]
+    fn init_states(&self) -> Vec<CatalogState> {
+        vec![CatalogState { saved: vec![Checkpoint::default()], ..CatalogState::default() }]
     }
 
-    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+    fn actions(&self, state: &CatalogState, steps: &mut Vec<CatalogStep>) {
         if state.names.len() < self.stripes.into() {
-            steps.extend((0..=state.term).map(|term| Step::Grant { term }));
+            steps.extend((0..=state.term).map(|term| CatalogStep::Grant { term }));
         }
         for stripe in 0..state.names.len() {
-            steps.extend([Step::Deposit { stripe }, Step::GiveUp { stripe }, Step::Sweep { stripe }]);
-            steps.extend((!self.keeps(Rule::FreshNames)).then_some(Step::GrantAgain { stripe }));
+            steps.extend([
+                CatalogStep::Deposit { stripe },
+                CatalogStep::GiveUp { stripe },
+                CatalogStep::Sweep { stripe },
+            ]);
+            steps.extend((!self.keeps(CatalogRule::FreshNames)).then_some(CatalogStep::GrantAgain { stripe }));
         }
-        steps.push(Step::Disown);
+        steps.push(CatalogStep::Disown);
         if state.written.is_some() {
-            steps.push(Step::Save);
+            steps.push(CatalogStep::Save);
         } else if state.saved.len() <= self.checkpoints {
-            let new = state.on_disk & if self.keeps(Rule::OwnStripes) { state.pending } else { Set::MAX };
+            let new = state.on_disk & if self.keeps(CatalogRule::OwnStripes) { state.pending } else { Set::MAX };
             // A new leader's cells may start from an earlier checkpoint, and so name again what the last did not.
             let sets = (0..=Set::MAX).filter(|named| named & !(state.latest().verdict.listed | new) == 0);
-            steps.extend(sets.map(|named| Step::Write { named }));
+            steps.extend(sets.map(|named| CatalogStep::Write { named }));
         }
-        steps.extend((state.oldest + 1 < state.saved.len()).then_some(Step::Expire));
+        steps.extend((state.oldest + 1 < state.saved.len()).then_some(CatalogStep::Expire));
         if state.term < self.elections {
-            steps.extend([true, false].map(|keeps_written| Step::Elect { keeps_written }));
+            steps.extend([true, false].map(|keeps_written| CatalogStep::Elect { keeps_written }));
         }
     }
 
-    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+    fn next_state(&self, before: &CatalogState, step: CatalogStep) -> Option<CatalogState> {
         let mut state = before.clone();
         self.take(&mut state, step).map(|()| state).filter(|state| state != before)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(KEEPING, |_, state: &State| state.offered() & !state.on_disk == 0),
+            Property::always(KEEPING, |_, state: &CatalogState| state.offered() & !state.on_disk == 0),
             Property::always(SWEEPING, Self::sweeps),
             Property::always(FREEING, |model: &Self, state| !model.sweeps(state) || model.frees(state)),
-            Property::sometimes("only history keeps a stripe", |_, state: &State| {
+            Property::sometimes("only history keeps a stripe", |_, state: &CatalogState| {
                 state.offered() != state.latest().named
             }),
-            Property::sometimes("an expired stripe is deleted", |_, state: &State| {
+            Property::sometimes("an expired stripe is deleted", |_, state: &CatalogState| {
                 state.saved.iter().any(|checkpoint| checkpoint.named & !state.on_disk != 0)
             }),
-            Property::sometimes("a stripe is under way across a checkpoint", |_, state: &State| {
+            Property::sometimes("a stripe is under way across a checkpoint", |_, state: &CatalogState| {
                 state.written.is_some() && state.pending & state.on_disk != 0
             }),
         ]

@@ -15,12 +15,12 @@ pub struct Expiry {
     elections: usize,
     /// A rule to drop
     #[arg(long)]
-    without: Option<Rule>,
+    without: Option<ExpiryRule>,
 }
 
 /// A rule that can be dropped.
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
-pub enum Rule {
+pub enum ExpiryRule {
     /// A leader acts on its decision only once that wave is saved
     Saved,
     /// The wave has the decision, so that later leaders know of it
@@ -28,7 +28,7 @@ pub enum Rule {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Entry {
+enum ExpiryEntry {
     /// By the leader of this term.
     Expire(usize),
     /// Of a wave that its leader still offered.
@@ -36,9 +36,9 @@ enum Entry {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct State {
+pub struct ExpiryState {
     term: usize,
-    log: Vec<Entry>,
+    log: Vec<ExpiryEntry>,
     saved: usize,
     /// The terms whose leaders have decided that it is to go.
     deciders: Vec<usize>,
@@ -46,7 +46,7 @@ pub struct State {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Step {
+pub enum ExpiryStep {
     Decide { term: usize },
     Delete { term: usize },
     Commit,
@@ -55,44 +55,49 @@ pub enum Step {
 }
 
 impl Model for Expiry {
-    type State = State;
-    type Action = Step;
+    type State = ExpiryState;
+    type Action = ExpiryStep;
 
-    fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+    fn init_states(&self) -> Vec<ExpiryState> {
+        vec![ExpiryState::default()]
     }
 
-    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        let next = |term| if state.deciders.contains(&term) { Step::Delete { term } } else { Step::Decide { term } };
+    fn actions(&self, state: &ExpiryState, steps: &mut Vec<ExpiryStep>) {
+        let next = |term| {
+            if state.deciders.contains(&term) { ExpiryStep::Delete { term } } else { ExpiryStep::Decide { term } }
+        };
         steps.extend((0..=state.term).map(next));
-        steps.extend((!state.log.contains(&Entry::Commit)).then_some(Step::Commit));
-        steps.extend((state.saved < state.log.len()).then_some(Step::Save));
+        steps.extend((!state.log.contains(&ExpiryEntry::Commit)).then_some(ExpiryStep::Commit));
+        steps.extend((state.saved < state.log.len()).then_some(ExpiryStep::Save));
         if state.term < self.elections {
-            steps.extend((state.saved..=state.log.len()).map(|kept| Step::Elect { kept }));
+            steps.extend((state.saved..=state.log.len()).map(|kept| ExpiryStep::Elect { kept }));
         }
     }
 
-    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+    fn next_state(&self, before: &ExpiryState, step: ExpiryStep) -> Option<ExpiryState> {
         let (mut state, only_if) = (before.clone(), |is_possible: bool| is_possible.then_some(()));
         match step {
             // Its waves go nowhere, and it hears of no commit.
-            Step::Decide { term } if term < state.term => state.deciders.push(term),
-            Step::Decide { term } => {
-                only_if(!state.log.contains(&Entry::Commit))?;
+            ExpiryStep::Decide { term } if term < state.term => state.deciders.push(term),
+            ExpiryStep::Decide { term } => {
+                only_if(!state.log.contains(&ExpiryEntry::Commit))?;
                 state.deciders.push(term);
-                state.log.push(Entry::Expire(term));
+                state.log.push(ExpiryEntry::Expire(term));
             }
-            Step::Delete { term } => {
-                only_if(state.log[..state.saved].contains(&Entry::Expire(term)) || self.without == Some(Rule::Saved))?;
+            ExpiryStep::Delete { term } => {
+                only_if(
+                    state.log[..state.saved].contains(&ExpiryEntry::Expire(term))
+                        || self.without == Some(ExpiryRule::Saved),
+                )?;
                 state.is_deleted = true;
             }
-            Step::Commit => {
-                let mut known = if self.without == Some(Rule::Logged) { state.term } else { 0 }..=state.term;
-                only_if(!known.any(|term| state.log.contains(&Entry::Expire(term))))?;
-                state.log.push(Entry::Commit);
+            ExpiryStep::Commit => {
+                let mut known = if self.without == Some(ExpiryRule::Logged) { state.term } else { 0 }..=state.term;
+                only_if(!known.any(|term| state.log.contains(&ExpiryEntry::Expire(term))))?;
+                state.log.push(ExpiryEntry::Commit);
             }
-            Step::Save => state.saved += 1,
-            Step::Elect { kept } => {
+            ExpiryStep::Save => state.saved += 1,
+            ExpiryStep::Elect { kept } => {
                 state.log.truncate(kept);
                 state.term += 1;
             }
@@ -102,10 +107,12 @@ impl Model for Expiry {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(OWING, |_, it: &State| !(it.is_deleted && it.log[..it.saved].contains(&Entry::Commit))),
-            Property::sometimes("history is deleted", |_, it: &State| it.is_deleted),
-            Property::sometimes("a commit outlives a lost decision", |_, it: &State| {
-                !it.deciders.is_empty() && it.log[..it.saved].contains(&Entry::Commit)
+            Property::always(OWING, |_, it: &ExpiryState| {
+                !(it.is_deleted && it.log[..it.saved].contains(&ExpiryEntry::Commit))
+            }),
+            Property::sometimes("history is deleted", |_, it: &ExpiryState| it.is_deleted),
+            Property::sometimes("a commit outlives a lost decision", |_, it: &ExpiryState| {
+                !it.deciders.is_empty() && it.log[..it.saved].contains(&ExpiryEntry::Commit)
             }),
         ]
     }

@@ -28,7 +28,7 @@ pub struct History {
     drains: usize,
     /// A rule to drop
     #[arg(long)]
-    without: Option<Rule>,
+    without: Option<HistoryRule>,
     /// Checks only that the wave survives
     #[arg(long)]
     survival_only: bool,
@@ -36,7 +36,7 @@ pub struct History {
 
 /// A rule that can be dropped.
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
-pub enum Rule {
+pub enum HistoryRule {
     /// A member that lacks the wave is a replica only while it is covered
     Replicas,
     /// A repair cuts beyond the first fragments, for the member's slot
@@ -61,14 +61,14 @@ struct Member {
 
 /// A member's slot is its place here, and the last ones are drained.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct State {
+pub struct HistoryState {
     members: Vec<Member>,
     staying: usize,
     losses: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Step {
+pub enum HistoryStep {
     Lose(usize),
     Repair(usize),
     Free(usize),
@@ -77,7 +77,7 @@ pub enum Step {
 }
 
 impl History {
-    fn has(&self, rule: Rule) -> bool {
+    fn has(&self, rule: HistoryRule) -> bool {
         self.without != Some(rule)
     }
 
@@ -87,27 +87,27 @@ impl History {
         [self.k, ((staying - minority(staying)) / 2).max(1)]
     }
 
-    fn is_too_wide(&self, state: &State) -> bool {
+    fn is_too_wide(&self, state: &HistoryState) -> bool {
         self.k >= state.staying - minority(state.staying)
     }
 
     /// Whether the member tells that it holds the first code, and the new one.
-    fn stock(&self, state: &State, member: &Member) -> [bool; 2] {
+    fn stock(&self, state: &HistoryState, member: &Member) -> [bool; 2] {
         [member.first.is_some() && !self.is_too_wide(state), member.has_new]
     }
 
-    fn holders(&self, state: &State, side: usize, code: usize) -> usize {
+    fn holders(&self, state: &HistoryState, side: usize, code: usize) -> usize {
         state.members[..side].iter().filter(|it| self.stock(state, it)[code]).count()
     }
 
-    fn covers(&self, state: &State, side: usize) -> bool {
+    fn covers(&self, state: &HistoryState, side: usize) -> bool {
         (0..2).any(|code| self.holders(state, side, code) >= holders_needed(side, self.ks()[code]))
     }
 
-    fn is_replica(&self, state: &State, member: &Member) -> bool {
+    fn is_replica(&self, state: &HistoryState, member: &Member) -> bool {
         let all = state.members.len();
         let best = usize::from(self.holders(state, all, 1) >= self.holders(state, all, 0));
-        self.stock(state, member)[best] || self.covers(state, all) || !self.has(Rule::Replicas)
+        self.stock(state, member)[best] || self.covers(state, all) || !self.has(HistoryRule::Replicas)
     }
 
     /// Whether the fragments on these members rebuild the wave, whichever so many of them are lost.
@@ -121,17 +121,17 @@ impl History {
         (0..1u32 << members.len()).filter(|gone| gone.count_ones() as usize == lost).all(|gone| rebuilds(&left(gone)))
     }
 
-    fn can_lose(&self, state: &State) -> Option<usize> {
+    fn can_lose(&self, state: &HistoryState) -> Option<usize> {
         let replicas = state.members.iter().filter(|it| self.is_replica(state, it)).count();
         replicas.checked_sub(state.members.len() - minority(state.members.len()))
     }
 
-    fn repair(&self, state: &State, slot: usize) -> Option<Member> {
+    fn repair(&self, state: &HistoryState, slot: usize) -> Option<Member> {
         let (member, all) = (state.members[slot], state.members.len());
         let is_ample =
             |code| [all, state.staying].iter().all(|&n| !is_thin(n, n - self.holders(state, n, code), self.ks()[code]));
-        let is_recut = self.is_too_wide(state) || !self.has(Rule::SameCode);
-        let index = if self.has(Rule::Slots) { self.members + slot } else { (slot + 1) % self.members };
+        let is_recut = self.is_too_wide(state) || !self.has(HistoryRule::SameCode);
+        let index = if self.has(HistoryRule::Slots) { self.members + slot } else { (slot + 1) % self.members };
         let repaired = match is_recut {
             true => Member { has_new: true, ..member },
             false => Member { first: member.first.or(Some(index)), ..member },
@@ -141,37 +141,39 @@ impl History {
 }
 
 impl Model for History {
-    type State = State;
-    type Action = Step;
+    type State = HistoryState;
+    type Action = HistoryStep;
 
-    fn init_states(&self) -> Vec<State> {
+    fn init_states(&self) -> Vec<HistoryState> {
         let member = |position| Member { first: Some(position), ..Member::default() };
-        vec![State { members: (0..self.members).map(member).collect(), staying: self.members, losses: 0 }]
+        vec![HistoryState { members: (0..self.members).map(member).collect(), staying: self.members, losses: 0 }]
     }
 
-    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        steps
-            .extend((0..state.members.len()).flat_map(|slot| [Step::Lose(slot), Step::Repair(slot), Step::Free(slot)]));
-        steps.extend([Step::Drain, Step::Leave]);
+    fn actions(&self, state: &HistoryState, steps: &mut Vec<HistoryStep>) {
+        steps.extend(
+            (0..state.members.len())
+                .flat_map(|slot| [HistoryStep::Lose(slot), HistoryStep::Repair(slot), HistoryStep::Free(slot)]),
+        );
+        steps.extend([HistoryStep::Drain, HistoryStep::Leave]);
     }
 
-    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+    fn next_state(&self, before: &HistoryState, step: HistoryStep) -> Option<HistoryState> {
         let (mut state, only_if) = (before.clone(), |is_possible: bool| is_possible.then_some(()));
         match step {
-            Step::Lose(slot) => {
+            HistoryStep::Lose(slot) => {
                 (state.members[slot], state.losses) =
                     (Member { is_harmed: true, ..Member::default() }, state.losses + 1);
                 only_if(state.losses <= self.losses)?;
             }
-            Step::Repair(slot) => state.members[slot] = self.repair(before, slot)?,
-            Step::Free(slot) => {
-                let is_covered = self.covers(before, before.staying) || !self.has(Rule::CoverFirst);
+            HistoryStep::Repair(slot) => state.members[slot] = self.repair(before, slot)?,
+            HistoryStep::Free(slot) => {
+                let is_covered = self.covers(before, before.staying) || !self.has(HistoryRule::CoverFirst);
                 only_if(self.is_too_wide(before) && is_covered)?;
                 state.members[slot].first = None;
             }
-            Step::Drain => state.staying = self.members - self.drains,
-            Step::Leave => {
-                only_if(self.covers(before, before.staying) || !self.has(Rule::HandOver))?;
+            HistoryStep::Drain => state.staying = self.members - self.drains,
+            HistoryStep::Leave => {
+                only_if(self.covers(before, before.staying) || !self.has(HistoryRule::HandOver))?;
                 state.members.truncate(state.staying);
             }
         }
@@ -184,25 +186,31 @@ impl Model for History {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(SURVIVAL, |model: &Self, state: &State| model.outlives(state.members.iter().collect(), 0)),
-            Property::always(TRUTH, |model: &Self, state: &State| {
+            Property::always(SURVIVAL, |model: &Self, state: &HistoryState| {
+                model.outlives(state.members.iter().collect(), 0)
+            }),
+            Property::always(TRUTH, |model: &Self, state: &HistoryState| {
                 let replicas = state.members.iter().filter(|it| model.is_replica(state, it)).collect();
                 model.survival_only || model.can_lose(state).is_none_or(|lost| model.outlives(replicas, lost))
             }),
-            Property::always(THRIFT, |model: &Self, state: &State| {
+            Property::always(THRIFT, |model: &Self, state: &HistoryState| {
                 let has_both = state.members.iter().any(|it| it.first.is_some() && it.has_new);
                 model.survival_only || model.is_too_wide(state) || !has_both
             }),
             Property::sometimes(
                 "can_lose is whole, though a member lacks its fragment",
-                |model: &Self, state: &State| {
+                |model: &Self, state: &HistoryState| {
                     model.can_lose(state) == Some(minority(state.members.len()))
                         && state.members.iter().any(|it| model.stock(state, it) == [false; 2])
                 },
             ),
-            Property::sometimes("the old code is freed, and the leavers are gone", |model: &Self, state: &State| {
-                state.members.len() < model.members && state.members.iter().all(|it| it.first.is_none() && it.has_new)
-            }),
+            Property::sometimes(
+                "the old code is freed, and the leavers are gone",
+                |model: &Self, state: &HistoryState| {
+                    state.members.len() < model.members
+                        && state.members.iter().all(|it| it.first.is_none() && it.has_new)
+                },
+            ),
         ]
     }
 }

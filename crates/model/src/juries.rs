@@ -42,12 +42,12 @@ pub struct Juries {
     recorded: bool,
     /// A rule to drop
     #[arg(long)]
-    without: Option<Rule>,
+    without: Option<JuryRule>,
 }
 
 /// A rule that can be dropped.
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
-pub enum Rule {
+pub enum JuryRule {
     /// A fourth runner has no vote
     ThreeSeats,
     /// The third has none on the waves from before a juror left
@@ -82,7 +82,7 @@ pub enum Rule {
 type Process = (u8, u8);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Entry {
+struct JuryEntry {
     processes: Vec<Process>,
     /// The place in the log of the last entry by which a juror left.
     number: usize,
@@ -105,7 +105,7 @@ pub struct Ballot {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Node {
+struct JuryNode {
     restarts: u8,
     /// The jury that it knew when it was granted shares, and when it got that of the wave.
     granted: Option<usize>,
@@ -117,9 +117,9 @@ struct Node {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct State {
-    nodes: Vec<Node>,
-    log: Vec<Entry>,
+pub struct JuryState {
+    nodes: Vec<JuryNode>,
+    log: Vec<JuryEntry>,
     /// The last entry that is saved, and the last before the wave.
     saved: usize,
     closed: Option<usize>,
@@ -134,7 +134,7 @@ pub struct State {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub enum Step {
+pub enum JuryStep {
     CloseWave,
     Add {
         node: u8,
@@ -178,8 +178,8 @@ pub enum Step {
     },
 }
 
-impl State {
-    fn latest(&self) -> &Entry {
+impl JuryState {
+    fn latest(&self) -> &JuryEntry {
         self.log.last().expect("the first entry stays")
     }
 
@@ -187,7 +187,7 @@ impl State {
         (node, self.nodes[usize::from(node)].restarts)
     }
 
-    fn living(&self, process: Process) -> Option<&Node> {
+    fn living(&self, process: Process) -> Option<&JuryNode> {
         Some(&self.nodes[usize::from(process.0)]).filter(|node| node.restarts == process.1)
     }
 
@@ -221,27 +221,32 @@ impl State {
 }
 
 impl Juries {
-    fn keeps(&self, rule: Rule) -> bool {
+    fn keeps(&self, rule: JuryRule) -> bool {
         self.without != Some(rule)
     }
 
     fn is_version_five(&self) -> bool {
-        !self.version_4 && self.keeps(Rule::SecondRelease)
+        !self.version_4 && self.keeps(JuryRule::SecondRelease)
     }
 
-    fn looks_unseen(&self, state: &State) -> bool {
+    fn looks_unseen(&self, state: &JuryState) -> bool {
         state.suspects().is_some_and(|(unknown, seconders)| {
-            is_unseen(unknown, if self.keeps(Rule::Seconders) { seconders } else { 0 }, true, self.is_version_five())
+            is_unseen(
+                unknown,
+                if self.keeps(JuryRule::Seconders) { seconders } else { 0 },
+                true,
+                self.is_version_five(),
+            )
         })
     }
 
     /// As a juror leaves, one of the two most senior goes to the end of the line if it has given up.
-    fn demote(&self, state: &mut State, processes: &mut [Process]) {
+    fn demote(&self, state: &mut JuryState, processes: &mut [Process]) {
         let [first, second, ..] = *processes else { return };
         for (own, other) in [(first, second), (second, first)] {
             let has_released = state.living(other).is_some_and(|node| node.has_released);
             if state.living(own).is_some_and(|node| node.has_given_up)
-                && (has_released || state.latest().value.is_some() || !self.keeps(Rule::ReleasedFirst))
+                && (has_released || state.latest().value.is_some() || !self.keeps(JuryRule::ReleasedFirst))
             {
                 // If it had agreed, whatever made it give up has taken a voter.
                 if has_released && state.values(own).eq(state.values(other)) {
@@ -253,38 +258,39 @@ impl Juries {
         }
     }
 
-    fn has_retired(&self, state: &State, process: Process) -> bool {
+    fn has_retired(&self, state: &JuryState, process: Process) -> bool {
         let others = state.latest().processes.iter().filter(|&&it| it != process).filter_map(|&it| state.living(it));
-        let is_safe = others.filter(|node| node.has_released).count() >= AGREEING || !self.keeps(Rule::Retirement);
+        let is_safe = others.filter(|node| node.has_released).count() >= AGREEING || !self.keeps(JuryRule::Retirement);
         state.living(process).and_then(|node| node.retired).is_some_and(|has_wave| is_safe || !has_wave)
     }
 
-    fn counts(&self, state: &State, jury: &Entry, ballot: &Ballot) -> bool {
-        let is_early = self.keeps(Rule::Since) && state.is_after_wave(jury.since);
-        let seats = if self.keeps(Rule::ThreeSeats) || is_early { voters(is_early) } else { usize::MAX };
+    fn counts(&self, state: &JuryState, jury: &JuryEntry, ballot: &Ballot) -> bool {
+        let is_early = self.keeps(JuryRule::Since) && state.is_after_wave(jury.since);
+        let seats = if self.keeps(JuryRule::ThreeSeats) || is_early { voters(is_early) } else { usize::MAX };
         let is_sender =
-            |it: &Process| *it == ballot.process || (it.0 == ballot.process.0 && !self.keeps(Rule::Processes));
-        jury.processes.iter().take(seats).any(is_sender) && (ballot.number <= jury.number || !self.keeps(Rule::Numbers))
+            |it: &Process| *it == ballot.process || (it.0 == ballot.process.0 && !self.keeps(JuryRule::Processes));
+        jury.processes.iter().take(seats).any(is_sender)
+            && (ballot.number <= jury.number || !self.keeps(JuryRule::Numbers))
     }
 
-    fn precedent(&self, state: &State, jury: &Entry) -> Option<bool> {
-        jury.value.filter(|_| state.is_after_wave(jury.since) && self.keeps(Rule::Precedent))
+    fn precedent(&self, state: &JuryState, jury: &JuryEntry) -> Option<bool> {
+        jury.value.filter(|_| state.is_after_wave(jury.since) && self.keeps(JuryRule::Precedent))
     }
 
-    fn enrol(&self, state: &mut State, processes: Vec<Process>, retired: Option<Process>) {
+    fn enrol(&self, state: &mut JuryState, processes: Vec<Process>, retired: Option<Process>) {
         let (latest, place) = (state.latest(), state.log.len());
         let number = if keeps_jurors(&latest.processes, &processes) { latest.number } else { place };
         let keeps_voters = keeps_other_jurors(&latest.processes, &processes, |&it| Some(it) == retired);
         let since = if keeps_voters { latest.since } else { place };
         let has_voted = |it: &&Process| self.recorded && state.closed.is_some() && Some(**it) != retired;
         let lost = latest.lost + lost_jurors(&latest.processes, &processes).filter(has_voted).count();
-        let is_retried = lost >= AGREEING && latest.value.is_none() && self.keeps(Rule::Retrial);
+        let is_retried = lost >= AGREEING && latest.value.is_none() && self.keeps(JuryRule::Retrial);
         let (course, lost) = if is_retried { (latest.course + 1, 0) } else { (latest.course, lost) };
-        state.log.push(Entry { processes, number, since, retired, value: latest.value, course, lost });
+        state.log.push(JuryEntry { processes, number, since, retired, value: latest.value, course, lost });
         state.changes += 1;
     }
 
-    fn drop_runner(&self, state: &mut State, process: Process, lacks_wave: bool) {
+    fn drop_runner(&self, state: &mut JuryState, process: Process, lacks_wave: bool) {
         let mut others = Vec::from_iter(state.latest().processes.iter().copied().filter(|&other| other != process));
         if !keeps_jurors(&state.latest().processes, &others) {
             self.demote(state, &mut others);
@@ -294,7 +300,7 @@ impl Juries {
         (node.granted, node.retired) = (None, None);
     }
 
-    fn is_constant(&self, state: &State) -> bool {
+    fn is_constant(&self, state: &JuryState) -> bool {
         let gone = || state.lost.iter().filter(|&&it| state.dropped.contains(&it) || state.living(it).is_none());
         let is_forgotten =
             |&value: &bool| gone().filter(|&&it| state.values(it).any(|own| own == value)).count() >= AGREEING;
@@ -303,14 +309,14 @@ impl Juries {
 }
 
 impl Model for Juries {
-    type State = State;
-    type Action = Step;
+    type State = JuryState;
+    type Action = JuryStep;
 
-    fn init_states(&self) -> Vec<State> {
-        let node = |node| Node { granted: (node < self.runners).then_some(0), ..Node::default() };
+    fn init_states(&self) -> Vec<JuryState> {
+        let node = |node| JuryNode { granted: (node < self.runners).then_some(0), ..JuryNode::default() };
         let (ballots, released, dropped, lost) = Default::default();
         let nodes = (0..self.nodes).map(node).collect();
-        let log = vec![Entry {
+        let log = vec![JuryEntry {
             processes: (0..self.runners).map(|node| (node, 0)).collect(),
             number: 0,
             since: 0,
@@ -319,7 +325,7 @@ impl Model for Juries {
             course: 0,
             lost: 0,
         }];
-        vec![State {
+        vec![JuryState {
             nodes,
             log,
             saved: 0,
@@ -334,26 +340,26 @@ impl Model for Juries {
         }]
     }
 
-    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+    fn actions(&self, state: &JuryState, steps: &mut Vec<JuryStep>) {
         let (runners, last) = (&state.latest().processes, state.log.len() - 1);
-        steps.extend(state.closed.is_none().then_some(Step::CloseWave));
-        steps.extend((state.saved < last).then_some(Step::Save));
+        steps.extend(state.closed.is_none().then_some(JuryStep::CloseWave));
+        steps.extend((state.saved < last).then_some(JuryStep::Save));
         // An entry from before the wave would take the wave with it.
-        steps.extend((state.saved.max(state.closed.unwrap_or(0)) < last).then_some(Step::Elect));
+        steps.extend((state.saved.max(state.closed.unwrap_or(0)) < last).then_some(JuryStep::Elect));
         for &process in runners.iter().filter(|_| state.changes < self.changes) {
             let is_spare = runners.len() > self.runners.into() && state.nodes.iter().all(|it| it.retired.is_none());
-            steps.extend(is_spare.then_some(Step::Retire { node: process.0 }));
-            steps.extend(self.has_retired(state, process).then_some(Step::EndMove { from: process }));
+            steps.extend(is_spare.then_some(JuryStep::Retire { node: process.0 }));
+            steps.extend(self.has_retired(state, process).then_some(JuryStep::EndMove { from: process }));
             if state.losses < self.losses {
-                steps.extend([false, true].map(|restarts| Step::Lose { process, restarts }));
+                steps.extend([false, true].map(|restarts| JuryStep::Lose { process, restarts }));
             }
         }
-        let juries = &state.log[..=if self.keeps(Rule::SavedJuries) { state.saved } else { last }];
+        let juries = &state.log[..=if self.keeps(JuryRule::SavedJuries) { state.saved } else { last }];
         // What is released in an earlier course reaches no client.
         let course = state.log[state.saved].course;
         let juries = Vec::from_iter(juries.iter().filter(|jury| jury.course == course));
         if self.recorded && state.latest().value.is_none() && state.latest().course == course {
-            steps.extend(state.released.iter().copied().map(Step::Record));
+            steps.extend(state.released.iter().copied().map(JuryStep::Record));
         }
         let pairs = state.ballots.iter().flat_map(|&one| state.ballots.iter().map(move |&other| [one, other]));
         let pairs = pairs.filter(|[one, other]| one.process.0 < other.process.0 && one.value == other.value);
@@ -365,14 +371,14 @@ impl Model for Juries {
         for (node, own) in (0..).zip(&state.nodes) {
             let process = state.process(node);
             if state.changes < self.changes && runners.iter().all(|runner| runner.0 != node) {
-                steps.push(Step::Add { node });
+                steps.push(JuryStep::Add { node });
             }
             if own.retired.is_some() {
-                steps.push(Step::CallOffMove { node });
+                steps.push(JuryStep::CallOffMove { node });
             } else if own.granted.is_none() && state.log[state.saved..].iter().all(|it| it.processes.contains(&process))
             {
-                let knowing = if self.keeps(Rule::FreshPulls) { state.log[state.saved].number } else { 0 };
-                steps.push(Step::Grant { node, knowing });
+                let knowing = if self.keeps(JuryRule::FreshPulls) { state.log[state.saved].number } else { 0 };
+                steps.push(JuryStep::Grant { node, knowing });
             }
             if own.fed.is_none() || own.has_given_up {
                 continue;
@@ -380,45 +386,48 @@ impl Model for Juries {
             let has_voted = |value| state.values(process).any(|other| other == value);
             // The values are alike, so the first may as well be `false`.
             let is_open = |&value: &bool| {
-                !((self.keeps(Rule::OneBallot) && has_voted(!value)) || (value && state.ballots.is_empty()))
+                !((self.keeps(JuryRule::OneBallot) && has_voted(!value)) || (value && state.ballots.is_empty()))
             };
-            steps.extend([false, true].into_iter().filter(is_open).map(|value| Step::Vote { node, value }));
+            steps.extend([false, true].into_iter().filter(is_open).map(|value| JuryStep::Vote { node, value }));
             if !own.has_released {
-                steps.extend(deciding.iter().filter(|on| has_voted(on[0].value)).map(|&on| Step::Release { node, on }));
+                steps.extend(
+                    deciding.iter().filter(|on| has_voted(on[0].value)).map(|&on| JuryStep::Release { node, on }),
+                );
                 let logged = juries.iter().find_map(|jury| self.precedent(state, jury));
-                steps.extend(logged.filter(|&it| has_voted(it)).map(|value| Step::Repeat { node, value }));
-                steps.extend(self.give_up.then_some(Step::GiveUp { node }));
+                steps.extend(logged.filter(|&it| has_voted(it)).map(|value| JuryStep::Repeat { node, value }));
+                steps.extend(self.give_up.then_some(JuryStep::GiveUp { node }));
             }
         }
     }
 
-    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+    fn next_state(&self, before: &JuryState, step: JuryStep) -> Option<JuryState> {
         let mut state = before.clone();
         match step {
-            Step::CloseWave => state.closed = Some(state.log.len() - 1),
-            Step::Add { node } => {
+            JuryStep::CloseWave => state.closed = Some(state.log.len() - 1),
+            JuryStep::Add { node } => {
                 let mut processes = state.latest().processes.clone();
-                processes.insert(if self.keeps(Rule::Seniority) { processes.len() } else { 0 }, state.process(node));
+                processes
+                    .insert(if self.keeps(JuryRule::Seniority) { processes.len() } else { 0 }, state.process(node));
                 self.enrol(&mut state, processes, None);
             }
-            Step::Retire { node } => {
+            JuryStep::Retire { node } => {
                 let node = &mut state.nodes[usize::from(node)];
                 (node.granted, node.retired) = (None, Some(before.closed.is_some()));
             }
-            Step::CallOffMove { node } => state.nodes[usize::from(node)].retired = None,
-            Step::EndMove { from } => {
+            JuryStep::CallOffMove { node } => state.nodes[usize::from(node)].retired = None,
+            JuryStep::EndMove { from } => {
                 let lacks_wave = state.living(from)?.retired == Some(false);
                 self.drop_runner(&mut state, from, lacks_wave);
             }
-            Step::Lose { process, restarts } => {
+            JuryStep::Lose { process, restarts } => {
                 self.drop_runner(&mut state, process, false);
                 state.lost.insert(process);
                 state.losses += 1;
                 if restarts && state.living(process).is_some() {
-                    state.nodes[usize::from(process.0)] = Node { restarts: process.1 + 1, ..Node::default() };
+                    state.nodes[usize::from(process.0)] = JuryNode { restarts: process.1 + 1, ..JuryNode::default() };
                 }
             }
-            Step::Save => {
+            JuryStep::Save => {
                 let [old, new] = [0, 1].map(|step| &before.log[before.saved + step].processes);
                 state.dropped.extend(old.iter().filter(|it| !new.contains(it)));
                 state.saved += 1;
@@ -427,22 +436,22 @@ impl Model for Juries {
                     state.nodes.iter_mut().for_each(|node| node.has_released = false);
                 }
             }
-            Step::Elect => {
+            JuryStep::Elect => {
                 state.log.pop();
                 state.log.iter_mut().for_each(|entry| entry.retired = None);
                 state.nodes.iter_mut().for_each(|node| (node.granted, node.retired) = (None, None));
             }
-            Step::Grant { node, knowing } => state.nodes[usize::from(node)].granted = Some(knowing),
-            Step::Vote { node, value } => {
+            JuryStep::Grant { node, knowing } => state.nodes[usize::from(node)].granted = Some(knowing),
+            JuryStep::Vote { node, value } => {
                 let number = state.nodes[usize::from(node)].fed?;
                 state.ballots.insert(Ballot { process: state.process(node), value, number });
             }
-            Step::Release { node, on } => state.release(node, on[0].value),
-            Step::Repeat { node, value } => state.release(node, value),
-            Step::Record(value) => {
-                state.log.push(Entry { value: Some(value), retired: None, ..before.latest().clone() })
+            JuryStep::Release { node, on } => state.release(node, on[0].value),
+            JuryStep::Repeat { node, value } => state.release(node, value),
+            JuryStep::Record(value) => {
+                state.log.push(JuryEntry { value: Some(value), retired: None, ..before.latest().clone() })
             }
-            Step::GiveUp { node } => state.nodes[usize::from(node)].has_given_up = true,
+            JuryStep::GiveUp { node } => state.nodes[usize::from(node)].has_given_up = true,
         }
         for node in state.nodes.iter_mut().filter(|_| state.closed.is_some()) {
             node.fed = node.fed.or(node.granted);
@@ -453,23 +462,25 @@ impl Model for Juries {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(CONSTANCY, Self::is_constant),
-            Property::always(RECORD, |_, state: &State| {
+            Property::always(RECORD, |_, state: &JuryState| {
                 state.log[state.saved].value.is_none_or(|value| !state.released.contains(&!value))
             }),
-            Property::always(UNSEEN, |model: &Self, state: &State| {
+            Property::always(UNSEEN, |model: &Self, state: &JuryState| {
                 state.releases < releases_needed(true, model.is_version_five()) || !model.looks_unseen(state)
             }),
-            Property::always(PROOF, |model: &Self, state: &State| {
+            Property::always(PROOF, |model: &Self, state: &JuryState| {
                 model.version_4 || model.looks_unseen(state) || state.suspects().is_none_or(|(unknown, _)| unknown > 1)
             }),
-            Property::sometimes("a juror is outvoted", |_, state: &State| {
+            Property::sometimes("a juror is outvoted", |_, state: &JuryState| {
                 state.released.iter().any(|&value| state.values((0, 0)).any(|own| own != value))
             }),
-            Property::sometimes("a runner that voted is moved", |_, state: &State| {
+            Property::sometimes("a runner that voted is moved", |_, state: &JuryState| {
                 state.dropped.difference(&state.lost).any(|&it| state.values(it).next().is_some())
             }),
-            Property::sometimes("a value is lost with both who agreed", |_, state: &State| state.released.len() > 1),
-            Property::sometimes("a second jury's value is logged", |_, state: &State| {
+            Property::sometimes("a value is lost with both who agreed", |_, state: &JuryState| {
+                state.released.len() > 1
+            }),
+            Property::sometimes("a second jury's value is logged", |_, state: &JuryState| {
                 state.latest().course > 0 && state.latest().value == Some(true)
             }),
             Property::sometimes("a wave is shown to be unseen", Self::looks_unseen),

@@ -22,12 +22,12 @@ pub struct Loans {
     elections: u8,
     /// A rule to drop
     #[arg(long)]
-    without: Option<Rule>,
+    without: Option<LoanRule>,
 }
 
 /// A rule that can be dropped.
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
-pub enum Rule {
+pub enum LoanRule {
     /// A loan carries the writer's row
     Row,
     /// The leader takes no batch of a writer that it has lent
@@ -44,7 +44,7 @@ pub enum Rule {
 
 /// A row is the number of the writer's last batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Entry {
+enum LoanEntry {
     Batch(u8),
     Blob { shard: u8, seq: u8 },
     Lend { shard: u8, row: u8 },
@@ -54,7 +54,7 @@ enum Entry {
 
 /// A runner's word on the row, once it has run the recall at that place in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Report {
+pub struct LoanReport {
     term: u8,
     place: usize,
     row: u8,
@@ -62,19 +62,19 @@ pub struct Report {
 
 /// Any prefix of the log may be saved, so each must keep the claim.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct State {
+pub struct LoanState {
     term: u8,
-    log: Vec<Entry>,
-    reports: Vec<Report>,
+    log: Vec<LoanEntry>,
+    reports: Vec<LoanReport>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Step {
+pub enum LoanStep {
     AskLeader { seq: u8 },
     AskShard { shard: u8, seq: u8 },
     Lend { shard: u8 },
     Recall,
-    Return(Report),
+    Return(LoanReport),
     Elect { kept: usize },
 }
 
@@ -90,28 +90,28 @@ struct Tables {
 }
 
 impl Loans {
-    fn has(&self, rule: Rule) -> bool {
+    fn has(&self, rule: LoanRule) -> bool {
         self.without != Some(rule)
     }
 
-    fn tables(&self, log: &[Entry]) -> Tables {
+    fn tables(&self, log: &[LoanEntry]) -> Tables {
         let mut it = Tables::default();
         for (place, &entry) in log.iter().enumerate() {
             match entry {
-                Entry::Batch(seq) => (it.leader, ()) = (seq, it.counted.push(seq)),
-                Entry::Blob { shard, seq } => {
-                    let is_owner = (it.borrower == Some(shard) || !self.has(Rule::ShardRefrains))
-                        && (it.recalled.is_none() || !self.has(Rule::Freeze));
+                LoanEntry::Batch(seq) => (it.leader, ()) = (seq, it.counted.push(seq)),
+                LoanEntry::Blob { shard, seq } => {
+                    let is_owner = (it.borrower == Some(shard) || !self.has(LoanRule::ShardRefrains))
+                        && (it.recalled.is_none() || !self.has(LoanRule::Freeze));
                     let row = &mut it.shards[usize::from(shard)];
                     if is_owner && seq == *row + 1 {
                         (*row, ()) = (seq, it.counted.push(seq));
                     }
                 }
-                Entry::Lend { shard, row } => {
+                LoanEntry::Lend { shard, row } => {
                     (it.leader, it.shards[usize::from(shard)], it.borrower) = (0, row, Some(shard))
                 }
-                Entry::Recall => _ = it.recalled.get_or_insert(place),
-                Entry::Return { row } => it = Tables { leader: row, counted: it.counted, ..Tables::default() },
+                LoanEntry::Recall => _ = it.recalled.get_or_insert(place),
+                LoanEntry::Return { row } => it = Tables { leader: row, counted: it.counted, ..Tables::default() },
             }
         }
         it
@@ -119,56 +119,58 @@ impl Loans {
 }
 
 impl Model for Loans {
-    type State = State;
-    type Action = Step;
+    type State = LoanState;
+    type Action = LoanStep;
 
-    fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+    fn init_states(&self) -> Vec<LoanState> {
+        vec![LoanState::default()]
     }
 
-    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+    fn actions(&self, state: &LoanState, steps: &mut Vec<LoanStep>) {
         if state.log.len() < self.entries {
             for seq in 1..=self.batches {
-                steps.push(Step::AskLeader { seq });
-                steps.extend((0..self.shards).map(|shard| Step::AskShard { shard, seq }));
+                steps.push(LoanStep::AskLeader { seq });
+                steps.extend((0..self.shards).map(|shard| LoanStep::AskShard { shard, seq }));
             }
-            steps.extend((0..self.shards).map(|shard| Step::Lend { shard }));
-            steps.push(Step::Recall);
-            steps.extend(state.reports.iter().copied().map(Step::Return));
+            steps.extend((0..self.shards).map(|shard| LoanStep::Lend { shard }));
+            steps.push(LoanStep::Recall);
+            steps.extend(state.reports.iter().copied().map(LoanStep::Return));
         }
         if state.term < self.elections {
-            steps.extend((0..=state.log.len()).map(|kept| Step::Elect { kept }));
+            steps.extend((0..=state.log.len()).map(|kept| LoanStep::Elect { kept }));
         }
     }
 
-    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+    fn next_state(&self, before: &LoanState, step: LoanStep) -> Option<LoanState> {
         let (mut state, only_if) = (before.clone(), |is_possible: bool| is_possible.then_some(()));
         let tables = self.tables(&state.log);
         match step {
-            Step::AskLeader { seq } => {
-                only_if((tables.borrower.is_none() || !self.has(Rule::LeaderRefrains)) && seq == tables.leader + 1)?;
-                state.log.push(Entry::Batch(seq));
+            LoanStep::AskLeader { seq } => {
+                only_if(
+                    (tables.borrower.is_none() || !self.has(LoanRule::LeaderRefrains)) && seq == tables.leader + 1,
+                )?;
+                state.log.push(LoanEntry::Batch(seq));
             }
-            Step::AskShard { shard, seq } => {
-                state.log.push(Entry::Blob { shard, seq });
+            LoanStep::AskShard { shard, seq } => {
+                state.log.push(LoanEntry::Blob { shard, seq });
                 // A blob that changes nothing would only lengthen the search.
                 only_if(self.tables(&state.log).counted != tables.counted)?;
             }
-            Step::Lend { shard } => {
+            LoanStep::Lend { shard } => {
                 only_if(tables.borrower.is_none())?;
-                state.log.push(Entry::Lend { shard, row: if self.has(Rule::Row) { tables.leader } else { 0 } });
+                state.log.push(LoanEntry::Lend { shard, row: if self.has(LoanRule::Row) { tables.leader } else { 0 } });
             }
-            Step::Recall => {
+            LoanStep::Recall => {
                 let row = tables.shards[usize::from(tables.borrower?)];
-                state.reports.push(Report { term: state.term, place: state.log.len(), row });
-                state.log.push(Entry::Recall);
+                state.reports.push(LoanReport { term: state.term, place: state.log.len(), row });
+                state.log.push(LoanEntry::Recall);
             }
-            Step::Return(Report { term, place, row }) => {
-                only_if(place >= tables.recalled? || !self.has(Rule::OpenRecall))?;
-                only_if(term == state.term || !self.has(Rule::Term))?;
-                state.log.push(Entry::Return { row });
+            LoanStep::Return(LoanReport { term, place, row }) => {
+                only_if(place >= tables.recalled? || !self.has(LoanRule::OpenRecall))?;
+                only_if(term == state.term || !self.has(LoanRule::Term))?;
+                state.log.push(LoanEntry::Return { row });
             }
-            Step::Elect { kept } => {
+            LoanStep::Elect { kept } => {
                 state.log.truncate(kept);
                 state.term += 1;
             }
@@ -178,13 +180,13 @@ impl Model for Loans {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(ONCE, |model: &Self, it: &State| {
+            Property::always(ONCE, |model: &Self, it: &LoanState| {
                 model.tables(&it.log).counted.into_iter().zip(1..).all(|(seq, next)| seq == next)
             }),
-            Property::sometimes("a later leader takes a writer back from a shard", |_, it: &State| {
+            Property::sometimes("a later leader takes a writer back from a shard", |_, it: &LoanState| {
                 it.term > 0
                     && it.reports.iter().any(|report| report.term == 0)
-                    && matches!(it.log[..], [.., Entry::Return { row: 1 }, Entry::Batch(2)])
+                    && matches!(it.log[..], [.., LoanEntry::Return { row: 1 }, LoanEntry::Batch(2)])
             }),
         ]
     }

@@ -39,12 +39,12 @@ pub struct Recovery {
     restarts: usize,
     /// A rule to drop
     #[arg(long)]
-    without: Option<Rule>,
+    without: Option<RecoveryRule>,
 }
 
 /// A rule that can be dropped.
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
-pub enum Rule {
+pub enum RecoveryRule {
     /// A restarted node's promise does not show that a block is absent
     Suspects,
     /// A node refuses pieces from terms below its promise
@@ -90,7 +90,7 @@ enum Health {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Node {
+struct RecoveryNode {
     promised: u8,
     /// What the node ever acknowledged, as `Encoding::bit`s. It outlives the disk.
     acknowledged: u64,
@@ -100,28 +100,28 @@ struct Node {
 type Log = [Option<Block>; WAVES_MAX];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct State {
-    nodes: [Node; NODES_MAX],
+pub struct RecoveryState {
+    nodes: [RecoveryNode; NODES_MAX],
     /// Each leader's log: what it recovered, then blocks of its own.
     logs: [Log; TERMS_MAX],
     term: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Step {
+pub enum RecoveryStep {
     Sync { node: usize, piece: Encoding },
     Restart { node: usize, erased: bool },
     Elect { promisers: Nodes },
 }
 
-impl State {
+impl RecoveryState {
     fn block(&self, encoding: Encoding) -> Option<Block> {
         self.logs[encoding.ballot as usize][encoding.wave as usize]
     }
 }
 
 impl Recovery {
-    fn keeps(&self, rule: Rule) -> bool {
+    fn keeps(&self, rule: RecoveryRule) -> bool {
         self.without != Some(rule)
     }
 
@@ -130,23 +130,23 @@ impl Recovery {
     }
 
     /// The last leader only recovers: no later one could contradict what it sends.
-    fn encodings(&self, state: &State, wave: u8) -> impl Iterator<Item = Encoding> + Clone {
+    fn encodings(&self, state: &RecoveryState, wave: u8) -> impl Iterator<Item = Encoding> + Clone {
         (0..self.elections.min(state.term + 1))
             .flat_map(move |ballot| self.k.iter().map(move |&k| Encoding { ballot, wave, k }))
     }
 
-    fn has_quorum(&self, state: &State, encoding: Encoding) -> bool {
-        let counted = match self.keeps(Rule::OneEncoding) {
+    fn has_quorum(&self, state: &RecoveryState, encoding: Encoding) -> bool {
+        let counted = match self.keeps(RecoveryRule::OneEncoding) {
             true => encoding.bit(),
             false => self.k.iter().fold(0, |bits, &k| bits | Encoding { k, ..encoding }.bit()),
         };
-        let k = if self.keeps(Rule::CodedQuorum) { encoding.k as usize } else { 1 };
+        let k = if self.keeps(RecoveryRule::CodedQuorum) { encoding.k as usize } else { 1 };
         state.nodes.iter().filter(|node| node.acknowledged & counted != 0).count()
             >= holders_needed(self.nodes as usize, k)
     }
 
     /// How many blocks the leader of `term` could call saved. An earlier leader's quorum for the same block counts.
-    fn saved_waves(&self, state: &State, term: u8) -> usize {
+    fn saved_waves(&self, state: &RecoveryState, term: u8) -> usize {
         let is_saved = |&wave: &u8| {
             let block = state.logs[term as usize][wave as usize];
             self.encodings(state, wave)
@@ -156,7 +156,7 @@ impl Recovery {
     }
 
     /// The block for `wave` that the promisers can decode and that follows `parent`, with the highest ballot.
-    fn recover(&self, state: &State, promisers: Nodes, wave: u8, parent: u8) -> Option<Block> {
+    fn recover(&self, state: &RecoveryState, promisers: Nodes, wave: u8, parent: u8) -> Option<Block> {
         let holders = |e: Encoding| {
             promisers.filter(|n| state.nodes[n].health != Health::Erased && state.nodes[n].acknowledged & e.bit() != 0)
         };
@@ -171,12 +171,12 @@ impl Recovery {
         sent.clone()
             .filter(|&e| holders(e).count() > 0 && decodable(state.block(e)))
             .filter_map(|e| Some((e.ballot, state.block(e)?)))
-            .filter(|(_, block)| block.parent == parent || !self.keeps(Rule::Parents))
-            .max_by_key(|&(ballot, block)| if self.keeps(Rule::Ballots) { ballot } else { block.origin })
+            .filter(|(_, block)| block.parent == parent || !self.keeps(RecoveryRule::Parents))
+            .max_by_key(|&(ballot, block)| if self.keeps(RecoveryRule::Ballots) { ballot } else { block.origin })
             .map(|(_, block)| block)
     }
 
-    fn new_log(&self, state: &State, promisers: Nodes, term: u8) -> Log {
+    fn new_log(&self, state: &RecoveryState, promisers: Nodes, term: u8) -> Log {
         let mut log = Log::default();
         let mut parent = 0;
         let mut recovering = true;
@@ -190,16 +190,16 @@ impl Recovery {
         log
     }
 
-    fn can_elect(&self, state: &State, promisers: Nodes) -> bool {
+    fn can_elect(&self, state: &RecoveryState, promisers: Nodes) -> bool {
         let suspects =
-            promisers.filter(|n| state.nodes[n].health != Health::NeverRestarted && self.keeps(Rule::Suspects));
+            promisers.filter(|n| state.nodes[n].health != Health::NeverRestarted && self.keeps(RecoveryRule::Suspects));
         let (voters, unverified) = ((promisers - suspects).count(), suspects.count());
         mandate([Census { members: self.nodes.into(), voters, unverified, ..Census::default() }; 2], None)
             != Mandate::None
     }
 
     /// Every log is one chain, and starts with all that any earlier leader saved.
-    fn is_safe(&self, state: &State) -> bool {
+    fn is_safe(&self, state: &RecoveryState) -> bool {
         (0..=state.term).all(|term| {
             let log = &state.logs[term as usize];
             let saved = self.saved_waves(state, term);
@@ -209,53 +209,55 @@ impl Recovery {
     }
 
     /// Whether the last leader has been elected, and the first wave in its log was made in term `origin`.
-    fn ends_with(&self, state: &State, origin: u8) -> bool {
+    fn ends_with(&self, state: &RecoveryState, origin: u8) -> bool {
         state.logs[self.elections as usize][0].is_some_and(|block| block.origin == origin)
     }
 }
 
 impl Model for Recovery {
-    type State = State;
-    type Action = Step;
+    type State = RecoveryState;
+    type Action = RecoveryStep;
 
-    fn init_states(&self) -> Vec<State> {
-        let mut state = State::default();
+    fn init_states(&self) -> Vec<RecoveryState> {
+        let mut state = RecoveryState::default();
         state.logs[0] = self.new_log(&state, Nodes::default(), 0);
         vec![state]
     }
 
-    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+    fn actions(&self, state: &RecoveryState, steps: &mut Vec<RecoveryStep>) {
         let restarted = state.nodes.iter().filter(|node| node.health != Health::NeverRestarted).count();
         let erased = state.nodes.iter().filter(|node| node.health == Health::Erased).count();
         // A restarted node's acknowledgements do not count here. The other model readmits it.
         for node in self.all().iter().filter(|&n| state.nodes[n].health == Health::NeverRestarted) {
             let pieces = (0..self.waves).flat_map(|wave| self.encodings(state, wave));
             let accepted =
-                pieces.filter(|piece| piece.ballot >= state.nodes[node].promised || !self.keeps(Rule::Sealing));
-            steps.extend(accepted.map(|piece| Step::Sync { node, piece }));
+                pieces.filter(|piece| piece.ballot >= state.nodes[node].promised || !self.keeps(RecoveryRule::Sealing));
+            steps.extend(accepted.map(|piece| RecoveryStep::Sync { node, piece }));
             if restarted < self.restarts {
-                steps.push(Step::Restart { node, erased: false });
-                steps.extend((erased < minority(self.nodes as usize)).then_some(Step::Restart { node, erased: true }));
+                steps.push(RecoveryStep::Restart { node, erased: false });
+                steps.extend(
+                    (erased < minority(self.nodes as usize)).then_some(RecoveryStep::Restart { node, erased: true }),
+                );
             }
         }
         if state.term < self.elections {
             let enough = Nodes::subsets(self.nodes as usize).filter(|&promisers| self.can_elect(state, promisers));
-            steps.extend(enough.map(|promisers| Step::Elect { promisers }));
+            steps.extend(enough.map(|promisers| RecoveryStep::Elect { promisers }));
         }
     }
 
-    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+    fn next_state(&self, before: &RecoveryState, step: RecoveryStep) -> Option<RecoveryState> {
         let mut state = *before;
         match step {
-            Step::Sync { node, piece } => {
+            RecoveryStep::Sync { node, piece } => {
                 let node = &mut state.nodes[node];
                 node.acknowledged |= piece.bit();
                 node.promised = node.promised.max(piece.ballot);
             }
-            Step::Restart { node, erased } => {
+            RecoveryStep::Restart { node, erased } => {
                 state.nodes[node].health = if erased { Health::Erased } else { Health::Intact };
             }
-            Step::Elect { promisers } => {
+            RecoveryStep::Elect { promisers } => {
                 state.term += 1;
                 state.logs[state.term as usize] = self.new_log(before, promisers, state.term);
                 promisers.iter().for_each(|node| state.nodes[node].promised = state.term);

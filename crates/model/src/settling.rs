@@ -25,12 +25,12 @@ pub struct Settling {
     k: usize,
     /// A rule to drop
     #[arg(long)]
-    without: Option<Rule>,
+    without: Option<SettlingRule>,
 }
 
 /// A rule that can be dropped.
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
-pub enum Rule {
+pub enum SettlingRule {
     /// A node votes again only once the blob is covered
     Readmission,
     /// The sides change only once the new one covers the blob
@@ -40,7 +40,7 @@ pub enum Rule {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct State {
+pub struct SettlingState {
     sides: [Nodes; 2],
     k: usize,
     holders: Nodes,
@@ -55,7 +55,7 @@ pub struct State {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Step {
+pub enum SettlingStep {
     /// Its machine is gone.
     Lose(usize),
     /// It runs on, and nobody notices.
@@ -69,7 +69,7 @@ pub enum Step {
     Finish,
 }
 
-impl State {
+impl SettlingState {
     fn members(&self) -> Nodes {
         self.sides[0] | self.sides[1]
     }
@@ -80,69 +80,71 @@ impl State {
 }
 
 impl Settling {
-    fn has(&self, rule: Rule) -> bool {
+    fn has(&self, rule: SettlingRule) -> bool {
         self.without != Some(rule)
     }
 
-    fn may_finish(&self, state: &State) -> bool {
+    fn may_finish(&self, state: &SettlingState) -> bool {
         let [old, new] = state.sides;
         let keeps_minority = keeps_minority(old.count(), new.count(), ((old - new) & state.down).count());
-        let is_covered = state.is_covered_by(state.told, state.k) || !self.has(Rule::NewSide);
-        old != new && (state.is_renewed || (is_covered && (keeps_minority || !self.has(Rule::Minority))))
+        let is_covered = state.is_covered_by(state.told, state.k) || !self.has(SettlingRule::NewSide);
+        old != new && (state.is_renewed || (is_covered && (keeps_minority || !self.has(SettlingRule::Minority))))
     }
 }
 
 impl Model for Settling {
-    type State = State;
-    type Action = Step;
+    type State = SettlingState;
+    type Action = SettlingStep;
 
-    fn init_states(&self) -> Vec<State> {
+    fn init_states(&self) -> Vec<SettlingState> {
         let needed = holders_needed(self.members.count(), self.k);
         let holders = self.members.filter(|node| self.members.iter().take(needed).any(|it| it == node));
         let (sides, (harmed, down, is_renewed, was_renewed)) = ([self.members; 2], Default::default());
-        vec![State { sides, k: self.k, holders, told: holders, harmed, down, is_renewed, was_renewed }]
+        vec![SettlingState { sides, k: self.k, holders, told: holders, harmed, down, is_renewed, was_renewed }]
     }
 
-    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        let of_nodes = [Step::Lose, Step::Rot, Step::Tell, Step::Refill, Step::Readmit];
+    fn actions(&self, state: &SettlingState, steps: &mut Vec<SettlingStep>) {
+        let of_nodes =
+            [SettlingStep::Lose, SettlingStep::Rot, SettlingStep::Tell, SettlingStep::Refill, SettlingStep::Readmit];
         steps.extend(state.members().iter().flat_map(|node| of_nodes.map(|step| step(node))));
-        steps.extend((1..=self.k).map(Step::Renew).chain(self.targets.iter().copied().map(Step::Begin)));
-        steps.push(Step::Finish);
+        steps
+            .extend((1..=self.k).map(SettlingStep::Renew).chain(self.targets.iter().copied().map(SettlingStep::Begin)));
+        steps.push(SettlingStep::Finish);
     }
 
-    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+    fn next_state(&self, before: &SettlingState, step: SettlingStep) -> Option<SettlingState> {
         let (mut state, only_if) = (before.clone(), |is_possible: bool| is_possible.then_some(()));
         match step {
-            Step::Lose(node) | Step::Rot(node) => {
+            SettlingStep::Lose(node) | SettlingStep::Rot(node) => {
                 state.holders.set(node, false);
                 state.harmed.set(node, true);
-                state.down.set(node, before.down.has(node) || step == Step::Lose(node));
+                state.down.set(node, before.down.has(node) || step == SettlingStep::Lose(node));
                 only_if(state.sides.iter().all(|&side| (side & state.harmed).count() <= minority(side.count())))?;
             }
-            Step::Tell(node) => {
+            SettlingStep::Tell(node) => {
                 state.down.set(node, false);
                 state.told.set(node, before.holders.has(node));
             }
-            Step::Refill(node) => {
+            SettlingStep::Refill(node) => {
                 only_if(!before.down.has(node) && !before.told.has(node))?;
                 state.holders.set(node, true);
                 state.told.set(node, true);
             }
-            Step::Readmit(node) => {
+            SettlingStep::Readmit(node) => {
                 only_if(!before.down.has(node) && before.told.has(node) == before.holders.has(node))?;
-                only_if(before.is_covered_by(before.told, before.k) || !self.has(Rule::Readmission))?;
+                only_if(before.is_covered_by(before.told, before.k) || !self.has(SettlingRule::Readmission))?;
                 state.harmed.set(node, false);
             }
-            Step::Renew(k) => {
+            SettlingStep::Renew(k) => {
                 let up = before.members() - before.down;
                 only_if(before.is_covered_by(up, k))?;
-                state = State { k, holders: up, told: up, is_renewed: true, was_renewed: true, ..state };
+                state = SettlingState { k, holders: up, told: up, is_renewed: true, was_renewed: true, ..state };
             }
-            Step::Begin(target) => {
+            SettlingStep::Begin(target) => {
                 only_if(before.sides[0] == before.sides[1] && before.sides[0] != target)?;
                 (state.sides[1], state.is_renewed) = (target, false);
             }
-            Step::Finish => {
+            SettlingStep::Finish => {
                 only_if(self.may_finish(before))?;
                 let new = before.sides[1];
                 state.sides = [new; 2];
@@ -156,12 +158,12 @@ impl Model for Settling {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(SURVIVAL, |_, state: &State| state.holders.count() >= state.k),
-            Property::sometimes("a node that lacks the blob votes again", |model: &Self, state: &State| {
+            Property::always(SURVIVAL, |_, state: &SettlingState| state.holders.count() >= state.k),
+            Property::sometimes("a node that lacks the blob votes again", |model: &Self, state: &SettlingState| {
                 let has_lost = |node| model.init_states()[0].holders.has(node) && !state.holders.has(node);
                 !state.was_renewed && state.harmed.count() == 0 && state.members().iter().any(has_lost)
             }),
-            Property::sometimes("the members change without a renewal", |model: &Self, state: &State| {
+            Property::sometimes("the members change without a renewal", |model: &Self, state: &SettlingState| {
                 !state.was_renewed && state.sides[0] != model.members
             }),
         ]

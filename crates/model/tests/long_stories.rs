@@ -2,17 +2,17 @@
 
 use clap::Parser;
 use stateright::Path;
-use wavefront_model::rosters::{Change, Fate, Rosters, State, Step, Version};
+use wavefront_model::rosters::{Fate, RosterChange, RosterState, RosterStep, Rosters, Version};
 
 /// The last state, or `None` if the model refuses a step.
-fn play(command: &str, story: &[Step]) -> Option<State> {
+fn play(command: &str, story: &[RosterStep]) -> Option<RosterState> {
     let model = Rosters::parse_from(command.split(' '));
     let start = stateright::Model::init_states(&model).remove(0);
     Path::from_actions(&model, start, story).map(|path| path.last_state().clone())
 }
 
 /// Without `rule` the story loses a block. With it, all is as before until the last step of this kind, which is refused.
-fn only_stopped_by(rule: &str, command: &str, story: &[Step], is_refused: fn(&Step) -> bool) {
+fn only_stopped_by(rule: &str, command: &str, story: &[RosterStep], is_refused: fn(&RosterStep) -> bool) {
     let end = play(&format!("{command} --without {rule}"), story).expect("every step is allowed");
     assert!(!end.is_safe());
     let refused = story.iter().rposition(is_refused).expect("the story has one");
@@ -20,8 +20,8 @@ fn only_stopped_by(rule: &str, command: &str, story: &[Step], is_refused: fn(&St
     assert_eq!(play(command, &story[..=refused]), None);
 }
 
-fn is_election(step: &Step) -> bool {
-    matches!(step, Step::Count { .. })
+fn is_election(step: &RosterStep) -> bool {
+    matches!(step, RosterStep::Count { .. })
 }
 
 /// The first leader's rosters.
@@ -29,44 +29,44 @@ fn roster(count: u8) -> Version {
     Version { term: 0, count }
 }
 
-fn lead(change: Change) -> Step {
-    Step::Lead { leader: 0, change }
+fn lead(change: RosterChange) -> RosterStep {
+    RosterStep::Lead { leader: 0, change }
 }
 
-fn begin(members: &str) -> Step {
-    lead(Change::Begin(members.parse().unwrap()))
+fn begin(members: &str) -> RosterStep {
+    lead(RosterChange::Begin(members.parse().unwrap()))
 }
 
-fn promise(node: usize, candidate: usize) -> Step {
-    Step::Promise { node, candidate }
+fn promise(node: usize, candidate: usize) -> RosterStep {
+    RosterStep::Promise { node, candidate }
 }
 
-fn roll_back(node: usize) -> Step {
-    Step::Restart { node, fate: Fate::OldImage, copy: Version::FIRST }
+fn roll_back(node: usize) -> RosterStep {
+    RosterStep::Restart { node, fate: Fate::OldImage, copy: Version::FIRST }
 }
 
-fn sync(nodes: &[usize], version: Version) -> Vec<Step> {
-    nodes.iter().map(|&node| Step::Sync { node, version }).collect()
+fn sync(nodes: &[usize], version: Version) -> Vec<RosterStep> {
+    nodes.iter().map(|&node| RosterStep::Sync { node, version }).collect()
 }
 
 /// `node` loses its disk, and the first leader makes it a voter again with a checkpoint on `holders`.
-fn readmit(node: usize, holders: &[usize], count: u8) -> Vec<Step> {
-    let listed = vec![roll_back(node), lead(Change::List { node, run: 1 })];
-    let readmitted = vec![lead(Change::Readmit), Step::Adopt { node, version: roster(count + 1) }];
+fn readmit(node: usize, holders: &[usize], count: u8) -> Vec<RosterStep> {
+    let listed = vec![roll_back(node), lead(RosterChange::List { node, run: 1 })];
+    let readmitted = vec![lead(RosterChange::Readmit), RosterStep::Adopt { node, version: roster(count + 1) }];
     [listed, sync(holders, roster(count)), readmitted].concat()
 }
 
 #[test]
 fn a_majority_forgets_its_promises_one_node_at_a_time() {
     let story = [
-        vec![Step::Campaign { candidate: 4, term: 1 }, promise(1, 4)],
+        vec![RosterStep::Campaign { candidate: 4, term: 1 }, promise(1, 4)],
         readmit(1, &[0, 2, 3], 2),
         vec![promise(2, 4)],
         readmit(2, &[0, 1, 3], 4),
         vec![promise(3, 4)],
         readmit(3, &[0, 1, 2], 6),
         sync(&[1, 2, 3], roster(7)),
-        vec![promise(0, 4), Step::Count { candidate: 4, knows: roster(6) }],
+        vec![promise(0, 4), RosterStep::Count { candidate: 4, knows: roster(6) }],
     ];
     only_stopped_by("probed-roster", "rosters --members 01234 --restarts 3 --changes 6", &story.concat(), is_election);
 }
@@ -75,14 +75,14 @@ fn a_majority_forgets_its_promises_one_node_at_a_time() {
 fn a_joiner_campaigns_behind_the_back_of_everyone() {
     let story = [
         sync(&[0, 1], roster(1)),
-        vec![begin("0123"), Step::Campaign { candidate: 3, term: 2 }, promise(1, 3), roll_back(1)],
-        vec![Step::Restart { node: 0, fate: Fate::PowerCut, copy: Version::default() }],
+        vec![begin("0123"), RosterStep::Campaign { candidate: 3, term: 2 }, promise(1, 3), roll_back(1)],
+        vec![RosterStep::Restart { node: 0, fate: Fate::PowerCut, copy: Version::default() }],
         // No disk of the old members has the joint roster, so nobody asks node 3.
-        vec![Step::Campaign { candidate: 0, term: 1 }, promise(1, 0), promise(2, 0)],
+        vec![RosterStep::Campaign { candidate: 0, term: 1 }, promise(1, 0), promise(2, 0)],
         vec![
-            Step::Count { candidate: 0, knows: roster(1) },
+            RosterStep::Count { candidate: 0, knows: roster(1) },
             promise(2, 3),
-            Step::Count { candidate: 3, knows: roster(2) },
+            RosterStep::Count { candidate: 3, knows: roster(2) },
         ],
         sync(&[0, 1], Version { term: 1, count: 1 }),
     ];
@@ -94,8 +94,8 @@ fn a_roster_of_a_term_in_between_outranks_a_stale_anchor() {
     let version = |term, count| Version { term, count };
     let elect = |candidate, term, promisers: &[usize], knows| {
         let promises = promisers.iter().map(|&node| promise(node, candidate));
-        let campaign = [Step::Campaign { candidate, term }].into_iter().chain(promises);
-        campaign.chain([Step::Count { candidate, knows }]).collect()
+        let campaign = [RosterStep::Campaign { candidate, term }].into_iter().chain(promises);
+        campaign.chain([RosterStep::Count { candidate, knows }]).collect()
     };
     let story = [
         sync(&[0, 1], roster(1)),
@@ -105,9 +105,9 @@ fn a_roster_of_a_term_in_between_outranks_a_stale_anchor() {
         sync(&[2], version(1, 1)),
         elect(0, 2, &[1, 3], roster(2)),
         sync(&[0, 1, 3], version(2, 1)),
-        vec![lead(Change::Finish)],
+        vec![lead(RosterChange::Finish)],
         sync(&[0, 3, 4], version(2, 2)),
-        vec![roll_back(0), Step::Restart { node: 1, fate: Fate::Wiped, copy: Version::default() }],
+        vec![roll_back(0), RosterStep::Restart { node: 1, fate: Fate::Wiped, copy: Version::default() }],
         elect(2, 3, &[0, 1], version(1, 1)),
     ];
     only_stopped_by("joint-on-disk", "rosters --targets 01234 --elections 3", &story.concat(), is_election);
@@ -120,15 +120,17 @@ fn old_images_are_a_majority_of_a_roster_between_theirs_and_the_last() {
         sync(&[0, 1, 2], roster(1)),
         vec![begin("012")],
         sync(&[0, 1, 2], roster(2)),
-        vec![lead(Change::Finish)],
+        vec![lead(RosterChange::Finish)],
         sync(&[0, 1], roster(3)),
         vec![begin("01234")],
         sync(&[0, 1, 3], roster(4)),
-        vec![lead(Change::Finish)],
+        vec![lead(RosterChange::Finish)],
         sync(&[0, 1, 3], roster(5)),
-        vec![roll_back(0), roll_back(1), Step::Campaign { candidate: 2, term: 1 }, promise(0, 2), promise(1, 2)],
-        vec![Step::Count { candidate: 2, knows: roster(3) }],
+        vec![roll_back(0), roll_back(1), RosterStep::Campaign { candidate: 2, term: 1 }, promise(0, 2), promise(1, 2)],
+        vec![RosterStep::Count { candidate: 2, knows: roster(3) }],
     ];
     let command = "rosters --members 01234 --targets 012,01234 --changes 4";
-    only_stopped_by("minority-of-later-rosters", command, &story.concat(), |step| matches!(step, Step::Restart { .. }));
+    only_stopped_by("minority-of-later-rosters", command, &story.concat(), |step| {
+        matches!(step, RosterStep::Restart { .. })
+    });
 }

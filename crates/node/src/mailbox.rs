@@ -23,12 +23,12 @@ pub enum Message {
 }
 
 pub struct Mailbox {
-    state: Mutex<State>,
+    state: Mutex<MailboxState>,
     waker: Waker,
 }
 
 #[derive(Default)]
-struct State {
+struct MailboxState {
     unread: Vec<Message>,
     last_request: RequestId,
     asleep: bool,
@@ -55,7 +55,7 @@ impl Mailbox {
         Some(id)
     }
 
-    fn push(&self, mut state: parking_lot::MutexGuard<State>, message: Message) {
+    fn push(&self, mut state: parking_lot::MutexGuard<MailboxState>, message: Message) {
         state.unread.push(message);
         let was_asleep = std::mem::take(&mut state.asleep);
         drop(state);

@@ -85,7 +85,7 @@ fn rooms(limit: Option<u64>) -> Vec<Room> {
 fn memory_use(rooms: &[Room], taken: u64, step: u64) -> MemoryUse {
     let before = |start| rooms.iter().map(|room| room.free.saturating_sub(room.reserve(start))).min().unwrap_or(0);
     let [before_exhausted, before_low] = RESERVES.map(|start| before(start) / step * step);
-    MemoryUse { taken, room: plan::Room { before_low, before_exhausted } }
+    MemoryUse { taken, room: plan::MemoryRoom { before_low, before_exhausted } }
 }
 
 fn machine() -> Option<Room> {

@@ -20,7 +20,7 @@ pub const BACKED_UP_BYTES: usize = 4 << 20;
 const SINK_BUFFER_BYTES_MAX: usize = 32 << 20;
 const ALL_SINK_BUFFERS_BYTES_MAX: usize = READERS_BYTES_MAX;
 
-pub enum Recipient {
+pub enum FrameRecipient {
     Once(oneshot::Sender<Result<Arc<SharedFrame>, Refusal>>),
     Stream(Buffer),
 }
@@ -47,7 +47,7 @@ pub enum Item {
 }
 
 enum Letter {
-    Open(RequestId, Reading, Option<Arc<str>>, Recipient),
+    Open(RequestId, Reading, Option<Arc<str>>, FrameRecipient),
     Cancel(RequestId),
     Empty(RequestId, Option<Wave>, Wave),
     FromNode(ToHub),
@@ -64,19 +64,19 @@ pub struct Readers {
 }
 
 /// Cancels its request when dropped.
-pub struct Ticket {
+pub struct ReaderTicket {
     readers: Arc<Readers>,
     /// `None` once the request has ended.
     pub id: Option<RequestId>,
 }
 
-impl Drop for Ticket {
+impl Drop for ReaderTicket {
     fn drop(&mut self) {
         self.readers.post(self.id.map(Letter::Cancel));
     }
 }
 
-impl Ticket {
+impl ReaderTicket {
     /// As [`HubInput::Empty`]. It can wait until the next wave wakes the hub.
     pub fn note_empty(&self, after: Option<Wave>, through: Wave) {
         self.readers.unread.lock().0.extend(self.id.map(|id| Letter::Empty(id, after, through)));
@@ -95,14 +95,19 @@ impl Readers {
         Ok(readers)
     }
 
-    pub fn open(self: &Arc<Self>, reading: Reading, holder: Option<Arc<str>>, recipient: Recipient) -> Ticket {
+    pub fn open(
+        self: &Arc<Self>,
+        reading: Reading,
+        holder: Option<Arc<str>>,
+        recipient: FrameRecipient,
+    ) -> ReaderTicket {
         let mut unread = self.unread.lock();
         unread.1 += 1;
         let id = unread.1;
         unread.0.push(Letter::Open(id, reading, holder, recipient));
         drop(unread);
         self.arrived.notify_one();
-        Ticket { readers: self.clone(), id: Some(id) }
+        ReaderTicket { readers: self.clone(), id: Some(id) }
     }
 
     pub fn pass_on(&self, from_node: &mut Vec<ToHub>) {
@@ -195,7 +200,7 @@ impl HubDriver<'_> {
 #[derive(Default)]
 struct Recipients {
     /// Each read of the present with when it came.
-    open: FxHashMap<RequestId, (Recipient, Option<Instant>)>,
+    open: FxHashMap<RequestId, (FrameRecipient, Option<Instant>)>,
     subscriptions: usize,
     holders: FxHashMap<RequestId, Arc<str>>,
     /// What sinks that were dropped have yet to read, each with the wave of its first frame.
@@ -203,23 +208,23 @@ struct Recipients {
 }
 
 impl Recipients {
-    fn open(&mut self, id: RequestId, recipient: Recipient, since: Option<Instant>) {
-        self.subscriptions += usize::from(matches!(recipient, Recipient::Stream(_)));
+    fn open(&mut self, id: RequestId, recipient: FrameRecipient, since: Option<Instant>) {
+        self.subscriptions += usize::from(matches!(recipient, FrameRecipient::Stream(_)));
         METERS.subscriptions.set(self.subscriptions as i64);
         self.open.insert(id, (recipient, since));
     }
 
-    fn close(&mut self, id: RequestId) -> Option<(Recipient, Option<Instant>)> {
+    fn close(&mut self, id: RequestId) -> Option<(FrameRecipient, Option<Instant>)> {
         let closed = self.open.remove(&id)?;
         self.holders.remove(&id);
-        self.subscriptions -= usize::from(matches!(closed.0, Recipient::Stream(_)));
+        self.subscriptions -= usize::from(matches!(closed.0, FrameRecipient::Stream(_)));
         METERS.subscriptions.set(self.subscriptions as i64);
         Some(closed)
     }
 
     fn is_backed_up(&self, id: RequestId) -> bool {
         match self.open.get(&id) {
-            Some((Recipient::Stream(buffer), _)) => buffer.unread.bytes.load(Relaxed) >= BACKED_UP_BYTES,
+            Some((FrameRecipient::Stream(buffer), _)) => buffer.unread.bytes.load(Relaxed) >= BACKED_UP_BYTES,
             _ => true,
         }
     }
@@ -247,7 +252,7 @@ impl Recipients {
 
     /// A sink that has had a frame subscribes again when it has read on.
     fn turn_away(&mut self, id: RequestId) {
-        let Some(&(Recipient::Stream(Buffer { ref items, ref unread, waves: Some((first, last)) }), _)) =
+        let Some(&(FrameRecipient::Stream(Buffer { ref items, ref unread, waves: Some((first, last)) }), _)) =
             self.open.get(&id)
         else {
             return self.refuse(id, Refusal::TooManyReaders);
@@ -273,13 +278,13 @@ impl Recipients {
             false => SINK_BUFFER_BYTES_MAX,
         };
         for &id in readers {
-            if let Some((Recipient::Stream(buffer), _)) = self.open.get_mut(&id) {
+            if let Some((FrameRecipient::Stream(buffer), _)) = self.open.get_mut(&id) {
                 METERS.frames.inc();
                 if !buffer.send(frame, buffer_bytes_max) {
                     self.turn_away(id);
                     dropped.push(id);
                 }
-            } else if let Some((Recipient::Once(asker), since)) = self.close(id) {
+            } else if let Some((FrameRecipient::Once(asker), since)) = self.close(id) {
                 since.into_iter().for_each(|since| METERS.reads.observe(since.elapsed().as_secs_f64()));
                 drop(asker.send(Ok(frame.clone())));
             }
@@ -291,8 +296,8 @@ impl Recipients {
         let Some((recipient, _)) = self.close(id) else { return };
         count_refusal(&refusal);
         match recipient {
-            Recipient::Once(asker) => drop(asker.send(Err(refusal))),
-            Recipient::Stream(buffer) => drop(buffer.items.send(Item::Refused(refusal))),
+            FrameRecipient::Once(asker) => drop(asker.send(Err(refusal))),
+            FrameRecipient::Stream(buffer) => drop(buffer.items.send(Item::Refused(refusal))),
         }
     }
 }
@@ -347,7 +352,7 @@ mod tests {
         let values = (0..).map(SignalId).zip(values).collect();
         let frame = Frame { program, wave: 0, time_ms: 0, clock_ms: None, snapshot: false, values, removed: vec![] };
         let (mut recipients, (buffer, sink)) = (Recipients::default(), Buffer::new());
-        recipients.open(1, Recipient::Stream(buffer), None);
+        recipients.open(1, FrameRecipient::Stream(buffer), None);
         let send = |wave| recipients.send(&[1], Arc::new(Frame { wave, ..frame.clone() }).into());
         assert_eq!((1..=100).flat_map(send).collect::<Vec<_>>(), [1]);
         assert_eq!(recipients.subscriptions, 0);
@@ -388,7 +393,7 @@ mod tests {
             Arc::new(Frame { program, wave: 1, time_ms: 0, clock_ms: None, snapshot: true, values, removed: vec![] });
         let (mut recipients, mut refused) = (Recipients::default(), vec![]);
         for (id, holder) in (1..).zip(["a", "a", "a", "b"]) {
-            recipients.open(id, Recipient::Stream(Buffer::new().0), None);
+            recipients.open(id, FrameRecipient::Stream(Buffer::new().0), None);
             recipients.holders.insert(id, holder.into());
             let own =
                 Frame { values: frame.values[..if holder == "a" { 300 } else { 100 }].into(), ..Frame::clone(&frame) };

@@ -4,7 +4,7 @@ use crate::access::censor::has_error;
 use crate::budget::Budget;
 use crate::handle::halted;
 use crate::process::cores;
-use crate::readers::Recipient;
+use crate::readers::FrameRecipient;
 use crate::serving::{FEW_SIGNALS_MAX, aside_if, in_time};
 use crate::{Handle, SharedFrame};
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::LazyLock;
 use std::time::Duration;
 use tokio::time::Instant;
-use wavefront_core::{Frame, Program, Reading, Refusal, Renumbering, Selection, Wave};
+use wavefront_core::{Frame, Program, Reading, Refusal, RenumberingCache, Selection, Wave};
 use wavefront_graph::{Graph, GraphError, PatternSet, SignalId};
 
 const PATTERNS_MAX: usize = 4096;
@@ -74,7 +74,7 @@ impl Patterns {
 pub struct Selector {
     /// Selections that took a search through all names, and their size. A crowd asks for the same again and again.
     remembered: Mutex<(ByPatterns, usize)>,
-    renumbering: Mutex<Renumbering>,
+    renumbering: Mutex<RenumberingCache>,
     wide_reads: Mutex<Budget>,
 }
 
@@ -121,7 +121,8 @@ impl Handle {
     pub async fn read(&self, signals: Selection, at: Option<Wave>) -> Result<Arc<SharedFrame>, Refusal> {
         self.selector.await_turn(signals.signals.len()).await?;
         let (asker, answer) = tokio::sync::oneshot::channel();
-        let mut ticket = self.readers.open(Reading::Read { signals, at }, self.holder.clone(), Recipient::Once(asker));
+        let mut ticket =
+            self.readers.open(Reading::Read { signals, at }, self.holder.clone(), FrameRecipient::Once(asker));
         let answer = answer.await;
         ticket.id = None;
         self.shown(answer.map_err(|_| halted())??).await

@@ -17,7 +17,7 @@ use wavefront_graph::{Gathering, RowPage, SeriesQuery};
 const FEW_BYTES_MAX: usize = 64 << 10;
 const FEW_ROWS_MAX: usize = 4096;
 
-type Pages = BoxStream<'static, Result<RowPage, Refusal>>;
+type RowPages = BoxStream<'static, Result<RowPage, Refusal>>;
 
 #[derive(Clone)]
 pub struct Asked {
@@ -37,7 +37,7 @@ pub struct Series {
     pub wave: Wave,
     /// Otherwise its pages have at most one key between them.
     pub is_by_key: bool,
-    pub pages: Pages,
+    pub pages: RowPages,
 }
 
 impl Asked {
@@ -92,7 +92,7 @@ pub async fn read(handle: &Handle, asked: Asked) -> Result<Series, Refusal> {
     }
 }
 
-async fn gather(mut pages: Pages, mut gathering: Gathering, mut place: Place) -> Result<Pages, Refusal> {
+async fn gather(mut pages: RowPages, mut gathering: Gathering, mut place: Place) -> Result<RowPages, Refusal> {
     while let Some(page) = pages.try_next().await? {
         gathering = aside_if(true, move || gathering.add(page).map(|()| gathering)).await.map_err(invalid)?;
         place.hold_bytes(gathering.bytes())?;

@@ -4,7 +4,7 @@ use crate::SharedFrame;
 use crate::access::Grant;
 use crate::budget::Budget;
 use crate::handle::{Handle, halted};
-use crate::readers::{BACKED_UP_BYTES, Buffer, Item, Recipient, Ticket, Unread};
+use crate::readers::{BACKED_UP_BYTES, Buffer, FrameRecipient, Item, ReaderTicket, Unread};
 use crate::selecting::{Patterns, judge_sink, select_or_doubt};
 use crate::sieve::Sieve;
 use futures_util::future::BoxFuture;
@@ -71,7 +71,7 @@ impl Handle {
     ) -> Result<(Subscription, Selection), Refusal> {
         let (selection, is_doubted) = select_or_doubt(self, patterns.clone(), start != Start::Snapshot).await?;
         let (selection, (buffer, unread)) = (selection.with_keys(keys.clone()), Buffer::new());
-        let recipient = Recipient::Stream(buffer);
+        let recipient = FrameRecipient::Stream(buffer);
         let sink = match &start {
             Start::Named { sink, .. } | Start::Lagged { sink, .. } => Some(sink.clone()),
             Start::Snapshot | Start::After(_) => None,
@@ -113,7 +113,7 @@ pub struct Subscription {
     sieve: u8,
     sink: Option<String>,
     silence: Silence,
-    ticket: Ticket,
+    ticket: ReaderTicket,
     unread: Arc<Unread>,
     /// It has left the queue, and may take a while to unpack.
     next: Option<Arc<SharedFrame>>,

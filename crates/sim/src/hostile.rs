@@ -187,12 +187,12 @@ impl Reactor for Errs {
 /// Counts its runs in a state that postcard cannot read, and from a given time on in one that nothing can.
 #[derive(Default, Serialize, Deserialize)]
 struct Spoils {
-    count: Count,
+    count: Soundness,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(tag = "type")]
-enum Count {
+enum Soundness {
     #[default]
     None,
     Sound {
@@ -210,9 +210,9 @@ impl Reactor for Spoils {
     type Params = Onset;
 
     fn react(&mut self, _: View<Self::Inputs>, wave: &mut Wave<Onset>) -> Result<i64> {
-        let runs = if let Count::Sound { runs } | Count::Spoilt { runs } = self.count { runs + 1 } else { 0 };
+        let runs = if let Soundness::Sound { runs } | Soundness::Spoilt { runs } = self.count { runs + 1 } else { 0 };
         self.count =
-            if wave.time_ms() < wave.params().from_ms { Count::Sound { runs } } else { Count::Spoilt { runs } };
+            if wave.time_ms() < wave.params().from_ms { Soundness::Sound { runs } } else { Soundness::Spoilt { runs } };
         Ok(runs)
     }
 }

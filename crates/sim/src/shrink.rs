@@ -1,7 +1,7 @@
 //! Makes a failing scenario as small as it can be while it still fails in the same way.
 
 use crate::report::{Promise, Violation};
-use crate::scenario::{Clients, Count, Links, Machines, Scenario};
+use crate::scenario::{ClientMix, Count, Links, Machines, Scenario};
 use crate::{Error, Simulation};
 use wavefront_core::Settings;
 
@@ -75,7 +75,7 @@ fn candidates(Shrunk { scenario, violation }: &Shrunk) -> Vec<Scenario> {
     try_out(&|s| s.traffic.estimates = 0.0);
     try_out(&|s| s.graph.erring.clear());
     try_out(&|s| (s.graph.differing_at, s.graph.slow_replays) = (Vec::new(), Vec::new()));
-    try_out(&|s| s.clients = Clients { sinks: 0, rewinding: 0, named: 0, crowd: 0, visits_per_s: 0.0, ..s.clients });
+    try_out(&|s| s.clients = ClientMix { sinks: 0, rewinding: 0, named: 0, crowd: 0, visits_per_s: 0.0, ..s.clients });
     try_out(&|s| s.clients.visits_per_s = 0.0);
     try_out(&|s| s.clients.crowd = 0);
     try_out(&|s| s.clients.sinks = 0);

@@ -10,7 +10,7 @@ use tracing_subscriber::{filter::Targets, prelude::*};
 
 #[derive(clap::Args)]
 #[group(id = "logging")]
-pub struct Args {
+pub struct LogArgs {
     /// off, error, warn, info or debug
     #[arg(long, value_name = "LEVEL", env = "WAVEFRONT_LOG", default_value = "info")]
     log: LevelFilter,
@@ -25,7 +25,7 @@ enum Format {
     Json,
 }
 
-impl Args {
+impl LogArgs {
     /// Runs a node. In JSON, its failure or panic is a line like any other.
     pub fn capture(&self, node: impl FnOnce() -> Result<()>) -> Result<ExitCode> {
         // Not `io::stderr`, whose lock a stopped reactor may hold.

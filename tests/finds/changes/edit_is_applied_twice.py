@@ -4,6 +4,8 @@
 # paused (SIGSTOP) before it answers. The client hangs up, sends the same request, with `base`, to another node as
 # docs/changes.md says, and goes on. When the paused node runs again, its copy of the first edit must do nothing.
 # It takes a race, so there are up to 12 rounds. The control pauses the node in the same way, but does not ask it.
+import http.client
+
 from lib import *
 
 TOTAL = reactor("billed", "total", ["meter"])

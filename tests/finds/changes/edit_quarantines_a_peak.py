@@ -3,6 +3,8 @@
 # A standard `peak` over a day has 15,000 meters with a reading every five minutes. An edit gives it one more input.
 # Outputs must not wait 2 s for that, and the peak must stay. With METERS=8000 they only wait.
 # The control makes an edit that gives the input to another reactor.
+import random
+
 from lib import *
 
 METERS, READINGS = int(os.environ.get("METERS", 15_000)), 280
@@ -19,7 +21,7 @@ def test():
         before = c.read("peak")
     time.sleep(3)
     if c.status()["quarantined"] or isinstance(before["peak"], dict):
-        raise CouldNotRun(f"the reactor failed before the edit: {before}")
+        raise CannotRun(f"the reactor failed before the edit: {before}")
     print("the edit:", c.must_edit(rewire=[{"name": "load" if CONTROL else "peak", "add": ["tx/2"]}])["plan"])
     c.write(("tx/2", 1))
     began, after = time.monotonic(), c.read("peak", seconds=60)

@@ -18,7 +18,7 @@ def test() -> int:
     c.write(("a", 1), *((f"b/{i}", 7) for i in range(OTHERS)))
     code, answer = c.firm("GET", "/v1/read?signals=other/*", seconds=10, timeout=3)
     if code not in (0, 200, 503):
-        raise CouldNotRun(f"the read got {code} {answer}")
+        raise CannotRun(f"the read got {code} {answer}")
     return judge("a read of the other reactors is answered within 10 s", True, code == 200)
 
 

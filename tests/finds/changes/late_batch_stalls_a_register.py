@@ -24,7 +24,7 @@ def test():
     for n in range(0, READINGS - 2, 6):
         used = send(*range(n, min(n + 6, READINGS - 2)))
     if isinstance(used, dict):
-        raise CouldNotRun(f"the reactor failed before the trigger: {used}")
+        raise CannotRun(f"the reactor failed before the trigger: {used}")
     for n in (READINGS - 2, READINGS - 1)[:: 1 if CONTROL else -1]:
         began, used = time.monotonic(), send(n)
         took = time.monotonic() - began

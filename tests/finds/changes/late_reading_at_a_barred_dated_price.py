@@ -20,7 +20,7 @@ def test() -> int:
     until(lambda: CONTROL or c.status().get("quarantined"), 20, "the bar")
     c.must_edit(rewire=[{"name": "bill", "replace": {"price": "flat"}}], from_ms=then + 5 * HOUR)
     if (before := c.read("bill")["bill"]) != 400:
-        raise CouldNotRun(f"the bill is {before} before the late reading")
+        raise CannotRun(f"the bill is {before} before the late reading")
     c.write(("use", 10, 0, then + 2 * HOUR))
     return judge("the bill", 440, c.read("bill")["bill"])
 

@@ -4,6 +4,8 @@
 # When the first node runs again, its copy must do nothing. With --drop it is a named sink that is dropped and committed.
 # The first connection stays open, as behind a proxy. The request has the `base` or the `as_of` that the manual asks for.
 # Also: --drop
+import http.client
+
 from lib import *
 
 TOTAL = reactor("billed", "total", ["meter"])

@@ -16,7 +16,7 @@ def test():
         held = frame["values"].get("r", held)
         if frame["wave"] == seen["wave"]:
             return judge(f"what the sink holds at wave {seen['wave']}", seen["values"]["r"], held)
-    raise CouldNotRun("the stream ended")
+    raise CannotRun("the stream ended")
 
 
 main(test)

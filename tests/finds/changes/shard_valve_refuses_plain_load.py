@@ -2,6 +2,7 @@
 # Uses changes/lib.py. Needs cc. Usage: SCRIPT PROGRAM [--control]
 # One ingest shard, links of 50 ms, and each sync takes 40 ms longer. The gateways' valves shut, and most of Halvard's
 # plain load gets 429. The control has no shard.
+import tempfile
 import threading
 
 from lib import *

@@ -24,7 +24,7 @@ def test() -> int:
     removed = [] if CONTROL else ["slow"]
     code, answer = c.edit(remove=removed, drop_state=removed, reactors=[reactor("new", "total", ["other"])], from_ms=0)
     if code != 400:
-        raise CouldNotRun(f"the edit got {code} {answer}")
+        raise CannotRun(f"the edit got {code} {answer}")
     return judge("a key after the refused edit", {"keys": {"7": 20}}, c.read("slow", keys=7, seconds=60)["slow"])
 
 

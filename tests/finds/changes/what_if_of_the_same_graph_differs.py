@@ -25,7 +25,7 @@ def test() -> int:
         json.dump({"sources": sources, "reactors": [*totals, used] if IS_REORDERED else [used, *totals]}, file)
     status, text = c.command("replay", "--http", f"127.0.0.1:{c.http[0]}", "--graph", path, "--after", str(wave))
     if status:
-        raise CouldNotRun(text)
+        raise CannotRun(text)
     print(text)
     return judge("no signal differs", True, "would have differed: 0" in text)
 

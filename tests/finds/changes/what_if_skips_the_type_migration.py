@@ -22,7 +22,7 @@ def test():
         json.dump(graph("_v2"), out)
     code, text = tried.command("replay", "--after", str(wave - 1), "--graph", file, "--json", *at)
     if code:
-        raise CouldNotRun(text)
+        raise CannotRun(text)
     would_be = tried.read() | {it["signal"]: it["last"]["would_be"] for it in json.loads(text)["divergences"]}
     return judge("what replay foretells is what the change gives", real.read(), would_be)
 

@@ -5,6 +5,7 @@ A small `busy_writers` stands in for 8,192 other writers. The control comes back
 """
 
 import glob
+import time
 
 import lib
 from lib import *

@@ -6,6 +6,8 @@ import to its end first: until then, the rows that the two share may count nowhe
 In the control the first run is not killed.
 """
 
+import time
+
 from lib import *
 
 GRAPH["sources"].append({"name": "e", "merge": "sum"})

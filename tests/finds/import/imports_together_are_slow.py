@@ -3,6 +3,7 @@
 It shows if that takes over twice as long as with --all-new, which tries no events first. With --control both have --all-new.
 """
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from lib import *

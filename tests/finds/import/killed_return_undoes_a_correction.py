@@ -3,6 +3,8 @@
 and the next export, with the same three rows, undoes that. In the control the first import ends.
 """
 
+import time
+
 from lib import *
 
 AT = 1767225600

@@ -3,6 +3,7 @@ With --unread it is imported before any reactor reads it. --control gives no end
 """
 
 # Also: --unread
+import time
 import urllib.error
 
 from lib import *

@@ -5,6 +5,7 @@ The control comes back after 30 days.
 """
 
 import glob
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from lib import *

@@ -5,6 +5,8 @@ imported before ... Take out the rows that the two share". That is false, and wh
 In the control the first import is not killed.
 """
 
+import time
+
 from lib import *
 
 GRAPH["sources"].append({"name": "e", "merge": "sum"})

@@ -4,6 +4,7 @@ With --control the history has its default length.
 """
 
 import random
+import socket
 
 from lib import *
 

@@ -16,7 +16,7 @@ GRAPH = {"sources": [{"name": "meter"}], "reactors": [reactor("stale", "stale_ke
 
 def test(program: str, control: bool) -> str | None:
     settings = ["ingest_shards=2"] if "--shards" in sys.argv else []
-    cluster = Cluster(program if control else second_release(), 3, settings).found(GRAPH)
+    cluster = Cluster(program if control else release("0.2.0"), 3, settings).found(GRAPH)
     cluster.write("w", 1, {"source": "meter", "value": 1, "at_ms": now_ms() - 100})
     # The second is taken as the nodes stop, and the third is from a meter that has not reported before.
     waiting = [{"source": "meter", "key": key, "value": 2, "at_ms": now_ms()} for key in (0, 1)]

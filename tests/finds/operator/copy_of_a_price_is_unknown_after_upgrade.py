@@ -10,7 +10,7 @@ from lib import *
 def test(program: str, control: bool) -> str | None:
     sources = [{"name": "spot"}, {"name": "fee", "initial": 1}, {"name": "meter", "merge": "sum_by_key"}]
     price = reactor("price", "linear", ["spot", "fee"], weights=[2, 1])
-    cluster = Cluster(program if control else second_release(), 1).found({"sources": sources, "reactors": [price]})
+    cluster = Cluster(program if control else release("0.2.0"), 1).found({"sources": sources, "reactors": [price]})
     at_ms = now_ms() - 3_600_000
     cluster.write("w", 1, {"source": "spot", "value": 5, "at_ms": at_ms})
     edit(cluster, reactor("unrelated", "sum", ["meter"]))

@@ -33,7 +33,7 @@ def start_at(cluster: Cluster, at_ms: int, *flags: str) -> None:
 
 
 def test(program: str, control: bool) -> tuple[bool, object, object]:
-    cluster = Cluster(program if control else os.environ["WAVEFRONT_0_4_0"], 1)
+    cluster = Cluster(program if control else release("0.4.0"), 1)
     start_at(cluster, DECEMBER + DAY, "--found", "--nodes", "1", "--graph", cluster.file("graph.json", GRAPH))
     dials = [reading("dial", 7, LAST_DAY + hour * HOUR, 1000 + 10 * hour) for hour in range(-42, 5)]
     cluster.write("w", 1, *dials)

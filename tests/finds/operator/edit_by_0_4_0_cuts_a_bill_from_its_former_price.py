@@ -15,12 +15,12 @@ GRAPH = {
 
 def test(program: str, control: bool) -> str | None:
     at_ms = now_ms() - 7_200_000
-    cluster = Cluster(third_release(), 3).found(GRAPH)
+    cluster = Cluster(release("0.3.0"), 3).found(GRAPH)
     cluster.write("w", 1, {"source": "spot", "value": 2, "at_ms": at_ms})
     cluster.write("w", 2, {"source": "meter", "value": 10, "at_ms": at_ms + 1})
     edit(cluster, reactor("bill", "bill", ["fixed", "meter"]))
     cluster.write("w", 3, {"source": "meter", "value": 100, "at_ms": now_ms()})
-    upgrade(cluster, os.environ["WAVEFRONT_0_4_0"])
+    upgrade(cluster, release("0.4.0"))
     if not control:
         edit(cluster, reactor("unrelated", "total", ["meter"]))
     os.remove(cluster.root + "/old.wfa")

@@ -26,7 +26,7 @@ GRAPH = {
 
 def test(program: str, control: bool) -> tuple[bool, object, object]:
     is_fresh = "--fresh" in sys.argv
-    cluster = Cluster(program if is_fresh else os.environ["WAVEFRONT_0_4_0"], 1).found(GRAPH)
+    cluster = Cluster(program if is_fresh else release("0.4.0"), 1).found(GRAPH)
     dials = [reading("dial", 7, NOVEMBER + n * HOUR, dial) for n, dial in enumerate([100, 110, 120, 130, 99_999_999])]
     cluster.write("w", 1, *dials[:3])
     cluster.write("w", 2, {"source": "dial", "key": 7, "value": -1} | ({"at_ms": now_ms()} if control else {}))

@@ -24,7 +24,7 @@ GRAPH = {
 
 
 def test(program: str, control: bool) -> tuple[bool, object, object]:
-    cluster = Cluster(os.environ["WAVEFRONT_0_4_0"], 1).found(GRAPH)
+    cluster = Cluster(release("0.4.0"), 1).found(GRAPH)
     if not control:
         cluster.write("other", 1, reading("dial", 1, now_ms() - HOUR, 5))
     upgrade(cluster, program)

@@ -40,7 +40,7 @@ def start_at(cluster: Cluster, at_ms: int, *flags: str) -> None:
 
 
 def test(program: str, control: bool) -> tuple[bool, object, object]:
-    cluster = Cluster(os.environ["WAVEFRONT_0_4_0"], 1)
+    cluster = Cluster(release("0.4.0"), 1)
     dials = [reading("dial", 7, NOVEMBER + n * HOUR, 1000 + 10 * n) for n in range(1800)]
     start_at(cluster, DECEMBER + DAY, "--found", "--nodes", "1", "--graph", cluster.file("graph.json", GRAPH))
     cluster.write("w", 1, reading("plan_of", 7, DECEMBER, 1), *dials[:721])

@@ -5,6 +5,7 @@ seven nodes that accepts it. The founder starts last. In the control it hands al
 """
 
 import contextlib
+import socket
 
 from lib import *
 

@@ -40,7 +40,7 @@ def stated(cluster: Cluster, seq: int, first_wave: int) -> dict[int, int]:
 def test(program: str, control: bool) -> str | None:
     dial = list(itertools.accumulate([50_000, *(100 + 7 * hour for hour in range(24 * DAYS))]))
     reading = lambda hour, shown: {"source": "dial", "value": shown, "at_ms": START + hour * HOUR}
-    cluster = Cluster(program if control else third_release(), 3).found(GRAPH)
+    cluster = Cluster(program if control else release("0.3.0"), 3).found(GRAPH)
     first_wave = cluster.write("w", 1, *itertools.starmap(reading, enumerate(dial)))["wave"]
     old = dict.fromkeys(range(DAYS + 1), 0) | stated(cluster, 1, first_wave)
     if old != amounts(dial, not control):

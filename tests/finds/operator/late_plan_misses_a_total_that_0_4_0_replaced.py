@@ -25,7 +25,7 @@ REPLACE = {"edit": {"reactors": [reactor("used", "total", ["volume"], "meter")]}
 
 
 def test(program: str, control: bool) -> tuple[bool, object, object]:
-    cluster = Cluster(os.environ["WAVEFRONT_0_4_0"], 1).found(GRAPH)
+    cluster = Cluster(release("0.4.0"), 1).found(GRAPH)
     cluster.write(
         "w",
         1,

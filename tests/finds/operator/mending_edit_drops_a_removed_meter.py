@@ -19,7 +19,7 @@ GRAPH = {
 
 def test(program: str, control: bool) -> str | None:
     reading = lambda source, hour, shown: {"source": source, "value": shown, "at_ms": START + hour * HOUR}
-    cluster = Cluster(third_release(), 3).found(GRAPH)
+    cluster = Cluster(release("0.3.0"), 3).found(GRAPH)
     kept = (reading("kept", hour, hour) for hour in range(22))
     # The last rise lies in the day, and ends when the night's price begins.
     cluster.write("w", 1, *kept, reading("kept", 22, 121), reading("gone", 8, 0), reading("gone", 9, 500))

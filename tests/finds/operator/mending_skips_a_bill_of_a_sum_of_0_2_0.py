@@ -16,7 +16,7 @@ GRAPH = {
 
 
 def test(program: str, control: bool) -> tuple[bool, object, object]:
-    cluster = Cluster(third_release() if control else second_release(), 1).found(GRAPH)
+    cluster = Cluster(release("0.3.0") if control else release("0.2.0"), 1).found(GRAPH)
     start = now_ms() // DAY * DAY - 5 * DAY
     for seq, hour in enumerate((0, 12, 36, 60), 1):
         cluster.write("w", seq, reading("dial", 0, start + hour * HOUR, 100_000 + 10 * hour))

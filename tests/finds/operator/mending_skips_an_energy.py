@@ -15,7 +15,7 @@ GRAPH = {
 
 
 def test(program: str, control: bool) -> tuple[bool, object, object]:
-    cluster = Cluster(third_release(), 1).found(GRAPH)
+    cluster = Cluster(release("0.3.0"), 1).found(GRAPH)
     cluster.write("w", 1, *(reading("kw", 0, START + hour * HOUR, 10) for hour in (12, 18, 30, 36)))
     if not control:
         edit(cluster, reactor("other", "max", ["kw"]))

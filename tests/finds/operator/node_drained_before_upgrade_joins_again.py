@@ -7,7 +7,7 @@ from lib import *
 
 
 def test(program: str, control: bool) -> str | None:
-    cluster = Cluster(second_release(), 5).found({"sources": [{"name": "x"}], "reactors": []})
+    cluster = Cluster(release("0.2.0"), 5).found({"sources": [{"name": "x"}], "reactors": []})
     dead = next(node for node in cluster.nodes if node is not cluster.leader()).stop()
     cluster.nodes.remove(dead)
     if control:

@@ -15,7 +15,7 @@ GRAPH = {
 def test(program: str, control: bool) -> str | None:
     cluster = Cluster(program, 1).found(GRAPH)
     cluster.write("w", 1, {"source": "dial", "key": 0, "value": 1000})
-    print(*cluster.command("write", "dial", 5000, program=program if control else third_release()))
+    print(*cluster.command("write", "dial", 5000, program=program if control else release("0.3.0")))
     return differences({"used": {"keys": {"0": 0}}}, afterwards=cluster.read("used"))
 
 

@@ -6,7 +6,7 @@ from lib import *
 
 
 def test(program: str, control: bool) -> str | None:
-    old = os.environ["WAVEFRONT_0_4_0"]
+    old = release("0.4.0")
     cluster = Cluster(old, 3).found({"sources": [{"name": "a", "merge": "sum"}]})
     cluster.write("w", 1, {"source": "a", "value": 5})
     node = cluster.nodes[2]

@@ -5,6 +5,7 @@ In the control another follower is killed.
 """
 
 import contextlib
+import socket
 
 from lib import *
 

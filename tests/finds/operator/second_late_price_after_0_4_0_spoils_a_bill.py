@@ -12,13 +12,13 @@ GRAPH = {
 
 
 def test(program: str, control: bool) -> tuple[bool, object, object]:
-    cluster = Cluster(third_release(), 1).found(GRAPH)
+    cluster = Cluster(release("0.3.0"), 1).found(GRAPH)
     at = lambda source, hour, value: reading(source, 0, START + hour * HOUR, value)
     cluster.write("w", 1, at("spot", 0, 2), at("spot", 15, 3))
     cluster.write("w", 2, *(at("m", hour, 1000 + 10 * hour) for hour in (0, 6, 12, 18)))
     if not control:
         edit(cluster, reactor("other", "max", ["m"]))
-    upgrade(cluster, os.environ["WAVEFRONT_0_4_0"])
+    upgrade(cluster, release("0.4.0"))
     cluster.write("w", 3, at("spot", 40, 3))
     os.remove(cluster.root + "/old.wfa")
     upgrade(cluster, program)

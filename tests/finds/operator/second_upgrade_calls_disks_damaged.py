@@ -13,7 +13,7 @@ GRAPH = {
 
 
 def test(program, control):
-    old = old_program(program)
+    old = release("0.1.0")
     cluster = Cluster(old, 3).found(GRAPH)
     cluster.write("gw", 1, {"source": "meter", "value": 1})
     upgrade(cluster, program)

@@ -14,7 +14,7 @@ METERS = 200_000
 
 
 def test(program, control):
-    cluster, total = Cluster(old_program(program), 3).found(GRAPH), 0
+    cluster, total = Cluster(release("0.1.0"), 3).found(GRAPH), 0
     for seq, first in enumerate(range(0, METERS, 10_000), 1):
         updates = [
             {"source": "meters", "key": key, "value": random.randrange(1000) if control else 1}

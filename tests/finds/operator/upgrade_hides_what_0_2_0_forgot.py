@@ -30,7 +30,7 @@ def test(program: str, control: bool) -> str | None:
         reactor("sum", "sum", ["new"]),
     ]
     graph = {"sources": sources, "reactors": reactors + changing("old", 10)}
-    cluster, at_ms = Cluster(program if control else second_release(), 3).found(graph), now_ms() - 3_600_000
+    cluster, at_ms = Cluster(program if control else release("0.2.0"), 3).found(graph), now_ms() - 3_600_000
     cluster.write("w", 1, {"source": "old", "value": 1000}, {"source": "free", "value": 5})
     edit(cluster, *changing("sum", 30))
     upgrade(cluster, program)

@@ -21,7 +21,7 @@ def reactors(side: int) -> list[dict]:
 
 def test(program: str, control: bool) -> str | None:
     sources = [{"name": f"tx/{n}/kw", "merge": ["last", "sum", "sum_by_key"][n % 3]} for n in range(10)]
-    cluster = Cluster(program if control else second_release(), 3)
+    cluster = Cluster(program if control else release("0.2.0"), 3)
     cluster.found({"sources": sources, "reactors": reactors(0)})
     cluster.write("w", 1, *[{"source": f"tx/{n}/kw", "value": 100 * n} for n in range(10)])
     edit(cluster, *reactors(1))

@@ -10,7 +10,7 @@ GRAPH = {"sources": [{"name": "meter"}], "reactors": [{"name": "used", "kind": "
 
 
 def test(program: str, control: bool) -> str | None:
-    cluster = Cluster(program if control else old_program(program), 3).found(GRAPH)
+    cluster = Cluster(program if control else release("0.1.0"), 3).found(GRAPH)
     held_up = {"source": "meter", "key": 2, "value": 30, "at_ms": now_ms()}
     cluster.write("w", 1, {"source": "meter", "key": 1, "value": 100, "at_ms": now_ms()})
     upgrade(cluster, program)

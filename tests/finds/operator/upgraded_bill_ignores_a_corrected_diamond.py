@@ -23,7 +23,7 @@ def diamond(name: str, zones: list[str]) -> list[dict]:
 def test(program: str, control: bool) -> str | None:
     sources = [{"name": name} for name in [*ZONES, "before", "after"]]
     graph = {"sources": sources, "reactors": diamond("small", ZONES[:2]) + diamond("large", ZONES)}
-    cluster = Cluster(program if control else second_release(), 3).found(graph)
+    cluster = Cluster(program if control else release("0.2.0"), 3).found(graph)
     at_ms = now_ms() - HOUR
 
     def price(value: int) -> list[dict]:

@@ -23,7 +23,7 @@ def price(value: int, at_ms: int) -> list[dict]:
 
 
 def test(program: str, control: bool) -> str | None:
-    cluster = Cluster(program if control else second_release(), 3).found(GRAPH)
+    cluster = Cluster(program if control else release("0.2.0"), 3).found(GRAPH)
     cluster.write("w", 1, *price(10, now_ms() - 3_600_000))
     time.sleep(0.05)
     late_ms = now_ms()

@@ -22,7 +22,7 @@ GRAPH = {
 
 
 def test(program, control):
-    cluster = Cluster(program if control else old_program(program), 3).found(GRAPH)
+    cluster = Cluster(program if control else release("0.1.0"), 3).found(GRAPH)
     cluster.write("w", 1, {"source": "spot", "value": 20}, {"source": "parts", "value": 22})
     upgrade(cluster, program)
     # All prices and readings below are dated seconds after the upgrade.

@@ -12,7 +12,7 @@ from lib import *
 def restart_up(program: str, graph: dict) -> str | None:
     place = Cluster(program, 0)
     flags = ["up", "--nodes", "1", "--dir", place.root + "/up", "--graph", place.file("graph.json", graph)]
-    for each in (old_program(program), program):
+    for each in (release("0.1.0"), program):
         up = spawn([each, *flags], stdout=subprocess.PIPE, env={**os.environ, "RUNTIME_DIRECTORY": place.memory})
         is_ready = up.stdout.readline().startswith(b"ready")
         up.terminate()
@@ -32,7 +32,7 @@ def test(program, control):
     }
     if "--up" in sys.argv:
         return restart_up(program, graph)
-    cluster = Cluster(old_program(program), 3).found(graph)
+    cluster = Cluster(release("0.1.0"), 3).found(graph)
     cluster.write("gw", 1, {"source": "volts", "value": 231})
     cluster.stop()
     for node in cluster.nodes:

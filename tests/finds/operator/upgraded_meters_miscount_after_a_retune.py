@@ -24,7 +24,7 @@ def test(program: str, control: bool) -> str | None:
         return {"source": source, "value": value, "at_ms": start_ms + hour * HOUR}
 
     sources = [{"name": name} for name in ("kw", "held", "dial")]
-    cluster = Cluster(program if control else second_release(), 3)
+    cluster = Cluster(program if control else release("0.2.0"), 3)
     cluster.found({"sources": sources, "reactors": reactors(HOUR, HOUR, 1000)})
     dial = [reading("dial", hour, shows) for hour, shows in enumerate([970, 990, 10, 30])]
     cluster.write("w", 1, reading("kw", 0, 8), reading("held", 0, 8), *dial)

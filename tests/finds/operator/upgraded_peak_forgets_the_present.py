@@ -11,7 +11,7 @@ SPAN_S = 15
 
 def test(program: str, control: bool) -> str | None:
     graph = {"sources": [{"name": "kw"}], "reactors": [reactor("peak", "peak", ["kw"])]}
-    cluster = Cluster(program if control else second_release(), 3).found(graph)
+    cluster = Cluster(program if control else release("0.2.0"), 3).found(graph)
     cluster.write("w", 1, {"source": "kw", "value": 900})
     time.sleep(SPAN_S)
     cluster.write("w", 2, {"source": "kw", "value": 500})

@@ -19,7 +19,7 @@ def test(program: str, control: bool) -> str | None:
         "sources": [{"name": "dials", "merge": "sum_by_key"}],
         "reactors": [reactor("used", "register", ["dials"])],
     }
-    cluster = Cluster(program if control else second_release(), 1).found(graph)
+    cluster = Cluster(program if control else release("0.2.0"), 1).found(graph)
     start_ms, numbers = now_ms() - READINGS * QUARTER, itertools.count(1)
 
     def send(*quarters: int) -> object:

@@ -9,7 +9,7 @@ from lib import *
 
 def test(program, control):
     graph = {"sources": [{"name": "volts", "merge": "sum_by_key"}]}
-    cluster = Cluster(program if control else old_program(program), 3).found(graph)
+    cluster = Cluster(program if control else release("0.1.0"), 3).found(graph)
     upgrade(cluster, program)
     graph["sources"][0]["starts_empty"] = True
     graph["reactors"] = [

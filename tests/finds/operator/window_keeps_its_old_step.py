@@ -8,7 +8,7 @@ from lib import *
 
 def test(program: str, control: bool) -> tuple[bool, object, object]:
     graph = {"sources": [{"name": "a"}], "reactors": [reactor("w", "window", ["a"], ms=DAY, step_ms=DAY)]}
-    cluster = Cluster(program if control else os.environ["WAVEFRONT_0_4_0"], 1).found(graph)
+    cluster = Cluster(program if control else release("0.4.0"), 1).found(graph)
     cluster.write("w", 1, reading("a", 0, now_ms(), 1))
     upgrade(cluster, program)
     finish(cluster)

@@ -5,6 +5,8 @@ reads them must end alike. It needs no evaluator, so it covers doubted dials, an
 Needs Python 3.9+. Usage: SCRIPT PROGRAM [FIRST_SEED [SEEDS]]. Exits 1 on a difference.
 """
 
+import random
+
 from lib import *
 
 KEYS, INTS = [0, 7, 8, 2**32, 2**63, 2**64 - 1], [2**63 - 1, -(2**63), 2**62, -(2**31), 2**31, 2**32 - 1, 2**53 + 1]

@@ -6,6 +6,8 @@ its sources have forgotten something.
 Needs Python 3.9+ with time zones. Usage: SCRIPT PROGRAM [FIRST_SEED [SEEDS]]. Exits 1 on a difference.
 """
 
+import random
+
 from generated import is_same, shown
 from lib import *
 from model import Model

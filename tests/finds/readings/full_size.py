@@ -5,6 +5,8 @@ late, twice and corrected. Every feeder's use, bill, peak, count and hourly stat
 Needs Python 3.9+, 6 GB of memory and about two minutes. Usage: SCRIPT PROGRAM. Exits 1 on a difference.
 """
 
+import random
+
 from lib import *
 
 FEEDERS, SLOTS, METERS = 1000, 24, 200

@@ -6,6 +6,7 @@ Needs Python 3.9+ with time zones, and faketime. Usage: SCRIPT PROGRAM [FIRST_SE
 KEEP=FOLDER saves a run that differs.
 """
 
+import random
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 

@@ -7,6 +7,8 @@ With EXPORT=1 all history is exported after each fault, without a minority. With
 LEAST is the size down to which it drains. DISK_MB gives each node a tmpfs (root or user namespaces), which the fault `full` fills.
 """
 
+import signal
+
 from lib import *
 
 DISK = int(os.environ.get("DISK_MB", 0)) << 20

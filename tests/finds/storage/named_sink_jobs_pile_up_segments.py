@@ -7,6 +7,8 @@ EVENT=poll: a sink of a quiet signal connects for a second and is away for 1.5 s
 """
 # Also: EVENT=poll
 
+import socket
+
 from lib import *
 
 EVENT = os.environ.get("EVENT", "job")

@@ -9,6 +9,7 @@ Meanwhile a client reads an old wave. With --control it does the same, with no c
 
 # Also: TRIGGER=eio
 import resource
+import socket
 
 from lib import *
 

@@ -6,6 +6,8 @@ Three nodes, default settings, disks of 24 MB. The sink has committed all that i
 lists it as at risk. Its signal then changes once. In the control it disconnects at the start.
 """
 
+import socket
+
 from lib import *
 
 own_mounts()

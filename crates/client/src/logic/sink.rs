@@ -19,7 +19,7 @@ pub struct Subscription {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum State {
+enum SinkState {
     Closed { until: Micros },
     Open { node: NodeIndex, opened_at: Micros, silent_at: Micros, has_frame: bool },
 }
@@ -33,7 +33,7 @@ pub struct SinkLogic {
     key: u64,
     position: Option<u64>,
     round: u32,
-    state: State,
+    state: SinkState,
     /// Subscriptions, and those of them that ended in silence, since the last frame.
     failures: u32,
     silences: u32,
@@ -42,7 +42,7 @@ pub struct SinkLogic {
 impl SinkLogic {
     /// A sink that has seen everything up to the wave `after`. `key` tells it from the client's other sinks.
     pub fn new(key: u64, after: Option<u64>) -> Self {
-        Self { key, position: after, round: 0, state: State::Closed { until: 0 }, failures: 0, silences: 0 }
+        Self { key, position: after, round: 0, state: SinkState::Closed { until: 0 }, failures: 0, silences: 0 }
     }
 
     /// The last wave accepted.
@@ -53,8 +53,8 @@ impl SinkLogic {
     /// When to call [`poll_subscribe`](Self::poll_subscribe) even if nothing has happened.
     pub fn deadline(&self) -> Micros {
         match self.state {
-            State::Closed { until } => until,
-            State::Open { silent_at, .. } => silent_at,
+            SinkState::Closed { until } => until,
+            SinkState::Open { silent_at, .. } => silent_at,
         }
     }
 
@@ -62,7 +62,7 @@ impl SinkLogic {
         if now < self.deadline() {
             return None;
         }
-        if let State::Open { node, .. } = self.state {
+        if let SinkState::Open { node, .. } = self.state {
             routes.handle_silence(now, node);
             self.silences += 1;
         }
@@ -77,7 +77,7 @@ impl SinkLogic {
 
     /// That search has found this node ready. Gives the subscription that takes the place of the mute one.
     pub fn handle_found(&mut self, now: Micros, routes: &Routes, found: NodeIndex) -> Option<Subscription> {
-        let State::Open { node, has_frame: false, .. } = self.state else { return None };
+        let SinkState::Open { node, has_frame: false, .. } = self.state else { return None };
         (node != found).then(|| self.open(now, routes, found))
     }
 
@@ -85,7 +85,7 @@ impl SinkLogic {
         self.round = self.round.wrapping_add(1);
         // The first frame takes a round trip to the leader and one to each runner.
         let silent_at = now + (self.patience_us(now, routes) << self.silences.min(3));
-        self.state = State::Open { node, opened_at: now, silent_at, has_frame: false };
+        self.state = SinkState::Open { node, opened_at: now, silent_at, has_frame: false };
         Subscription { round: self.round, node, after: self.position }
     }
 
@@ -95,12 +95,13 @@ impl SinkLogic {
 
     /// Whether to pass this frame on. Those of an abandoned subscription, and repeats, are not.
     pub fn handle_frame(&mut self, now: Micros, routes: &mut Routes, round: u32, wave: u64) -> bool {
-        let State::Open { node, opened_at, .. } = self.state else { return false };
+        let SinkState::Open { node, opened_at, .. } = self.state else { return false };
         if round != self.round || self.position.is_some_and(|position| wave <= position) {
             return false;
         }
         routes.handle_served(now, node);
-        self.state = State::Open { node, opened_at, silent_at: now + self.patience_us(now, routes), has_frame: true };
+        self.state =
+            SinkState::Open { node, opened_at, silent_at: now + self.patience_us(now, routes), has_frame: true };
         (self.position, self.failures, self.silences) = (Some(wave), 0, 0);
         true
     }
@@ -110,14 +111,14 @@ impl SinkLogic {
     pub fn handle_revived(&mut self, now: Micros, routes: &mut Routes, node: NodeIndex, silent_us: Micros) -> u32 {
         routes.handle_latency(now, silent_us);
         let silent_at = now + self.patience_us(now, routes);
-        self.state = State::Open { node, opened_at: now, silent_at, has_frame: true };
+        self.state = SinkState::Open { node, opened_at: now, silent_at, has_frame: true };
         self.round = self.round.wrapping_add(1);
         self.round
     }
 
     /// The node says that it is still working on the first frame, or that a new leader is taking over.
     pub fn handle_working(&mut self, now: Micros, round: u32) {
-        if let State::Open { opened_at, silent_at, has_frame, .. } = &mut self.state
+        if let SinkState::Open { opened_at, silent_at, has_frame, .. } = &mut self.state
             && round == self.round
         {
             let latest = if *has_frame { Micros::MAX } else { *opened_at + FIRST_FRAME_US_MAX };
@@ -128,7 +129,7 @@ impl SinkLogic {
     /// Part of a message arrived at this time.
     pub fn handle_arriving(&mut self, at: Micros, routes: &Routes) {
         let patience_us = self.patience_us(at, routes) << self.silences.min(3);
-        if let State::Open { silent_at, .. } = &mut self.state {
+        if let SinkState::Open { silent_at, .. } = &mut self.state {
             *silent_at = (*silent_at).max(at + patience_us);
         }
     }
@@ -153,12 +154,12 @@ impl SinkLogic {
     }
 
     fn close(&mut self, now: Micros, round: u32) -> Option<NodeIndex> {
-        let State::Open { node, .. } = self.state else { return None };
+        let SinkState::Open { node, .. } = self.state else { return None };
         if round != self.round {
             return None;
         }
         let (first_us, max_us) = RETRY_PAUSE_US;
-        self.state = State::Closed { until: now + back_off(first_us, max_us, self.failures, self.key) };
+        self.state = SinkState::Closed { until: now + back_off(first_us, max_us, self.failures, self.key) };
         self.failures += 1;
         Some(node)
     }

@@ -38,11 +38,11 @@ const SPREAD_US: Micros = 60_000_000;
 pub struct Cluster {
     started: Instant,
     call_timeout: Duration,
-    state: Mutex<State>,
+    state: Mutex<ClusterState>,
     pub(super) name_caches: Mutex<NameCaches>,
 }
 
-pub struct State {
+pub struct ClusterState {
     pub routes: Routes,
     /// Empty until a node has made a writer try again.
     pub last_deferral: String,
@@ -83,7 +83,7 @@ impl Node {
     }
 }
 
-impl State {
+impl ClusterState {
     /// A new connection, made when it is first used.
     pub fn dial(&self, node: NodeIndex) -> Stub {
         self.dial_with(node, Pulse::default())
@@ -184,7 +184,7 @@ impl Cluster {
         routes.set_spread(spread);
         routes.keep_to_given(true);
         let spread_until = if spread { Micros::MAX } else { 0 };
-        let mut state = State {
+        let mut state = ClusterState {
             routes,
             nodes,
             by_address,
@@ -212,7 +212,7 @@ impl Cluster {
         Ok(cluster)
     }
 
-    pub fn lock(&self) -> MutexGuard<'_, State> {
+    pub fn lock(&self) -> MutexGuard<'_, ClusterState> {
         self.state.lock()
     }
 

@@ -1,7 +1,7 @@
 //! Drives many [`WriterLogic`]s over one stream to each node.
 
 use super::aliases::DIRECTORY;
-use super::cluster::{Cluster, State};
+use super::cluster::{Cluster, ClusterState};
 use super::error::Failure;
 use super::linger::Linger;
 use super::link::{Event, Link, interpret};
@@ -214,7 +214,7 @@ impl<T> WriterPool<T> {
         }
     }
 
-    fn work(&mut self, now: Micros, state: &mut State, outcomes: &mut Vec<((Bytes, T), Outcome)>) {
+    fn work(&mut self, now: Micros, state: &mut ClusterState, outcomes: &mut Vec<((Bytes, T), Outcome)>) {
         self.throttle.review(now, self.unsettled);
         self.arrived.extend(std::iter::from_fn(|| self.events.1.try_recv().ok()));
         for event in std::mem::take(&mut self.arrived) {
@@ -241,7 +241,7 @@ impl<T> WriterPool<T> {
         }
     }
 
-    fn on_event(&mut self, now: Micros, state: &mut State, Event { node, link, response }: Event) {
+    fn on_event(&mut self, now: Micros, state: &mut ClusterState, Event { node, link, response }: Event) {
         let response = match response {
             Ok(response) => response,
             Err(_) if self.links.get(&node).is_none_or(|open| open.id != link) => return,
@@ -284,7 +284,7 @@ impl<T> WriterPool<T> {
             self.retries.count(&answer);
             match answer {
                 Answer::Saved(_) => {
-                    self.throttle.handle_saved(now);
+                    self.throttle.handle_saved();
                     self.linger.handle_saved(now, (number, ticket.seq));
                 }
                 Answer::Overloaded => {
@@ -297,14 +297,14 @@ impl<T> WriterPool<T> {
         }
     }
 
-    fn on_arriving(&mut self, now: Micros, state: &mut State, node: NodeIndex) {
+    fn on_arriving(&mut self, now: Micros, state: &mut ClusterState, node: NodeIndex) {
         self.writers.iter_mut().for_each(|member| member.logic.handle_arriving(now, &mut state.routes, node));
         self.links.entry(node).and_modify(|link| link.stuck_since = Some((now, state.routes.patience_us(now))));
     }
 
     /// Behind a load balancer, only a new connection leads to another node. Each gets twice as long as the last, in
     /// case the whole cluster is slow.
-    fn drop_stuck_links(&mut self, now: Micros, state: &mut State) {
+    fn drop_stuck_links(&mut self, now: Micros, state: &mut ClusterState) {
         let is_over = |(since, patience_us): (Micros, Micros)| {
             since + (patience_us.max(state.routes.patience_us(now)) << (1 + self.relinks.min(4))) <= now
         };
@@ -325,7 +325,7 @@ impl<T> WriterPool<T> {
         }
     }
 
-    fn on_lost(&mut self, now: Micros, state: &mut State, node: NodeIndex) {
+    fn on_lost(&mut self, now: Micros, state: &mut ClusterState, node: NodeIndex) {
         self.links.remove(&node);
         self.retries.count(&Answer::Lost);
         state.routes.handle_lost(now, node);
@@ -335,7 +335,7 @@ impl<T> WriterPool<T> {
         }
     }
 
-    fn serve(&mut self, now: Micros, state: &mut State, number: u32, outcomes: &mut Vec<((Bytes, T), Outcome)>) {
+    fn serve(&mut self, now: Micros, state: &mut ClusterState, number: u32, outcomes: &mut Vec<((Bytes, T), Outcome)>) {
         let member = &mut self.writers[number as usize];
         member.is_stirred = false;
         while let Some(settled) = member.logic.poll_settled() {

@@ -49,21 +49,21 @@ struct Open {
     search: Option<BoxFuture<'static, NodeIndex>>,
 }
 
-enum Event {
+enum SinkEvent {
     Response(Option<Result<SubscribeResponse, Status>>),
     Found(NodeIndex),
 }
 
 /// Waits for ever if there is no subscription.
-async fn next_event(open: Option<&mut Open>) -> Event {
+async fn next_event(open: Option<&mut Open>) -> SinkEvent {
     let Some(Open { responses, pulse, search, .. }) = open else { return std::future::pending().await };
     let event = tokio::select! {
         biased;
         response = responses.next() => {
             pulse.take();
-            Event::Response(response)
+            SinkEvent::Response(response)
         }
-        Some(node) = OptionFuture::from(search.as_mut()) => Event::Found(node),
+        Some(node) = OptionFuture::from(search.as_mut()) => SinkEvent::Found(node),
     };
     *search = None;
     event
@@ -109,15 +109,15 @@ impl Sink {
             let deadline = if self.stream.is_some() { deadline.max(Instant::now() + GRACE) } else { deadline };
             let outcome = tokio::select! {
                 biased;
-                Event::Response(outcome) = next_event(self.former.as_mut().map(|(open, _)| open)) => {
+                SinkEvent::Response(outcome) = next_event(self.former.as_mut().map(|(open, _)| open)) => {
                     let former = self.former.take().filter(|_| matches!(outcome, Some(Ok(_))));
                     let Some((open, names)) = former else { continue };
                     self.revive(open, names);
                     outcome
                 }
                 event = next_event(self.stream.as_mut()) => match event {
-                    Event::Response(outcome) => outcome,
-                    Event::Found(node) => {
+                    SinkEvent::Response(outcome) => outcome,
+                    SinkEvent::Found(node) => {
                         self.on_found(node);
                         continue;
                     }

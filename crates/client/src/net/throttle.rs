@@ -4,10 +4,10 @@
 
 use crate::logic::{BATCHES_IN_FLIGHT_MAX, Micros};
 
-/// The limit grows by one for this many saved batches: by an eighth in each round trip.
+/// So many saved batches make up for a refused one. Until all are made up for, the limit grows by an eighth in each
+/// round trip. Then it doubles, or a backlog would wait behind a limit that some stall has left.
 const SAVED_PER_STEP: usize = 8;
-/// This long after a cut, the overload is over. A limit that has held nothing back since then ends. One that holds a
-/// backlog doubles in each round trip, or far nodes would get only a trickle of it for half a minute.
+/// This long after a cut, the overload is over. A limit that has held nothing back since then ends.
 const CALM_US: Micros = 1_000_000;
 
 pub struct Throttle {
@@ -17,11 +17,13 @@ pub struct Throttle {
     cut_until: Micros,
     floor: usize,
     reached_at: Micros,
+    /// The saved batches that it takes to make up for the refusals. A round trip's do so for any number.
+    owed: usize,
 }
 
 impl Throttle {
     pub fn new() -> Self {
-        Self { limit: usize::MAX, cut_until: 0, floor: 0, reached_at: 0 }
+        Self { limit: usize::MAX, cut_until: 0, floor: 0, reached_at: 0, owed: 0 }
     }
 
     pub fn allows_more(&self, unsettled: usize) -> bool {
@@ -36,8 +38,9 @@ impl Throttle {
         }
     }
 
-    pub fn handle_saved(&mut self, now: Micros) {
-        self.limit = self.limit.saturating_add(if now > self.cut_until + CALM_US { SAVED_PER_STEP } else { 1 });
+    pub fn handle_saved(&mut self) {
+        self.limit = self.limit.saturating_add(if self.owed == 0 { SAVED_PER_STEP } else { 1 });
+        self.owed = self.owed.saturating_sub(1);
     }
 
     /// Each refusal takes one off the limit, and those of a round trip at most half. So a few writers whose shard is slow
@@ -48,6 +51,7 @@ impl Throttle {
             (self.limit, self.cut_until) = (self.limit.min(2 * self.floor), now + round_trip_us_max);
         }
         self.limit = self.limit.saturating_sub(SAVED_PER_STEP).max(self.floor);
+        self.owed = (self.owed + SAVED_PER_STEP).min(self.limit / SAVED_PER_STEP);
     }
 }
 
@@ -64,10 +68,23 @@ mod tests {
         let (mut throttle, mut unsettled) = (Throttle::new(), 1000);
         for now in (0..20).map(|round_trip| round_trip * 600_000) {
             refuse(&mut throttle, unsettled / 20, (now, unsettled, 600_000));
-            (0..unsettled).for_each(|_| throttle.handle_saved(now));
+            (0..unsettled).for_each(|_| throttle.handle_saved());
             unsettled = (0..).take_while(|&unsettled| throttle.allows_more(unsettled)).count();
         }
         assert!(unsettled > 3000, "{unsettled}");
+    }
+
+    #[test]
+    fn a_stall_in_every_few_seconds_does_not_wear_the_limit_down() {
+        let (mut throttle, mut unsettled) = (Throttle::new(), 1000);
+        for round_trip in 0..20 {
+            match round_trip % 4 {
+                0 => refuse(&mut throttle, 3 * unsettled, (round_trip * 500_000, unsettled, 1_000_000)),
+                _ => (0..unsettled).for_each(|_| throttle.handle_saved()),
+            }
+            unsettled = (0..1000).take_while(|&unsettled| throttle.allows_more(unsettled)).count();
+        }
+        assert_eq!(unsettled, 1000);
     }
 
     #[test]
@@ -88,10 +105,10 @@ mod tests {
         let round_trip = |number: &Micros| {
             let sent = (0..).take_while(|&unsettled| throttle.allows_more(unsettled)).count();
             throttle.review(number * round_trip_us, sent);
-            (0..sent).for_each(|_| throttle.handle_saved(number * round_trip_us));
+            (0..sent).for_each(|_| throttle.handle_saved());
             sent < 400 * BATCHES_IN_FLIGHT_MAX
         };
-        assert_eq!((1..).take_while(round_trip).count(), 12);
+        assert_eq!((1..).take_while(round_trip).count(), 10);
     }
 
     #[test]
@@ -101,7 +118,9 @@ mod tests {
         refuse(&mut throttle, 1000, (0, 1000, 50));
         throttle.handle_overloaded(49, 600, 50);
         assert!(throttle.allows_more(499) && !throttle.allows_more(500));
-        (0..4000).for_each(|_| throttle.handle_saved(49));
+        (0..500).for_each(|_| throttle.handle_saved());
+        assert!(throttle.allows_more(561) && !throttle.allows_more(562));
+        (0..438).for_each(|_| throttle.handle_saved());
         assert!(throttle.allows_more(999));
         refuse(&mut throttle, 1000, (50, 2, 50));
         assert!(!throttle.allows_more(BATCHES_IN_FLIGHT_MAX));

@@ -33,8 +33,8 @@ const BYTES_PER_US_MIN: usize = 4;
 
 #[derive(Default)]
 pub struct BlobCache {
-    blobs: BTreeMap<Key, Blob>,
-    searches: BTreeMap<Key, Search>,
+    blobs: BTreeMap<Key, CachedBlob>,
+    searches: BTreeMap<Key, BlobSearch>,
     /// Whether a search may have a step to take. There can be too many to look at in each flush.
     has_news: bool,
     /// When each node last answered.
@@ -43,16 +43,16 @@ pub struct BlobCache {
     nodes: usize,
 }
 
-struct Blob {
+struct CachedBlob {
     content: Bytes,
     code: Code,
     wanted_us: Micros,
 }
 
-struct Search {
+struct BlobSearch {
     blob_ref: BlobRef,
     shards: Shards,
-    step: Step,
+    step: BlobStep,
     /// Who has yet to answer in this step, and when it began.
     awaited: BTreeSet<NodeId>,
     asked_us: Micros,
@@ -65,7 +65,7 @@ struct Search {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Step {
+enum BlobStep {
     /// It waits for room among those that are asked for.
     Queued,
     New,
@@ -117,13 +117,13 @@ impl BlobFetch {
     /// Whether all that are up have answered for the next one, and had too little. It may yet be on its way to them.
     pub fn is_in_doubt(&self, blob_cache: &BlobCache) -> bool {
         let search = self.blob_refs.get(self.found()).and_then(|next| blob_cache.searches.get(&next.key));
-        search.is_some_and(|search| search.step == Step::Everyone && search.awaited.is_empty())
+        search.is_some_and(|search| search.step == BlobStep::Everyone && search.awaited.is_empty())
     }
 
     /// Whether the next one has yet to be asked for.
     pub fn is_queued(&self, blob_cache: &BlobCache) -> bool {
         let search = self.blob_refs.get(self.found()).and_then(|next| blob_cache.searches.get(&next.key));
-        search.is_some_and(|search| search.step == Step::Queued)
+        search.is_some_and(|search| search.step == BlobStep::Queued)
     }
 
     /// Gives their contents in the references' order, once all are here.
@@ -166,7 +166,7 @@ impl BlobFetch {
 impl BlobCache {
     pub fn put(&mut self, key: Key, content: Bytes, code: Code, now_us: Micros) {
         self.searches.remove(&key);
-        self.blobs.insert(key, Blob { content, code, wanted_us: now_us });
+        self.blobs.insert(key, CachedBlob { content, code, wanted_us: now_us });
     }
 
     fn seek(&mut self, blob_ref: &BlobRef, now_us: Micros) {
@@ -176,8 +176,8 @@ impl BlobCache {
         self.has_news = true;
         let new = || {
             let (blob_ref, (shards, awaited, answered)) = (blob_ref.clone(), Default::default());
-            Search {
-                step: if blob_ref.key.is_of_state() { Step::Queued } else { Step::New },
+            BlobSearch {
+                step: if blob_ref.key.is_of_state() { BlobStep::Queued } else { BlobStep::New },
                 blob_ref,
                 shards,
                 awaited,
@@ -215,10 +215,10 @@ impl BlobCache {
             self.put(key, bytes, code, now_us);
         }
         for BlobFragment { key, code, index, bytes } in blob_fragments {
-            if let Some(search) = self.searches.get_mut(&key).filter(|search| search.step != Step::Joining) {
+            if let Some(search) = self.searches.get_mut(&key).filter(|search| search.step != BlobStep::Joining) {
                 search.shards.add(code, index, bytes);
                 if key.is_of_state() && search.blob_ref.len > JOINED_BYTES_MAX && search.shards.code().is_some() {
-                    (search.step, search.failure) = (Step::Joining, None);
+                    (search.step, search.failure) = (BlobStep::Joining, None);
                     joins.push(Join(key, search.blob_ref.len, std::mem::take(&mut search.shards)));
                 }
                 found.extend(search.shards.code().map(|code| (key, (code, search.blob_ref.len))));
@@ -242,16 +242,17 @@ impl BlobCache {
 
     /// Lets those go on that have been queued longest. One that seems lost takes no room.
     fn admit(&mut self, now_us: Micros) {
-        let is_asked = |it: &&Search| it.blob_ref.key.is_of_state() && !it.awaited.is_empty() && it.failure.is_none();
+        let is_asked =
+            |it: &&BlobSearch| it.blob_ref.key.is_of_state() && !it.awaited.is_empty() && it.failure.is_none();
         let mut bytes: usize = self.searches.values().filter(is_asked).map(|search| search.blob_ref.len).sum();
-        let is_due = |it: &&mut Search| it.step == Step::Queued && now_us - it.wanted_us < GIVE_UP_US / 4;
+        let is_due = |it: &&mut BlobSearch| it.step == BlobStep::Queued && now_us - it.wanted_us < GIVE_UP_US / 4;
         let mut queued = Vec::from_iter(self.searches.values_mut().filter(is_due));
         queued.sort_by_key(|search| search.asked_us);
         for search in queued {
             if bytes >= ASKED_BYTES_MAX {
                 break;
             }
-            (search.step, bytes) = (Step::New, bytes + search.blob_ref.len);
+            (search.step, bytes) = (BlobStep::New, bytes + search.blob_ref.len);
         }
     }
 
@@ -272,11 +273,11 @@ impl BlobCache {
             // Nodes that keep answering for other blobs of a state have yet to come to this one.
             let heard_us = search.awaited.iter().map(|node| self.heard_us.get(node).copied().unwrap_or(0));
             let busy_us =
-                if key.is_of_state() && search.step == Step::Keepers { heard_us.min().unwrap_or(0) } else { 0 };
+                if key.is_of_state() && search.step == BlobStep::Keepers { heard_us.min().unwrap_or(0) } else { 0 };
             let awaited_us = |node: &NodeId| bus.net.awaited_since(*node, search.asked_us);
             // One silent keeper is reason to ask the others, but nothing is lost while any answer may be coming.
             let since_us = match search.awaited.iter().map(awaited_us) {
-                all if search.step == Step::Keepers => all.min(),
+                all if search.step == BlobStep::Keepers => all.min(),
                 all => all.max(),
             };
             let waited_us = now_us - since_us.unwrap_or(search.asked_us).max(busy_us);
@@ -286,28 +287,30 @@ impl BlobCache {
                 search.failure.get_or_insert(Lost { for_good: false });
             }
             let nodes = match search.step {
-                Step::New if waited_us < bus.net.slack.allow(OWN_COPY) && search.blob_ref.keepers.contains(&bus.me) => {
+                BlobStep::New
+                    if waited_us < bus.net.slack.allow(OWN_COPY) && search.blob_ref.keepers.contains(&bus.me) =>
+                {
                     continue;
                 }
-                Step::New if search.blob_ref.keepers.is_empty() && bus.net.members.len() <= WHOLE_MEMBERS_MAX => {
-                    (search.step, search.asked_us, search.awaited) = (Step::Own, now_us, [bus.me].into());
+                BlobStep::New if search.blob_ref.keepers.is_empty() && bus.net.members.len() <= WHOLE_MEMBERS_MAX => {
+                    (search.step, search.asked_us, search.awaited) = (BlobStep::Own, now_us, [bus.me].into());
                     requests.entry(bus.me).or_default().push(key);
                     continue;
                 }
-                Step::Own if all_answered || waited_us > bus.net.slack.allow(ANSWER) => {
-                    search.step = Step::New;
+                BlobStep::Own if all_answered || waited_us > bus.net.slack.allow(ANSWER) => {
+                    search.step = BlobStep::New;
                     &half
                 }
-                Step::New if search.blob_ref.keepers.is_empty() => &half,
-                Step::New => &search.blob_ref.keepers,
-                Step::Keepers if all_answered || waited_us > bus.net.slack.allow(ANSWER) + sending_us => &view.up,
-                Step::Everyone if waited_us > BEHIND.base_us + 4 * sending_us => {
+                BlobStep::New if search.blob_ref.keepers.is_empty() => &half,
+                BlobStep::New => &search.blob_ref.keepers,
+                BlobStep::Keepers if all_answered || waited_us > bus.net.slack.allow(ANSWER) + sending_us => &view.up,
+                BlobStep::Everyone if waited_us > BEHIND.base_us + 4 * sending_us => {
                     // One that has only just come up was never awaited.
                     let none_is_left = !view.awaits_absent && view.up.iter().all(|node| search.answered.contains(node));
                     search.failure = Some(Lost { for_good: none_is_left });
                     &view.up
                 }
-                Step::Everyone if waited_us > search.again_us => {
+                BlobStep::Everyone if waited_us > search.again_us => {
                     (search.again_us, search.was_asked_again) = (2 * waited_us, true);
                     search.awaited.extend(view.up.iter().filter(|node| !search.answered.contains(node)));
                     search.awaited.iter().for_each(|&node| requests.entry(node).or_default().push(key));
@@ -317,11 +320,11 @@ impl BlobCache {
             };
             (search.answered, search.again_us) = (BTreeSet::new(), bus.net.slack.allow(RETRY) + 2 * sending_us);
             search.awaited = nodes.iter().copied().filter(|&node| view.is_up(node)).collect();
-            if search.step == Step::New && search.awaited.is_empty() {
-                (search.step, search.awaited) = (Step::Keepers, view.up.iter().copied().collect());
+            if search.step == BlobStep::New && search.awaited.is_empty() {
+                (search.step, search.awaited) = (BlobStep::Keepers, view.up.iter().copied().collect());
             }
             (search.step, search.asked_us) =
-                (if search.step == Step::New { Step::Keepers } else { Step::Everyone }, now_us);
+                (if search.step == BlobStep::New { BlobStep::Keepers } else { BlobStep::Everyone }, now_us);
             search.awaited.iter().for_each(|&node| requests.entry(node).or_default().push(key));
         }
         requests.into_iter().for_each(|(node, keys)| bus.send(node, Message::Blob(BlobMessage::Fetch(keys))));

@@ -1,6 +1,6 @@
 //! The messages of one class for one peer, as bytes. Large payloads follow the rest as they are, so neither end copies them.
 
-use crate::net::{Head, Kind};
+use crate::net::{Kind, PacketHead};
 use crate::protocol::message::Message;
 use crate::types::chain::Era;
 use crate::types::{NodeId, Version};
@@ -101,7 +101,7 @@ impl Bundle {
 
 /// What a packet carries, for traces.
 pub fn describe_packet(packet: &Bytes) -> String {
-    let Some((Head { kind, .. }, body)) = Head::split(packet) else { return "unreadable".into() };
+    let Some((PacketHead { kind, .. }, body)) = PacketHead::split(packet) else { return "unreadable".into() };
     match kind {
         Kind::Detour { .. } => format!("Detour({})", describe_packet(&body)),
         Kind::Seek(_) => "Seek".into(),

@@ -10,7 +10,7 @@ use crate::types::{Class, Micros, NodeId, Wave};
 use bytes::Bytes;
 use std::ops::Range;
 use std::sync::Arc;
-use wavefront_graph::SignalId;
+use wavefront_graph::{SignalId, Stoppage};
 
 pub enum Input {
     /// The bytes of one [`Output::Send`], whole. Packets may be lost, repeated or reordered.
@@ -72,7 +72,7 @@ pub enum Input {
         /// Of a reactor with `per`.
         key: Option<u64>,
         wave: Wave,
-        cause: String,
+        cause: Stoppage,
     },
     Request {
         id: RequestId,

@@ -96,16 +96,16 @@ struct Finished<T: Task>(T::Outcome);
 struct Misread(String);
 
 /// Takes the place of the outcome of a job that could not read a page. All that the job had is lost with it.
-struct Unreadable(String);
+struct UnreadPage(String);
 
-type Work = dyn FnOnce(&Progress, &mut u64) -> Box<dyn Any + Send> + Send;
+type JobWork = dyn FnOnce(&Progress, &mut u64) -> Box<dyn Any + Send> + Send;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JobId(pub u64);
 
 pub struct Job {
     id: JobId,
-    work: Box<Work>,
+    work: Box<JobWork>,
     kinds: Kinds,
     is_a_runners: bool,
     is_urgent: bool,
@@ -197,7 +197,7 @@ impl Job {
         let (outcome, new_pages): (Box<dyn Any + Send>, _) =
             match kinds.reading_whole(|| with_pages(|| work(&progress, &mut work_ns))) {
                 Ok(Ok(finished)) => finished,
-                Ok(Err(cause)) => (Box::new(Unreadable(cause)), vec![]),
+                Ok(Err(cause)) => (Box::new(UnreadPage(cause)), vec![]),
                 Err(cause) => (Box::new(Misread(cause)), vec![]),
             };
         Done { id, outcome: Some(outcome), work_ns, new_pages, took_us: 0 }
@@ -220,11 +220,11 @@ impl Done {
 
     /// For a simulator, which runs a job at once and learns only later that a page could not be fetched.
     pub fn lose_page(&mut self, cause: String) {
-        self.outcome = Some(Box::new(Unreadable(cause)));
+        self.outcome = Some(Box::new(UnreadPage(cause)));
     }
 
     pub(crate) fn lost_page(&self) -> Option<String> {
-        self.outcome.as_ref()?.downcast_ref().map(|Unreadable(cause)| cause.clone())
+        self.outcome.as_ref()?.downcast_ref().map(|UnreadPage(cause)| cause.clone())
     }
 
     /// The outcome, if the job was such a task.

@@ -55,7 +55,7 @@ pub struct Context {
     /// The last wave with which a state's blob was kept that no member has enough of.
     pub lost_wave: Wave,
     /// The latest wave in which a runner has differed from its twins or the log, and when that showed.
-    pub difference: Option<(crate::protocol::message::Difference, Micros)>,
+    pub difference: Option<(crate::protocol::message::TwinDifference, Micros)>,
     /// That of the last heartbeat.
     pub tempo: crate::protocol::message::Tempo,
     /// Until then waits are put down to a change of the leader, and not to overload.

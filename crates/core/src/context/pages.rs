@@ -63,14 +63,14 @@ pub struct Home {
     pub states: Vec<CellState>,
     pub wave: Wave,
     /// Of a runner, whose pages are also in its cell's latest checkpoint.
-    pub owner: Option<Arc<Owner>>,
+    pub owner: Option<Arc<PageOwner>>,
 }
 
 /// A program's generation and a cell. Pages stay with their runner through a change of the graph, which changes both.
 #[derive(Default)]
-pub struct Owner(AtomicU64);
+pub struct PageOwner(AtomicU64);
 
-impl Owner {
+impl PageOwner {
     pub fn set(&self, generation: u32, cell: CellId) {
         self.0.store(u64::from(generation) << 32 | u64::from(cell), Relaxed);
     }

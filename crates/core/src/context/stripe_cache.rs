@@ -19,7 +19,7 @@ const BYTES_PER_US_MIN: u32 = 8;
 
 #[derive(Default)]
 pub struct StripeCache {
-    searches: BTreeMap<Wanted, Search>,
+    searches: BTreeMap<Wanted, StripeSearch>,
     /// Whether a search may have a step to take.
     has_news: bool,
     /// When each node last answered. One that does so for other searches has yet to come to this one.
@@ -31,10 +31,10 @@ pub struct StripeCache {
 }
 
 #[derive(Default)]
-struct Search {
+struct StripeSearch {
     wanted_us: Micros,
     is_urgent: bool,
-    step: Step,
+    step: StripeStep,
     fragments: BTreeMap<Coding, BTreeMap<Slot, StripeFragment>>,
     /// Those that have given one.
     givers: BTreeSet<NodeId>,
@@ -47,7 +47,7 @@ struct Search {
 }
 
 #[derive(Default)]
-enum Step {
+enum StripeStep {
     #[default]
     Asking,
     Joining,
@@ -94,7 +94,7 @@ impl StripeCache {
         self.has_news |= !self.searches.contains_key(&wanted);
         let search = self.searches.entry(wanted).or_default();
         (search.wanted_us, search.is_urgent) = (now_us, search.is_urgent || is_urgent);
-        let Step::Found(plain) = &search.step else { return search.failure.map_or(Ok(None), Err) };
+        let StripeStep::Found(plain) = &search.step else { return search.failure.map_or(Ok(None), Err) };
         let plain = plain.clone();
         self.searches.remove(&wanted);
         Ok(Some(plain))
@@ -111,7 +111,7 @@ impl StripeCache {
         self.has_news = true;
         self.heard_us.insert(from, now_us);
         self.late_us.remove(&from);
-        let search = self.searches.get_mut(&wanted).filter(|search| matches!(search.step, Step::Asking))?;
+        let search = self.searches.get_mut(&wanted).filter(|search| matches!(search.step, StripeStep::Asking))?;
         search.asked.insert(from, None);
         for fragment in fragments {
             self.usual_k = Some(fragment.header.coding.k);
@@ -123,14 +123,14 @@ impl StripeCache {
             plain.or_else(|| (all.len() >= coding.k.into()).then(|| all.values().cloned().collect()))
         };
         let fragments = search.fragments.iter().find_map(enough).filter(|it: &Vec<_>| !it.is_empty())?;
-        (search.step, search.fragments, search.failure) = (Step::Joining, BTreeMap::new(), None);
+        (search.step, search.fragments, search.failure) = (StripeStep::Joining, BTreeMap::new(), None);
         Some(JoinStripe { wanted, fragments, is_urgent: search.is_urgent })
     }
 
     pub fn on_joined(&mut self, (wanted, plain): (Wanted, Option<Bytes>), now_us: Micros) {
         let Some(search) = self.searches.get_mut(&wanted) else { return };
         match plain {
-            Some(plain) => search.step = Step::Found(plain),
+            Some(plain) => search.step = StripeStep::Found(plain),
             None => {
                 (search.step, search.givers) = Default::default();
                 search.fail(Lost { for_good: false }, now_us);
@@ -144,7 +144,7 @@ impl StripeCache {
             return;
         }
         let me = view.up.partition_point(|&node| node < bus.me);
-        let is_asking = |search: &Search| matches!(search.step, Step::Asking) && search.round_us <= now_us;
+        let is_asking = |search: &StripeSearch| matches!(search.step, StripeStep::Asking) && search.round_us <= now_us;
         for (&wanted, search) in self.searches.iter_mut().filter(|(_, search)| is_asking(search)) {
             let bytes = wanted.page.map_or(wanted.len, |place| place.len);
             let patience_us = bus.net.slack.allow(ANSWER) + Micros::from(bytes / BYTES_PER_US_MIN);
@@ -201,7 +201,7 @@ impl StripeCache {
     }
 }
 
-impl Search {
+impl StripeSearch {
     /// A repair may have moved a fragment behind the search, so one round proves nothing for good.
     fn fail(&mut self, Lost { for_good }: Lost, now_us: Micros) {
         self.failure = Some(Lost { for_good: for_good && self.rounds > 0 });

@@ -1,11 +1,11 @@
 //! One cell's reactors: a wave's share and frames go in, and a record of what changed comes out.
 
-use super::record::Record;
-use crate::program::cell_state::{Changes, Freezer, Opened, Sizes};
+use super::record::WaveRecord;
+use crate::program::cell_state::{ChangedStates, Freezer, Opened, Sizes};
 use crate::program::codec::{self, News};
 use crate::program::plan::CellId;
-use crate::program::starts::Start;
-use crate::program::{Contents, Program, batch};
+use crate::program::starts::ReactorStart;
+use crate::program::{LayoutContents, Program, batch};
 use crate::protocol::quarantine::strike;
 use crate::protocol::stream::Slice;
 use crate::types::{Progress, Wave};
@@ -15,8 +15,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use wavefront_graph::{
-    Blueprint, Engine, Extract, Forerunner, FrozenKeys, KeyMap, PriceBar, SeriesQuery, SetAside, SignalId, SignalState,
-    Slot, Unsaved, Value,
+    Blueprint, Engine, Extract, Forerunner, FrozenKeys, KeyMap, SeriesQuery, SetAside, SignalId, SignalState, Slot,
+    Unsaved, Value,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -39,7 +39,7 @@ pub struct Cell {
     /// Signals that a change of the graph brought. The next wave reports them, changed or not.
     fresh: Vec<SignalId>,
     /// The next wave repeats them, unless it quarantines their reactors.
-    starts: Vec<Start>,
+    starts: Vec<ReactorStart>,
     /// Whether it runs any code that did not come with Wavefront.
     pub has_own_kinds: bool,
     /// Whether nothing in its graph needs a watchdog.
@@ -61,7 +61,7 @@ pub struct CellBlueprint {
 impl CellBlueprint {
     pub fn new(program: &Arc<Program>, id: CellId) -> Self {
         let (graph, part) = (program.graph(), &program.cells[id as usize]);
-        let Contents { owned, routes, readers } = part.contents.read();
+        let LayoutContents { owned, routes, readers } = part.contents.read();
         let owned = owned.to_vec();
         routes.iter().for_each(|&route| _ = program.routes[route as usize].sources());
         let part_for = |cell| part.downstream.binary_search(cell).expect("a reader's cell is downstream");
@@ -85,7 +85,7 @@ impl CellBlueprint {
         self,
         saved: &mut dyn FnMut(SignalId) -> Option<SignalState>,
         forerunner: Option<Forerunner>,
-        (fresh, starts): (Vec<SignalId>, Vec<Start>),
+        (fresh, starts): (Vec<SignalId>, Vec<ReactorStart>),
         sizes: Sizes,
     ) -> Result<Cell, String> {
         let Self { program, id, engine, routes, exports, has_own_kinds } = self;
@@ -162,7 +162,7 @@ impl Cell {
         self.program.graph().is_keyed(signal) && self.engine.slot(signal).is_some()
     }
 
-    pub fn freeze(&mut self, work_ns: &mut u64) -> Result<Changes, Unsaved> {
+    pub fn freeze(&mut self, work_ns: &mut u64) -> Result<ChangedStates, Unsaved> {
         self.freezer.freeze(&mut self.engine, work_ns)
     }
 
@@ -189,7 +189,7 @@ impl Cell {
         frames: &[Bytes],
         progress: &Progress,
         work_ns: &mut u64,
-    ) -> Record {
+    ) -> WaveRecord {
         let (upstream, shares) = frames.split_at(self.upstream.min(frames.len()));
         self.engine.begin(wave, share.time);
         [&share.bytes].into_iter().chain(shares).for_each(|share| self.take_share(share));
@@ -238,17 +238,17 @@ impl Cell {
         if share.checkpoint {
             self.readings_set_aside = self.engine.set_aside_count();
         }
-        Record { disputed, ..Record::of_parts(share.time, &mut self.parts) }
+        WaveRecord { disputed, ..WaveRecord::of_parts(share.time, &mut self.parts) }
     }
 
     fn take_share(&mut self, share: &[u8]) {
         let feed_route = super::shares::feed_route(&self.program);
-        for run in batch::runs(share).skip_while(|run| run.route == feed_route) {
+        for run in batch::runs(share).skip_while(|run| run.route >= feed_route) {
             let Some(slots) = self.routes.get(&run.route) else {
                 let (reactors, key, cause) = super::shares::read_quarantine(run.updates);
                 let reactors = reactors.to_vec();
-                self.starts.retain(|it| !reactors.contains(&it.reactor) || PriceBar::blamed_by(cause).is_some());
-                reactors.into_iter().for_each(|reactor| strike(&mut self.engine, reactor, key, cause));
+                self.starts.retain(|it| !reactors.contains(&it.reactor) || cause.price().is_some());
+                reactors.into_iter().for_each(|reactor| strike(&mut self.engine, reactor, key, cause.clone()));
                 continue;
             };
             write_run(&mut self.engine, run.updates, |place| Some(slots[place]));

@@ -38,7 +38,7 @@ pub struct Costs {
 
 /// How many waves a job has, and how many of them are fed.
 #[derive(Clone, Copy, Default)]
-pub struct Stretch {
+pub struct JobWaves {
     pub waves: usize,
     pub fed: usize,
 }
@@ -55,7 +55,7 @@ impl Costs {
         Self { fed_work_us: wave_us, fed_us: wave_us, has_own_kinds: true, ..Self::default() }
     }
 
-    pub fn on_ran(&mut self, cx: &Context, Stretch { waves, fed }: Stretch, work_us: Micros, turnaround_us: Micros) {
+    pub fn on_ran(&mut self, cx: &Context, JobWaves { waves, fed }: JobWaves, work_us: Micros, turnaround_us: Micros) {
         blend(&mut self.work_us, work_us, waves);
         blend(&mut self.turnaround_us, turnaround_us, waves);
         let empty_us = (self.empty_us * (waves - fed) as Micros).min(work_us / 2);
@@ -92,22 +92,22 @@ impl Costs {
         self.long_at_us.is_some_and(|at_us| cx.since(at_us) < MEMORY_US)
     }
 
-    fn of(&self, Stretch { waves, fed }: Stretch) -> Micros {
+    fn of(&self, JobWaves { waves, fed }: JobWaves) -> Micros {
         (self.fed_work_us + 1) * fed as Micros + self.empty_us.min(self.fed_work_us) * (waves - fed) as Micros
     }
 
     /// How many of these waves are one job. Each says whether it is fed.
-    pub fn stretch(&self, mut waves: impl Iterator<Item = bool>) -> Stretch {
-        let mut stretch = Stretch::default();
+    pub fn stretch(&self, mut waves: impl Iterator<Item = bool>) -> JobWaves {
+        let mut stretch = JobWaves::default();
         while self.of(stretch).max(self.empty_us * stretch.waves as Micros) <= JOB_US_MAX
             && let Some(is_fed) = waves.next()
         {
-            stretch = Stretch { waves: stretch.waves + 1, fed: stretch.fed + usize::from(is_fed) };
+            stretch = JobWaves { waves: stretch.waves + 1, fed: stretch.fed + usize::from(is_fed) };
         }
         stretch
     }
 
-    pub fn is_long(&self, stretch: Stretch) -> bool {
+    pub fn is_long(&self, stretch: JobWaves) -> bool {
         self.of(stretch) > BRIEF_US_MAX
     }
 
@@ -117,13 +117,13 @@ impl Costs {
     }
 
     /// What it should take, if that is too little to be worth waking a thread.
-    pub fn brief_us(&self, stretch: Stretch) -> Option<Micros> {
+    pub fn brief_us(&self, stretch: JobWaves) -> Option<Micros> {
         let usual_us = if stretch.waves == 0 { SLICE_US } else { self.of(stretch) };
         (self.turnaround_us > 0 && usual_us <= IN_PLACE_US_MAX).then_some(usual_us)
     }
 
     /// A job that takes longer is far longer than usual.
-    pub fn bound_us(&self, stretch: Stretch) -> Micros {
+    pub fn bound_us(&self, stretch: JobWaves) -> Micros {
         (4 * self.of(stretch)).min(BURST_US)
     }
 }

@@ -4,12 +4,12 @@
 //! node, so that no change of the graph or of the cut ends a scan.
 
 use super::cell::Cell;
-use super::frozen::{self, Portion};
+use super::frozen::{self, FrozenPortion};
 use crate::context::Context;
 use crate::context::job::{Discard, JobId, Task};
 use crate::program::plan::CellId;
 use crate::protocol::message::Message;
-use crate::protocol::scan::{Order, Place, ScanId, ScanPage, ScanReply, Sought};
+use crate::protocol::scan::{Order, ScanId, ScanPage, ScanPlace, ScanReply, Sought};
 use crate::types::timeout::LASTING_US;
 use crate::types::{Class, Micros, NodeId, Progress, Wave, encode};
 use bytes::Bytes;
@@ -24,19 +24,19 @@ const SERIES_JOBS_MAX: usize = 8;
 const WORK_NS_PER_BYTE: u64 = 20;
 
 /// A scan, with the node that makes it.
-pub type Asker = (NodeId, ScanId);
-type Made = Result<(Bytes, Option<Place>), String>;
+pub type Scanner = (NodeId, ScanId);
+type Made = Result<(Bytes, Option<ScanPlace>), String>;
 
 /// One cell's share of a scan.
-pub enum Share {
+pub enum ScanShare {
     /// It has only this page.
     Made(Made),
     Series(Extract),
     /// The first page, and the others with their ranks.
-    Values(Bytes, Vec<(u32, Portion)>),
+    Values(Bytes, Vec<(u32, FrozenPortion)>),
 }
 
-impl Share {
+impl ScanShare {
     pub fn of(cell: &Cell, sought: &Sought) -> Self {
         match sought {
             Sought::Series(query) => Self::Series(cell.extract(query)),
@@ -58,16 +58,16 @@ impl Share {
         }
     }
 
-    fn page(&mut self, Place { page: place @ (nth, _), .. }: Place) -> Made {
+    fn page(&mut self, ScanPlace { page: place @ (nth, _), .. }: ScanPlace) -> Made {
         match self {
             Self::Made(made) => made.clone(),
             Self::Series(extract) => {
                 let (page, next) = extract.page(place).map_err(|error| error.to_string())?;
-                Ok((encode(&page).into(), next.map(|page| Place { rank: 0, page })))
+                Ok((encode(&page).into(), next.map(|page| ScanPlace { rank: 0, page })))
             }
             Self::Values(first, others) => {
                 let own = nth.checked_sub(1).and_then(|nth| others.get(nth as usize));
-                let next = others.get(nth as usize).map(|&(rank, _)| Place { rank, page: (nth + 1, 0) });
+                let next = others.get(nth as usize).map(|&(rank, _)| ScanPlace { rank, page: (nth + 1, 0) });
                 Ok((own.map_or_else(|| first.clone(), |(_, portion)| portion.encode(None)), next))
             }
         }
@@ -76,29 +76,29 @@ impl Share {
 
 /// Those of one runner.
 #[derive(Default)]
-pub struct Orders(BTreeMap<Asker, Waiting>);
+pub struct RunnerOrders(BTreeMap<Scanner, WaitingScan>);
 
-struct Waiting {
+struct WaitingScan {
     order: Order,
     heard_us: Micros,
     /// With its wave and that wave's time.
-    share: Option<(Wave, u64, Share)>,
+    share: Option<(Wave, u64, ScanShare)>,
 }
 
-impl Orders {
+impl RunnerOrders {
     /// The runner can stop after any wave from `first` on.
-    pub fn add(&mut self, cx: &mut Context, asker: Asker, order: Order, first: Wave) {
+    pub fn add(&mut self, cx: &mut Context, asker: Scanner, order: Order, first: Wave) {
         if let Some(known) = self.0.get_mut(&asker) {
             known.heard_us = cx.mono_us();
         } else if order.is_exact && order.wave < first {
             cx.send(asker.0, Message::Scanned(asker.1, order.cell, ScanReply::Passed(first)));
         } else if self.0.len() < ORDERS_MAX {
             let order = Order { wave: order.wave.max(first), ..order };
-            self.0.insert(asker, Waiting { order, heard_us: cx.mono_us(), share: None });
+            self.0.insert(asker, WaitingScan { order, heard_us: cx.mono_us(), share: None });
         }
     }
 
-    pub fn forget(&mut self, asker: Asker) {
+    pub fn forget(&mut self, asker: Scanner) {
         self.0.remove(&asker);
     }
 
@@ -106,7 +106,7 @@ impl Orders {
         self.0.retain(|_, waiting| cx.since(waiting.heard_us) < LASTING_US);
     }
 
-    fn open(&self) -> impl Iterator<Item = (&Asker, &Order)> {
+    fn open(&self) -> impl Iterator<Item = (&Scanner, &Order)> {
         self.0.iter().filter(|(_, waiting)| waiting.share.is_none()).map(|(asker, waiting)| (asker, &waiting.order))
     }
 
@@ -116,7 +116,7 @@ impl Orders {
     }
 
     /// Those for a job that ends with this wave.
-    pub fn due(&self, wave: Wave) -> Vec<(Asker, Sought)> {
+    pub fn due(&self, wave: Wave) -> Vec<(Scanner, Sought)> {
         let (exact, mut others): (Vec<_>, Vec<_>) =
             self.open().filter(|(_, order)| order.wave <= wave).partition(|(_, order)| order.is_exact);
         others.sort_by_key(|(_, order)| order.wave);
@@ -124,7 +124,7 @@ impl Orders {
         exact.into_iter().chain(others).map(|(&asker, order)| (asker, order.sought.clone())).collect()
     }
 
-    pub fn put(&mut self, shares: Vec<(Asker, Share)>, wave: Wave, time_ms: u64) {
+    pub fn put(&mut self, shares: Vec<(Scanner, ScanShare)>, wave: Wave, time_ms: u64) {
         for (asker, share) in shares {
             self.0.entry(asker).and_modify(|waiting| waiting.share = Some((wave, time_ms, share)));
         }
@@ -132,13 +132,22 @@ impl Orders {
 
     /// The runner has released all up to this wave.
     pub fn hand_over(&mut self, cx: &mut Context, released: Wave, extracts: &mut Extracts) {
-        let is_ready = |_: &Asker, it: &mut Waiting| it.share.as_ref().is_some_and(|&(wave, ..)| wave <= released);
-        for (asker, Waiting { order, share, .. }) in self.0.extract_if(.., is_ready) {
+        let is_ready =
+            |_: &Scanner, it: &mut WaitingScan| it.share.as_ref().is_some_and(|&(wave, ..)| wave <= released);
+        for (asker, WaitingScan { order, share, .. }) in self.0.extract_if(.., is_ready) {
             let (wave, time_ms, share) = share.expect("it is ready");
-            let (wanted, sent, heard_us) = (Some(Place::default()), None, cx.mono_us());
-            let is_series = matches!(share, Share::Series(_));
-            let kept =
-                Kept { wave, time_ms, is_series, share: Ok(share.into()), wanted, sent, heard_us, idle_us: heard_us };
+            let (wanted, sent, heard_us) = (Some(ScanPlace::default()), None, cx.mono_us());
+            let is_series = matches!(share, ScanShare::Series(_));
+            let kept = KeptExtract {
+                wave,
+                time_ms,
+                is_series,
+                share: Ok(share.into()),
+                wanted,
+                sent,
+                heard_us,
+                idle_us: heard_us,
+            };
             extracts.0.insert((asker, order.cell), kept);
         }
     }
@@ -146,26 +155,26 @@ impl Orders {
 
 /// The shares that this node has set aside.
 #[derive(Default)]
-pub struct Extracts(BTreeMap<(Asker, CellId), Kept>);
+pub struct Extracts(BTreeMap<(Scanner, CellId), KeptExtract>);
 
-struct Kept {
+struct KeptExtract {
     wave: Wave,
     time_ms: u64,
     is_series: bool,
     /// The share, or the job that has it.
-    share: Result<Box<Share>, JobId>,
-    wanted: Option<Place>,
+    share: Result<Box<ScanShare>, JobId>,
+    wanted: Option<ScanPlace>,
     /// The last page that was sent, and when.
-    sent: Option<(Place, Micros)>,
+    sent: Option<(ScanPlace, Micros)>,
     heard_us: Micros,
     /// Since when it has waited for a job.
     idle_us: Micros,
 }
 
-pub struct MakePage(Box<Share>, Place);
+pub struct MakePage(Box<ScanShare>, ScanPlace);
 
 impl Task for MakePage {
-    type Outcome = (Box<Share>, Place, Made);
+    type Outcome = (Box<ScanShare>, ScanPlace, Made);
 
     const IS_BACKGROUND: bool = true;
 
@@ -180,10 +189,10 @@ impl Task for MakePage {
     }
 }
 
-impl Kept {
+impl KeptExtract {
     /// Tells whether more may be asked for.
-    fn send(&mut self, cx: &mut Context, ((node, id), cell): (Asker, CellId), place: Place, made: Made) -> bool {
-        let has_more = made.as_ref().is_ok_and(|(_, next)| next.is_some() || place != Place::default());
+    fn send(&mut self, cx: &mut Context, ((node, id), cell): (Scanner, CellId), place: ScanPlace, made: Made) -> bool {
+        let has_more = made.as_ref().is_ok_and(|(_, next)| next.is_some() || place != ScanPlace::default());
         let page =
             |(bytes, next)| ScanReply::Page(ScanPage { wave: self.wave, time_ms: self.time_ms, place, next, bytes });
         cx.send(node, Message::Scanned(id, cell, made.map_or_else(ScanReply::Failed, page)));
@@ -195,7 +204,7 @@ impl Kept {
 
 impl Extracts {
     /// Tells whether it has the share. Without a wave, that of any will do.
-    pub fn on_wanted(&mut self, cx: &Context, key: (Asker, CellId), wave: Option<Wave>, place: Place) -> bool {
+    pub fn on_wanted(&mut self, cx: &Context, key: (Scanner, CellId), wave: Option<Wave>, place: ScanPlace) -> bool {
         let Some(kept) = self.0.get_mut(&key).filter(|kept| wave.is_none_or(|wave| wave == kept.wave)) else {
             return false;
         };
@@ -204,11 +213,11 @@ impl Extracts {
         true
     }
 
-    pub fn keep(&mut self, cx: &Context, asker: Asker) {
+    pub fn keep(&mut self, cx: &Context, asker: Scanner) {
         self.0.range_mut((asker, 0)..=(asker, CellId::MAX)).for_each(|(_, kept)| kept.heard_us = cx.mono_us());
     }
 
-    pub fn forget(&mut self, cx: &mut Context, asker: Asker) {
+    pub fn forget(&mut self, cx: &mut Context, asker: Scanner) {
         self.drop_where(cx, |&(own, _), _| own == asker);
     }
 
@@ -218,7 +227,7 @@ impl Extracts {
     }
 
     /// A share may be the last to hold much memory.
-    fn drop_where(&mut self, cx: &mut Context, is_over: impl FnMut(&(Asker, CellId), &mut Kept) -> bool) {
+    fn drop_where(&mut self, cx: &mut Context, is_over: impl FnMut(&(Scanner, CellId), &mut KeptExtract) -> bool) {
         let over = Vec::from_iter(self.0.extract_if(.., is_over));
         if !over.is_empty() {
             cx.work(Discard(Box::new(over)));
@@ -226,7 +235,7 @@ impl Extracts {
     }
 
     /// Those that have waited longest, as far as there are jobs to spare.
-    fn series_in_turn(&self) -> Vec<(Asker, CellId)> {
+    fn series_in_turn(&self) -> Vec<(Scanner, CellId)> {
         let series = || self.0.iter().filter(|(_, kept)| kept.is_series);
         let spare = SERIES_JOBS_MAX.saturating_sub(series().filter(|(_, kept)| kept.share.is_err()).count());
         let waiting = series().filter(|(_, kept)| spare > 0 && kept.share.is_ok() && kept.wanted.is_some());
@@ -238,7 +247,7 @@ impl Extracts {
     /// An author's code has hung or crashed in this job, and would do so again.
     pub fn on_stuck(&mut self, job: JobId, cause: &str) {
         for kept in self.0.values_mut().filter(|kept| kept.share.as_ref().err() == Some(&job)) {
-            (kept.share, kept.is_series) = (Ok(Share::Made(Err(cause.into())).into()), false);
+            (kept.share, kept.is_series) = (Ok(ScanShare::Made(Err(cause.into())).into()), false);
         }
     }
 
@@ -248,7 +257,7 @@ impl Extracts {
             let may_start = kept.share.is_ok() && (!kept.is_series || turns.contains(&key));
             let Some(place) = kept.wanted.filter(|_| may_start) else { return true };
             let Ok(share) = std::mem::replace(&mut kept.share, Err(JobId(0))) else { return true };
-            if let Share::Made(made) = *share {
+            if let ScanShare::Made(made) = *share {
                 return kept.send(cx, key, place, made);
             }
             kept.share = Err(cx.work(MakePage(share, place)));
@@ -261,7 +270,7 @@ impl Extracts {
         self.0.retain(|_, kept| kept.share.as_ref().err() != Some(&job));
     }
 
-    pub fn on_made(&mut self, cx: &mut Context, job: JobId, (share, place, made): (Box<Share>, Place, Made)) {
+    pub fn on_made(&mut self, cx: &mut Context, job: JobId, (share, place, made): (Box<ScanShare>, ScanPlace, Made)) {
         let Some((&key, kept)) = self.0.iter_mut().find(|(_, kept)| kept.share.as_ref().err() == Some(&job)) else {
             cx.work(Discard(share));
             return;

@@ -3,7 +3,7 @@
 //! Where many cells feed many others, a message for each pair and wave would cost far more than the data. So in a large
 //! cluster, the cells that rest on keys tell each other their waves in *strides*.
 
-use super::record::Record;
+use super::record::WaveRecord;
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::program::Program;
@@ -57,7 +57,7 @@ impl Strides {
         Self { ended: wave, number: 0, open_us: None }
     }
 
-    pub fn on_record(&mut self, wave: Wave, record: &Record) {
+    pub fn on_record(&mut self, wave: Wave, record: &WaveRecord) {
         let number = record.time.time_ms / (BULK_GAP_US / 1000);
         if std::mem::replace(&mut self.number, number) != number || record.checkpoint {
             (self.ended, self.open_us) = (wave, None);

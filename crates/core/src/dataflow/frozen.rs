@@ -18,18 +18,18 @@ enum Frozen {
 }
 
 #[derive(Clone, Default)]
-pub struct Portion {
+pub struct FrozenPortion {
     frozen: Vec<(SignalId, Frozen)>,
     keys: usize,
 }
 
 pub struct Values {
-    pub portions: Vec<Portion>,
+    pub portions: Vec<FrozenPortion>,
     /// The values that are in none of those.
     pub rest: Bytes,
 }
 
-impl Portion {
+impl FrozenPortion {
     pub fn encode(&self, wanted: Option<&[u64]>) -> Bytes {
         let mut bytes = vec![];
         for (signal, frozen) in &self.frozen {
@@ -43,9 +43,9 @@ impl Portion {
     }
 }
 
-fn add(portions: &mut Vec<Portion>, signal: SignalId, frozen: Frozen, keys: usize) {
+fn add(portions: &mut Vec<FrozenPortion>, signal: SignalId, frozen: Frozen, keys: usize) {
     if portions.last().is_none_or(|last| last.keys + keys > PORTION_KEYS_MAX) {
-        portions.push(Portion::default());
+        portions.push(FrozenPortion::default());
     }
     let last = portions.last_mut().expect("it has one");
     last.frozen.push((signal, frozen));
@@ -53,7 +53,7 @@ fn add(portions: &mut Vec<Portion>, signal: SignalId, frozen: Frozen, keys: usiz
 }
 
 /// Adds all keys that the cell has of a signal with `per`.
-pub fn freeze_parts(cell: &Cell, signal: SignalId, portions: &mut Vec<Portion>) {
+pub fn freeze_parts(cell: &Cell, signal: SignalId, portions: &mut Vec<FrozenPortion>) {
     for all in cell.key_values(signal).map(|values| Arc::new(values.clone())) {
         for start in (0..all.len().max(1)).step_by(PORTION_KEYS_MAX) {
             let own = start..all.len().min(start + PORTION_KEYS_MAX);

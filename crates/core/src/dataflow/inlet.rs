@@ -35,7 +35,7 @@ pub struct Inlet {
     bytes: usize,
     /// How many of those frames are not empty.
     pub filled: usize,
-    feeds: Vec<Feed>,
+    feeds: Vec<ProducerFeed>,
     is_due: bool,
     /// Whether the consumer has so many producers that it is reached through relays.
     is_crowded: bool,
@@ -50,7 +50,7 @@ struct Parts {
 }
 
 /// One runner of the producer.
-struct Feed {
+struct ProducerFeed {
     node: NodeId,
     state: FeedState,
     is_own_lane: bool,
@@ -114,8 +114,9 @@ impl Inlet {
 
     fn count_releases(&mut self) {
         let (Some(before), Some(received)) = (self.seconded, self.received) else { return };
-        let top_two =
-            |(first, second): (Wave, Wave), it: &Feed| (first.max(it.released), second.max(first.min(it.released)));
+        let top_two = |(first, second): (Wave, Wave), it: &ProducerFeed| {
+            (first.max(it.released), second.max(first.min(it.released)))
+        };
         let (_, second) = self.feeds.iter().fold((0, 0), top_two);
         let seconded = second.max(self.checkpoint).min(received).max(before);
         self.seconded = Some(seconded);
@@ -138,7 +139,16 @@ impl Inlet {
                 Some(feed) => feed.is_own_lane = is_own_lane,
                 None => {
                     let (reached, released, since_us, pulled_us, pull) = Default::default();
-                    self.feeds.push(Feed { node, state, is_own_lane, reached, released, since_us, pulled_us, pull })
+                    self.feeds.push(ProducerFeed {
+                        node,
+                        state,
+                        is_own_lane,
+                        reached,
+                        released,
+                        since_us,
+                        pulled_us,
+                        pull,
+                    })
                 }
             }
         }
@@ -243,12 +253,12 @@ impl Inlet {
     }
 
     /// It never is for the runner whose word its first frame waits for.
-    fn is_full_for(&self, feed: &Feed) -> bool {
+    fn is_full_for(&self, feed: &ProducerFeed) -> bool {
         (self.bytes > QUEUE_BYTES_MAX || self.queue.len() > QUEUE_WAVES_MAX)
             && (self.len() > 0 || Some(feed.released) > self.seconded)
     }
 
-    fn wanted_after(&self, feed: &Feed) -> Option<Wave> {
+    fn wanted_after(&self, feed: &ProducerFeed) -> Option<Wave> {
         self.received.map(|wave| self.seconded.map_or(wave, |seconded| seconded.max(feed.released).min(wave)))
     }
 
@@ -327,8 +337,9 @@ impl Inlet {
 
     /// Or every hiccup would double some shares for good.
     pub fn release_spares(&mut self, cx: &mut Context) {
-        let is_current =
-            |feed: &Feed| feed.state == FeedState::Flowing && Some(feed.reached + self.skipped) >= self.received;
+        let is_current = |feed: &ProducerFeed| {
+            feed.state == FeedState::Flowing && Some(feed.reached + self.skipped) >= self.received
+        };
         if self.feeds.iter().any(|feed| feed.is_own_lane && is_current(feed)) {
             for feed in self.feeds.iter_mut().filter(|feed| !feed.is_own_lane && feed.state == FeedState::Flowing) {
                 if cx.since(feed.pulled_us) > GIVE_UP_US {

@@ -39,8 +39,8 @@ use crate::protocol::blob::{Kept, Key};
 use crate::protocol::fingerprints::{Fingerprints, recorded_cells};
 use crate::protocol::message::{FollowerMessage, Message, RunnerReport, Seed, WriteOrder};
 use crate::protocol::quarantine::Quarantine;
-use crate::protocol::scan::{Place, ScanReply, ScanRequest};
-use crate::protocol::state::Entry;
+use crate::protocol::scan::{ScanPlace, ScanReply, ScanRequest};
+use crate::protocol::state::ChunkEntry;
 use crate::protocol::state::{Found, hash_of};
 use crate::protocol::stream::{Course, Flow, Producer, Pull, Stream};
 use crate::protocol::stripe::Digest;
@@ -61,7 +61,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::replace;
 use std::sync::Arc;
 use votes::Votes;
-use wavefront_graph::{NewPage, SignalId};
+use wavefront_graph::{NewPage, SignalId, Stoppage};
 
 /// Pulls can outrun the view or the seed that lets this node answer them. The consumer repeats one that is dropped.
 const PARKED_MAX: usize = 4096;
@@ -277,13 +277,13 @@ impl Cells {
         &mut self,
         cx: &mut Context,
         cluster_state: Option<&ClusterState>,
-        asker: extracts::Asker,
+        asker: extracts::Scanner,
         request: ScanRequest,
     ) {
         match request {
             ScanRequest::Open(order) => {
                 let is_on_course = cluster_state.is_some_and(|it| it.view.course() == order.course);
-                if !self.extracts.on_wanted(cx, (asker, order.cell), None, Place::default())
+                if !self.extracts.on_wanted(cx, (asker, order.cell), None, ScanPlace::default())
                     && let Some(runner) = self.runners.get_mut(&order.cell).filter(|_| is_on_course)
                 {
                     // A cell that has run no wave since it was restored does not know the time.
@@ -384,7 +384,7 @@ impl Cells {
         cx: &mut Context,
         cluster_state: &ClusterState,
         job: JobId,
-        plan: (Vec<Planned>, Vec<Entry>),
+        plan: (Vec<Planned>, Vec<ChunkEntry>),
     ) {
         if let Some(runner) = self.runners.values_mut().find(|runner| runner.checkpoint_writer.is_packing(job)) {
             runner.checkpoint_writer.on_planned(cx, cluster_state, plan);
@@ -426,7 +426,14 @@ impl Cells {
         self.runners.values().any(|runner| runner.has_job(job))
     }
 
-    pub fn on_stuck(&mut self, cx: &Context, job: JobId, culprit: (SignalId, Option<u64>), wave: Wave, cause: String) {
+    pub fn on_stuck(
+        &mut self,
+        cx: &Context,
+        job: JobId,
+        culprit: (SignalId, Option<u64>),
+        wave: Wave,
+        cause: Stoppage,
+    ) {
         if let Some(runner) = self.runners.values_mut().find(|runner| runner.has_job(job)) {
             runner.on_stuck(cx, culprit, wave, cause);
         }

@@ -1,7 +1,7 @@
 //! The sending end of frames: recent records, and who has pulled them.
 
 use super::fan::{Fan, Strides};
-use super::record::Record;
+use super::record::WaveRecord;
 use crate::context::Context;
 use crate::net::LINKS_MAX;
 use crate::program::plan::CellId;
@@ -17,6 +17,8 @@ use wavefront_graph::SignalId;
 
 /// Consumers that are further behind must ask for the rest. They share this, which bounds the work of one turn.
 const BURST_BYTES_MAX: usize = 4 << 20;
+/// While a preferred consumer is behind, the others get this part of it.
+const YIELDED_PART: usize = 8;
 /// Or one that is far away would never catch up.
 const BURST_WAVES_MIN: usize = 8;
 const BURST_WAVES_MAX: usize = 2048;
@@ -30,13 +32,15 @@ pub struct Outlet {
     asked_after: Option<Wave>,
     pub fan: Fan,
     strides: Strides,
-    records: VecDeque<Record>,
+    records: VecDeque<WaveRecord>,
     bytes: usize,
     pullers: BTreeMap<(NodeId, Consumer), Puller>,
     /// These consumers get no later wave.
     last_waves: BTreeMap<(NodeId, Consumer), Wave>,
     /// If consumers wait for only some waves, the last of those. Later ones go out with the next that is awaited.
     pub awaited: Option<Wave>,
+    /// Consumers that have this wave go first, since a long replay of others is not to hold up their short one.
+    pub preferred_from: Option<Wave>,
     is_dirty: bool,
 }
 
@@ -70,7 +74,7 @@ impl Want {
         }
     }
 
-    pub fn cut(&self, record: &Record) -> Slice {
+    pub fn cut(&self, record: &WaveRecord) -> Slice {
         record.slice(match self {
             Self::Part(index) => record.part(*index),
             Self::Signals { set, has_sources, keys } => {
@@ -100,6 +104,7 @@ impl Outlet {
             pullers,
             last_waves,
             awaited: None,
+            preferred_from: None,
             is_dirty: false,
         }
     }
@@ -120,7 +125,7 @@ impl Outlet {
         self.bytes
     }
 
-    pub fn push(&mut self, record: Record) {
+    pub fn push(&mut self, record: WaveRecord) {
         self.bytes += record.weight();
         self.strides.on_record(self.last() + 1, &record);
         self.records.push_back(record);
@@ -133,7 +138,7 @@ impl Outlet {
     }
 
     /// Adds the record of that wave.
-    pub fn push_front(&mut self, record: Record) {
+    pub fn push_front(&mut self, record: WaveRecord) {
         (self.floor, self.bytes, self.is_dirty) = (self.floor - 1, self.bytes + record.weight(), true);
         self.records.push_front(record);
     }
@@ -211,7 +216,10 @@ impl Outlet {
         self.asked_after = None;
         let last = self.last_due();
         let behind = self.pullers.values().filter(|puller| last.saturating_sub(puller.sent) > BURST_WAVES_MIN as Wave);
-        let share = BURST_BYTES_MAX / behind.count().max(1);
+        let is_preferred = |sent: Wave| self.preferred_from.is_none_or(|wave| sent >= wave);
+        let (all, preferred) = (behind.clone().count(), behind.filter(|puller| is_preferred(puller.sent)).count());
+        let others_bytes = BURST_BYTES_MAX / if preferred > 0 { YIELDED_PART } else { 1 };
+        let shares = [others_bytes / (all - preferred).max(1), BURST_BYTES_MAX / preferred.max(1)];
         self.pullers.retain(|key @ &(node, _), puller| {
             let last = last.min(self.strides.limit(&self.fan, puller.stream, puller.is_crowded));
             let last = self.last_waves.get(key).map_or(last, |&own| own.min(last));
@@ -234,7 +242,8 @@ impl Outlet {
                 cx.send(node, Message::Flow(*stream, Flow::Gone { after: *sent }));
                 return false;
             };
-            let (first, mut frames, mut bytes) = (*sent + 1, vec![], 0);
+            let (first, share, mut frames, mut bytes) =
+                (*sent + 1, shares[usize::from(is_preferred(*sent))], vec![], 0);
             for record in self.records.range(skipped as usize..).take(BURST_WAVES_MAX.min((last - *sent) as usize)) {
                 let frame = want.cut(record);
                 // A filter reads the whole record, however little of it is wanted.
@@ -263,7 +272,7 @@ impl Outlet {
     }
 
     pub fn invariant(&self) -> Invariant {
-        holds!(self.bytes == self.records.iter().map(Record::weight).sum::<usize>());
+        holds!(self.bytes == self.records.iter().map(WaveRecord::weight).sum::<usize>());
         Ok(())
     }
 }
@@ -279,7 +288,7 @@ mod tests {
 
     fn long_backlog() -> (Context, Outlet) {
         let mut outlet = Outlet::new(0, false);
-        (0..1000).for_each(|_| outlet.push(Record::of_parts(0.into(), &mut [vec![0; FRAME_BYTES]])));
+        (0..1000).for_each(|_| outlet.push(WaveRecord::of_parts(0.into(), &mut [vec![0; FRAME_BYTES]])));
         (Context::for_tests(), outlet)
     }
 
@@ -304,7 +313,7 @@ mod tests {
         assert_eq!((pull(&mut cx, &mut outlet, 1, 1, 10), outlet.awaited_floor()), (0, None));
         assert_eq!(pull(&mut cx, &mut outlet, 1, 2, 7), 0);
         while outlet.awaited_floor().is_some() {
-            outlet.push_front(Record::of_parts(0.into(), &mut []));
+            outlet.push_front(WaveRecord::of_parts(0.into(), &mut []));
         }
         assert_eq!((pull(&mut cx, &mut outlet, 1, 2, 7), outlet.floor), (3, 7));
         outlet.trim(6, usize::MAX, 0);
@@ -316,6 +325,15 @@ mod tests {
         let (mut cx, mut outlet) = long_backlog();
         let frames = pull(&mut cx, &mut outlet, 10, 1, 0);
         assert!(frames.abs_diff(BURST_BYTES_MAX / FRAME_BYTES) <= 10, "{frames}");
+    }
+
+    #[test]
+    fn a_consumer_with_a_long_replay_yields_to_a_preferred_one() {
+        let (mut cx, mut outlet) = long_backlog();
+        outlet.preferred_from = Some(500);
+        let burst = BURST_BYTES_MAX / FRAME_BYTES + 1;
+        assert_eq!(pull(&mut cx, &mut outlet, 2, 1, 500), burst + 1);
+        assert_eq!(pull(&mut cx, &mut outlet, 1, 2, 0), burst / YIELDED_PART + 1);
     }
 
     #[test]
@@ -350,7 +368,7 @@ mod tests {
         cx.bus.local.clear();
         for now_s in 1..=10 {
             cx.now.mono_us = now_s * 1_000_000;
-            outlet.push(Record::of_parts(0.into(), &mut [vec![]]));
+            outlet.push(WaveRecord::of_parts(0.into(), &mut [vec![]]));
             outlet.flush(&mut cx);
         }
         assert_eq!(cx.bus.local.len(), 2);

@@ -98,9 +98,9 @@ pub struct Surveyed {
     lacking: Vec<Chunk>,
 }
 
-pub struct Survey(Vec<Arc<SavedState>>);
+pub struct PageSurvey(Vec<Arc<SavedState>>);
 
-impl Task for Survey {
+impl Task for PageSurvey {
     type Outcome = Surveyed;
 
     const IS_BACKGROUND: bool = true;
@@ -148,7 +148,7 @@ impl Warming {
             bytes - page.len() < WARM_BYTES
         };
         if since_us >= if has_pages || self.found.bytes > 0 { MEMORY_US } else { OPERATION_US } {
-            (self.job, self.surveyed_us) = (Some(cx.work(Survey(saved.cloned().collect()))), Some(cx.mono_us()));
+            (self.job, self.surveyed_us) = (Some(cx.work(PageSurvey(saved.cloned().collect()))), Some(cx.mono_us()));
         } else if !self.found.lacking.is_empty() {
             let pages = std::iter::from_fn(|| self.found.lacking.pop_if(&mut is_due)).collect();
             self.job = Some(cx.work(Warm(pages)));

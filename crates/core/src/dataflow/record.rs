@@ -4,7 +4,7 @@ use crate::protocol::stream::Slice;
 use bytes::Bytes;
 use wavefront_graph::{SignalId, WaveTime};
 
-pub struct Record {
+pub struct WaveRecord {
     pub time: WaveTime,
     pub checkpoint: bool,
     pub bytes: Bytes,
@@ -14,7 +14,7 @@ pub struct Record {
     pub disputed: Option<SignalId>,
 }
 
-impl Record {
+impl WaveRecord {
     /// Leaves the parts empty, for the next wave.
     pub fn of_parts(time: WaveTime, parts: &mut [Vec<u8>]) -> Self {
         let mut bytes = Vec::with_capacity(parts.iter().map(Vec::len).sum());

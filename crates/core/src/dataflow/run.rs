@@ -2,10 +2,10 @@
 
 use super::cell::Cell;
 use super::deduplicator::{Answers, Deduplicator};
-use super::extracts::{Asker, Share};
+use super::extracts::{ScanShare, Scanner};
 use super::frozen::Values;
-use super::record::Record;
-use super::saves::Save;
+use super::record::WaveRecord;
+use super::saves::{Occasion, Save};
 use super::shares;
 use super::snapshots::{self, Signals};
 use super::succession::{HeadStart, Retired};
@@ -24,7 +24,7 @@ use bytes::Bytes;
 use std::sync::Arc;
 use wavefront_graph::Unsaved;
 
-pub struct Run {
+pub struct CellRun {
     pub program: Arc<Program>,
     pub id: CellId,
     pub shards: usize,
@@ -41,7 +41,7 @@ pub struct Run {
     pub saves_soon: bool,
     /// Whose values are wanted after the last wave.
     pub snapshots: Vec<Signals>,
-    pub scans: Vec<(Asker, Sought)>,
+    pub scans: Vec<(Scanner, Sought)>,
 }
 
 pub enum CellBody {
@@ -56,7 +56,7 @@ pub struct Ran {
     pub restored: Option<(Basis, StateSaver)>,
     /// The cell that it has taken over from.
     pub spent: Option<Box<Retired>>,
-    pub records: Vec<Record>,
+    pub records: Vec<WaveRecord>,
     /// The cell's state after each wave that asked for a checkpoint.
     pub states: Vec<(Wave, Save)>,
     /// Why a state is missing from those. It must not be saved without them, as it would then replay otherwise.
@@ -64,10 +64,10 @@ pub struct Ran {
     pub answers: Vec<(Wave, Key, Answers)>,
     pub loan_news: Vec<LoanNews>,
     pub snapshots: Vec<(Signals, Values)>,
-    pub scanned: Vec<(Asker, Share)>,
+    pub scanned: Vec<(Scanner, ScanShare)>,
 }
 
-impl Task for Run {
+impl Task for CellRun {
     type Outcome = Result<Ran, String>;
 
     const IS_A_RUNNERS: bool = true;
@@ -127,15 +127,20 @@ impl Task for Run {
             match &mut ran.body {
                 CellBody::Reactors(cell) => {
                     ran.records.push(cell.step(wave, share, frames, progress, work_ns));
-                    let frozen = |changes| (wave, Save::Frozen { changes, is_announced: self.saves_soon });
-                    match share.checkpoint.then(|| cell.freeze(work_ns)).transpose() {
-                        Ok(changes) => ran.states.extend(changes.map(frozen)),
+                    let occasion = match share.checkpoint {
+                        true if self.saves_soon => Occasion::Announced,
+                        true => Occasion::Sudden,
+                        false if shares::asks_for_interim(&program, &share.bytes) => Occasion::Interim,
+                        false => continue,
+                    };
+                    match cell.freeze(work_ns) {
+                        Ok(changes) => ran.states.push((wave, Save::Frozen(changes, occasion))),
                         Err(unsaved) => ran.unsaved = unsaved,
                     }
                 }
                 CellBody::Deduplicator(deduplicator) => {
                     for order in shares::orders(&program, &share.bytes) {
-                        if let shares::Order::HandOver(handover) = order {
+                        if let shares::ShareOrder::HandOver(handover) = order {
                             ran.loan_news.extend(deduplicator.hand_over(&handover));
                         }
                     }
@@ -161,7 +166,7 @@ impl Task for Run {
                 _ => {}
             }
             ran.snapshots = snapshots::pack(cell, self.snapshots);
-            ran.scanned = self.scans.iter().map(|(asker, sought)| (*asker, Share::of(cell, sought))).collect();
+            ran.scanned = self.scans.iter().map(|(asker, sought)| (*asker, ScanShare::of(cell, sought))).collect();
         }
         Ok(ran)
     }

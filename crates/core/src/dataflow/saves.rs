@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::context::job::{JobId, Manners, Task};
-use crate::program::cell_state::{self, Changes, Sizes, StateSaver};
+use crate::program::cell_state::{self, ChangedStates, Sizes, StateSaver};
 use crate::types::{Progress, Wave};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,28 +13,32 @@ const WAITING_MAX: usize = 2;
 /// Packing and hashing cost about this many times what encoding did.
 const WORK_TO_ENCODING: u64 = 2;
 
-/// What a runner has after a wave that asked for a checkpoint.
+/// What a runner has after a wave that asked for its state.
 pub enum Save {
     Whole(SavedState),
-    /// No wave waits for a checkpoint that was announced.
-    Frozen {
-        changes: Changes,
-        is_announced: bool,
-    },
+    Frozen(ChangedStates, Occasion),
+}
+
+/// Why a state is saved. Waves may wait only for a checkpoint that was not announced.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Occasion {
+    Sudden,
+    Announced,
+    Interim,
 }
 
 #[derive(Default)]
 pub struct Saves {
     /// A job has it meanwhile.
     pub saver: StateSaver,
-    job: Option<(JobId, Wave)>,
-    waiting: VecDeque<(Wave, Changes, bool)>,
+    job: Option<(JobId, Wave, Occasion)>,
+    waiting: VecDeque<(Wave, ChangedStates, Occasion)>,
 }
 
-pub struct Seal {
+pub struct StateSeal {
     graph: Arc<Graph>,
     saver: StateSaver,
-    changes: Changes,
+    changes: ChangedStates,
     is_background: bool,
 }
 
@@ -44,7 +48,7 @@ pub struct Sealed {
     sizes: Sizes,
 }
 
-impl Task for Seal {
+impl Task for StateSeal {
     type Outcome = Sealed;
 
     fn is_background(&self) -> bool {
@@ -63,8 +67,8 @@ impl Task for Seal {
 }
 
 impl Saves {
-    pub fn push(&mut self, wave: Wave, changes: Changes, is_announced: bool) {
-        self.waiting.push_back((wave, changes, is_announced));
+    pub fn push(&mut self, wave: Wave, changes: ChangedStates, occasion: Occasion) {
+        self.waiting.push_back((wave, changes, occasion));
     }
 
     pub fn is_busy(&self) -> bool {
@@ -76,18 +80,21 @@ impl Saves {
     }
 
     pub fn flush(&mut self, cx: &mut Context, graph: &Arc<Graph>) {
-        if let Some((wave, changes, is_announced)) = self.waiting.pop_front_if(|_| self.job.is_none()) {
-            let (saver, is_background) = (std::mem::take(&mut self.saver), is_announced && self.waiting.is_empty());
-            self.job = Some((cx.work(Seal { graph: graph.clone(), saver, changes, is_background }), wave));
+        if let Some((wave, changes, occasion)) = self.waiting.pop_front_if(|_| self.job.is_none()) {
+            let (saver, is_background) =
+                (std::mem::take(&mut self.saver), occasion != Occasion::Sudden && self.waiting.is_empty());
+            self.job =
+                Some((cx.work(StateSeal { graph: graph.clone(), saver, changes, is_background }), wave, occasion));
         }
     }
 
     pub fn has_job(&self, id: JobId) -> bool {
-        self.job.is_some_and(|(job, _)| job == id)
+        self.job.is_some_and(|(job, ..)| job == id)
     }
 
-    pub fn on_sealed(&mut self, Sealed { saver, saved, sizes }: Sealed) -> (Wave, SavedState, Sizes) {
+    pub fn on_sealed(&mut self, Sealed { saver, saved, sizes }: Sealed) -> (Wave, Occasion, SavedState, Sizes) {
         self.saver = saver;
-        (self.job.take().expect("the job is its own").1, saved, sizes)
+        let (_, wave, occasion) = self.job.take().expect("the job is its own");
+        (wave, occasion, saved, sizes)
     }
 }

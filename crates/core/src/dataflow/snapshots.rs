@@ -4,7 +4,7 @@
 //! *parts*, each when the watch asks for it. Parts are bulk, so heartbeats and waves pass them on a link.
 
 use super::cell::Cell;
-use super::frozen::{Portion, Values, freeze};
+use super::frozen::{FrozenPortion, Values, freeze};
 use super::outlet::{Outlet, Want};
 use crate::context::Context;
 use crate::context::job::{JobId, Task};
@@ -27,27 +27,27 @@ pub type Signals = (Arc<[SignalId]>, Option<Arc<[u64]>>);
 
 /// Each waits for the cell to come back from a job, and then for the wave of its values to be released.
 #[derive(Default)]
-pub struct Snapshots(BTreeMap<(NodeId, Consumer), Snapshot>);
+pub struct Snapshots(BTreeMap<(NodeId, Consumer), SnapshotStream>);
 
-struct Snapshot {
+struct SnapshotStream {
     stream: Stream,
     signals: Arc<[SignalId]>,
     pull: Pull,
     pulled_us: Micros,
     values: Option<(Wave, WaveTime, Values)>,
-    stage: Stage,
+    stage: SnapshotStage,
 }
 
 /// Of the answer to the last pull.
 #[derive(PartialEq)]
-enum Stage {
+enum SnapshotStage {
     Due,
     Encoding(JobId),
     Encoded(Bytes),
     Sent,
 }
 
-pub struct EncodePart(Portion, Option<Arc<[u64]>>);
+pub struct EncodePart(FrozenPortion, Option<Arc<[u64]>>);
 
 impl Task for EncodePart {
     type Outcome = Bytes;
@@ -85,13 +85,16 @@ impl Snapshots {
         if let Some(known) = self.0.get_mut(&key).filter(|known| known.stream == stream) {
             known.pulled_us = pulled_us;
             if known.pull.number != pull.number {
-                (known.pull, known.stage) = (pull, Stage::Due);
-            } else if known.stage == Stage::Sent {
+                (known.pull, known.stage) = (pull, SnapshotStage::Due);
+            } else if known.stage == SnapshotStage::Sent {
                 let flow = Flow::Frames { pull: pull.number, first: 0, frames: vec![], more: true };
                 outlet.answer(cx, node, stream, &pull, flow);
             }
         } else if self.0.len() < WAITING_MAX {
-            self.0.insert(key, Snapshot { stream, signals, pull, pulled_us, values: None, stage: Stage::Due });
+            self.0.insert(
+                key,
+                SnapshotStream { stream, signals, pull, pulled_us, values: None, stage: SnapshotStage::Due },
+            );
         }
     }
 
@@ -122,8 +125,9 @@ impl Snapshots {
 
     pub fn put(&mut self, packed: Vec<(Signals, Values)>, wave: Wave, time: WaveTime) {
         for ((signals, keys), values) in packed {
-            let is_owed =
-                |it: &&mut Snapshot| it.values.is_none() && Arc::ptr_eq(&it.signals, &signals) && it.pull.keys == keys;
+            let is_owed = |it: &&mut SnapshotStream| {
+                it.values.is_none() && Arc::ptr_eq(&it.signals, &signals) && it.pull.keys == keys
+            };
             if let Some(snapshot) = self.0.values_mut().find(is_owed) {
                 snapshot.values = Some((wave, time, values));
             }
@@ -131,13 +135,13 @@ impl Snapshots {
     }
 
     pub fn on_encoded(&mut self, job: JobId, bytes: &Bytes) {
-        if let Some(snapshot) = self.0.values_mut().find(|snapshot| snapshot.stage == Stage::Encoding(job)) {
-            snapshot.stage = Stage::Encoded(bytes.clone());
+        if let Some(snapshot) = self.0.values_mut().find(|snapshot| snapshot.stage == SnapshotStage::Encoding(job)) {
+            snapshot.stage = SnapshotStage::Encoded(bytes.clone());
         }
     }
 
     pub fn send(&mut self, cx: &mut Context, program: &Program, outlet: &mut Outlet) {
-        self.0.retain(|&(node, _), Snapshot { stream, signals, pull, pulled_us, values, stage }| {
+        self.0.retain(|&(node, _), SnapshotStream { stream, signals, pull, pulled_us, values, stage }| {
             let is_wanted = cx.since(*pulled_us) < LASTING_US;
             let Some((wave, time, Values { portions: parts, rest })) =
                 values.as_ref().filter(|it| it.0 <= outlet.last())
@@ -155,14 +159,14 @@ impl Snapshots {
                     outlet.on_pull(cx, node, *stream, Want::signals(program, signals, pull), wave, pull);
                     return false;
                 }
-                (Some(part), Stage::Due) => {
-                    *stage = Stage::Encoding(cx.work(EncodePart(part.clone(), pull.keys.clone())))
+                (Some(part), SnapshotStage::Due) => {
+                    *stage = SnapshotStage::Encoding(cx.work(EncodePart(part.clone(), pull.keys.clone())))
                 }
-                (_, Stage::Encoded(bytes)) if !is_swamped => {
+                (_, SnapshotStage::Encoded(bytes)) if !is_swamped => {
                     outlet.answer(cx, node, *stream, pull, Flow::Part { wave, place, values: slice(bytes) });
-                    *stage = Stage::Sent;
+                    *stage = SnapshotStage::Sent;
                 }
-                (_, Stage::Encoding(_) | Stage::Encoded(_) | Stage::Sent) => {}
+                (_, SnapshotStage::Encoding(_) | SnapshotStage::Encoded(_) | SnapshotStage::Sent) => {}
             }
             is_wanted
         });

@@ -2,7 +2,7 @@
 
 use super::cell::Cell;
 use super::shares;
-use crate::program::prepare::Goal;
+use crate::program::prepare::Intent;
 use crate::program::tests_of_keys::{change, editing};
 use crate::program::{Genesis, Program, batch, cell_state, codec};
 use crate::protocol::carry::StoredCell;
@@ -64,7 +64,7 @@ impl Cluster {
 
         let batch = program.batch("writer", self.wave, updates);
         let dealt = shares::deal_batches(program, time, batch::entries(&batch.entry).collect());
-        let (mut records, mut reported) = (Vec::<super::record::Record>::new(), Changes::new());
+        let (mut records, mut reported) = (Vec::<super::record::WaveRecord>::new(), Changes::new());
         for (id, cell) in (0..).zip(&mut self.cells) {
             let frame = |&from: &u32| {
                 records[from as usize].part(program.cells[from as usize].downstream.binary_search(&id).unwrap())
@@ -87,7 +87,7 @@ impl Cluster {
     }
 
     /// As a leader makes it. With `reads_all` it reads the transfers, and else the new cells do.
-    fn change(&mut self, goal: Goal, nodes: usize, may_cut_anew: bool, reads_all: bool) -> Result<(), String> {
+    fn change(&mut self, goal: Intent, nodes: usize, may_cut_anew: bool, reads_all: bool) -> Result<(), String> {
         let (bridge, found) = (change(&self.program, goal, nodes, may_cut_anew), Found::default());
         let (old, new, time) = (bridge.old.graph(), bridge.new.graph(), time_of(self.wave + 1));
         let save =
@@ -167,7 +167,7 @@ fn cells_give_what_one_engine_does_through_edits_splits_and_new_cuts() {
                 nth if nth < edits.len() => {
                     editing(&cluster.program, edits[nth].clone(), (seed % 3 == 0).then_some(START_MS))
                 }
-                nth => (nth % 3 == 0).then_some(Goal::Resize),
+                nth => (nth % 3 == 0).then_some(Intent::Resize),
             };
             let (nodes, may_cut_anew) = (random.random_range(1..7), random.random_ratio(1, 4));
             let made =

@@ -16,9 +16,9 @@ use std::sync::Arc;
 use wavefront_graph::{Graph, SavedState};
 
 #[derive(Default)]
-pub struct Transfers(Vec<(Term, TransferOrder, Stage)>);
+pub struct Transfers(Vec<(Term, TransferOrder, TransferStage)>);
 
-enum Stage {
+enum TransferStage {
     /// For the heads of the stored states, and then for the cell.
     Learning(Box<StateFetch>),
     Waiting(StatePacker),
@@ -44,19 +44,20 @@ impl Transfers {
             Some((_, own, _)) => own.allowed = own.allowed.max(order.allowed),
             None => {
                 let fetch = StateFetch::new(cx, order.previous.clone(), Reach::Head, Found::default());
-                self.0.push((term, order, Stage::Learning(fetch.into())))
+                self.0.push((term, order, TransferStage::Learning(fetch.into())))
             }
         }
     }
 
     /// Without the transfer, the leader takes the twin's or puts the change off.
     pub fn on_filled(&mut self, cx: &mut Context, job: JobId, filled: Result<StateWrite, String>) {
-        let Some(place) = self.0.iter().position(|(.., stage)| matches!(stage, Stage::Filling(own) if *own == job))
+        let Some(place) =
+            self.0.iter().position(|(.., stage)| matches!(stage, TransferStage::Filling(own) if *own == job))
         else {
             return;
         };
         match filled {
-            Ok(write) => self.0[place].2 = Stage::Writing(write, false),
+            Ok(write) => self.0[place].2 = TransferStage::Writing(write, false),
             Err(cause) => {
                 cx.warn("state_unreadable", format!("cell {}: {cause}", self.0.remove(place).1.transfer.cell))
             }
@@ -65,7 +66,7 @@ impl Transfers {
 
     pub fn on_kept(&mut self, cx: &mut Context, cluster_state: &ClusterState, from: NodeId, kept: Kept) {
         for (_, order, stage) in &mut self.0 {
-            if let Stage::Writing(write, _) = stage
+            if let TransferStage::Writing(write, _) = stage
                 && write.deposits.on_kept(cx, from, kept)
             {
                 tell(cx, cluster_state, order, TransferNews::Advanced);
@@ -74,8 +75,9 @@ impl Transfers {
     }
 
     pub fn bytes_under_way(&self) -> usize {
-        let bytes =
-            |stage: &Stage| if let Stage::Writing(write, _) = stage { write.deposits.bytes_under_way() } else { 0 };
+        let bytes = |stage: &TransferStage| {
+            if let TransferStage::Writing(write, _) = stage { write.deposits.bytes_under_way() } else { 0 }
+        };
         self.0.iter().map(|(.., stage)| bytes(stage)).sum()
     }
 
@@ -89,34 +91,37 @@ impl Transfers {
     ) {
         let ClusterState { view, marks, .. } = cluster_state;
         self.0.retain_mut(|(term, order, stage)| {
-            if let Stage::Learning(fetch) = stage
+            if let TransferStage::Learning(fetch) = stage
                 && let Some(found) = fetch.poll(cx).unwrap_or_else(|_| Some(Found::default()))
             {
                 let mut packer = StatePacker::new(cx, order.wave);
                 order.previous.iter().for_each(|state| packer.keep_cold_pages(state, &found));
-                *stage = Stage::Waiting(packer);
+                *stage = TransferStage::Waiting(packer);
             }
             match stage {
                 _ if (*term, order.epoch) != (view.term, view.epoch) || marks.saved > order.wave => return false,
-                Stage::Waiting(packer) => {
+                TransferStage::Waiting(packer) => {
                     if let Some(saved) = held(order.transfer.cell, order.wave) {
                         let (packer, graph) = (packer.clone(), cluster_state.program.graph().clone());
-                        *stage = Stage::Filling(cx.work(FillTransfer(order.transfer.clone(), saved, packer, graph)));
+                        *stage =
+                            TransferStage::Filling(cx.work(FillTransfer(order.transfer.clone(), saved, packer, graph)));
                     }
                 }
-                Stage::Writing(write, true) if write.deposits.bytes > order.allowed => {}
-                Stage::Writing(write, has_asked) if write.deposits.bytes > order.allowed => {
+                TransferStage::Writing(write, true) if write.deposits.bytes > order.allowed => {}
+                TransferStage::Writing(write, has_asked) if write.deposits.bytes > order.allowed => {
                     *has_asked = true;
                     tell(cx, cluster_state, order, TransferNews::Needs(write.deposits.bytes));
                 }
-                Stage::Writing(StateWrite { state, blob_refs, deposits }, _) if roster.version >= order.roster => {
+                TransferStage::Writing(StateWrite { state, blob_refs, deposits }, _)
+                    if roster.version >= order.roster =>
+                {
                     deposits.flush(cx, view, roster, room);
                     if deposits.is_done() {
                         tell(cx, cluster_state, order, TransferNews::Made(state.clone(), std::mem::take(blob_refs)));
                         return false;
                     }
                 }
-                Stage::Learning(_) | Stage::Filling(_) | Stage::Writing(..) => {}
+                TransferStage::Learning(_) | TransferStage::Filling(_) | TransferStage::Writing(..) => {}
             }
             true
         });

@@ -7,7 +7,7 @@
 use super::clerk::{Clerk, Precedent};
 use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
-use super::record::Record;
+use super::record::WaveRecord;
 use super::saves::Save;
 use super::votes::{Votes, first_difference};
 use crate::context::Context;
@@ -37,7 +37,7 @@ pub struct Twins {
     pub jury_number: Wave,
     /// The last wave that was let go, and those since.
     released: Wave,
-    held: VecDeque<Held>,
+    held: VecDeque<HeldOutput>,
     /// When a ballot first differed on the next wave, and in which reactor, while another may yet decide.
     doubt: Option<(Micros, SignalId)>,
     /// This runner's ballots, and those of each other juror.
@@ -49,11 +49,11 @@ pub struct Twins {
 
 /// What came of one wave.
 pub struct Computed {
-    pub record: Record,
+    pub record: WaveRecord,
     pub state: Option<Save>,
 }
 
-struct Held {
+struct HeldOutput {
     computed: Computed,
     /// In the form in which they are compared.
     outputs: Bytes,
@@ -153,7 +153,7 @@ impl Twins {
             let vote = votes.cast(self.computed() + 1, &outputs, record.disputed);
             ballot = Ballot { process: cx.incarnation, jury: self.jury_number, outputs: &vote }.write();
             let ends = [ballot.len() as u32].into();
-            self.outlet.push(Record {
+            self.outlet.push(WaveRecord {
                 time: record.time,
                 checkpoint: false,
                 bytes: ballot.clone(),
@@ -161,7 +161,7 @@ impl Twins {
                 disputed: None,
             });
         }
-        self.held.push_back(Held { computed, hash: fingerprint(&outputs), outputs, ballot });
+        self.held.push_back(HeldOutput { computed, hash: fingerprint(&outputs), outputs, ballot });
     }
 
     /// The next wave, once it may leave. An error names the first reactor that had another value in another copy,
@@ -188,7 +188,7 @@ impl Twins {
             return Some(Err(None));
         }
         self.clerk.iter_mut().for_each(|clerk| clerk.on_released(hash));
-        let Held { computed, .. } = self.held.pop_front()?;
+        let HeldOutput { computed, .. } = self.held.pop_front()?;
         self.released += 1;
         self.drop_late_ballots();
         Some(Ok(computed))
@@ -203,7 +203,7 @@ impl Twins {
 
     /// `None` while the next wave is undecided.
     fn count(&mut self, cx: &Context) -> Option<Result<(), SignalId>> {
-        let (Held { outputs, ballot: own, .. }, doubt) = (self.held.front()?, self.doubt.take());
+        let (HeldOutput { outputs, ballot: own, .. }, doubt) = (self.held.front()?, self.doubt.take());
         let with_itself = first_difference(outputs, Ballot::read(own)?.outputs);
         let (Some(jury), None) = (&self.jury, with_itself) else { return Some(with_itself.map_or(Ok(()), Err)) };
         let wave = if planted!(cx, NewcomerVotesOnThePast) { jury.since } else { self.released + 1 };

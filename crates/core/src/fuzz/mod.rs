@@ -7,7 +7,7 @@ pub use samples::samples;
 use crate::context::bundle::Bundle;
 use crate::history::{Archive, format};
 use crate::log::store::Stored;
-use crate::net::{Head, Transport};
+use crate::net::{PacketHead, Transport};
 use crate::program::{batch, cell_state, codec};
 use crate::protocol::catalog::Catalog;
 use crate::protocol::checkpoint::Checkpoint;
@@ -91,7 +91,7 @@ fn packet(bytes: &[u8]) -> Option<()> {
     transport.receive(packet.clone(), 0).ok()?;
     transport.flush(0, drop);
     // The transport passes on only what comes in turn, which a lone packet seldom does.
-    let (_, body) = Head::split(&packet)?;
+    let (_, body) = PacketHead::split(&packet)?;
     if !body.is_empty() {
         let once = Bytes::from(Bundle::decode(&body)?.encode().concat());
         assert_eq!(Bundle::decode(&once).expect("what was encoded decodes").encode().concat(), once);

@@ -16,7 +16,7 @@ use crate::protocol::erasure::Code;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::stripe::{Coding, StripeId};
 use crate::protocol::stripe_fragment::StripeFragment;
-use crate::store::record::{Found, scan};
+use crate::store::record::{ScannedRecord, scan};
 use crate::types::{Config, NodeId, Now, Profile, Settings, encode};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -63,7 +63,7 @@ pub fn samples() -> Vec<Vec<u8>> {
 
     let mut blocks = Vec::<Block>::new();
     for found in scan(&records.concat(), None) {
-        let Ok(Found::Record(_, record)) = found else { panic!("nothing damaged the log") };
+        let Ok(ScannedRecord::Record(_, record)) = found else { panic!("nothing damaged the log") };
         if record.identity.is_some() {
             add(Decoder::Record, &encode(&record));
         }

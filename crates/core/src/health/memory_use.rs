@@ -1,13 +1,13 @@
 //! What a node has measured of its memory.
 
-use crate::program::plan::Room;
+use crate::program::plan::MemoryRoom;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MemoryUse {
     /// The bytes that its process has gained since it started.
     pub taken: u64,
-    pub room: Room,
+    pub room: MemoryRoom,
 }
 
 impl MemoryUse {

@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 /// Reads an archive once, from its start. With a [`Shelf`] it holds a few megabytes of it at a time.
 pub struct Archive<R> {
-    reader: Reader<R>,
+    reader: ArchiveReader<R>,
     pub(super) contents: Contents,
     /// The last block that was read.
     read: Wave,
@@ -33,7 +33,7 @@ pub trait Shelf: Send + Sync {
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>>;
 }
 
-struct Reader<R> {
+struct ArchiveReader<R> {
     sections: Sections<R>,
     shelf: Option<Arc<dyn Shelf>>,
     /// What it has passed of states, and not handed on.
@@ -51,7 +51,7 @@ impl ChunkSource for Shelved {
     }
 }
 
-impl<R: Read> Reader<R> {
+impl<R: Read> ArchiveReader<R> {
     /// Takes in the chunks before it.
     fn next(&mut self, is_first: bool) -> Result<Section, ArchiveError> {
         loop {
@@ -101,7 +101,8 @@ impl<R: Read> Archive<R> {
 
     /// The shelf has the reader's bytes.
     pub fn open_with(reader: R, shelf: Option<Arc<dyn Shelf>>) -> Result<Self, ArchiveError> {
-        let mut reader = Reader { sections: Sections::open(reader)?, shelf, found: Found::default(), cluster: None };
+        let mut reader =
+            ArchiveReader { sections: Sections::open(reader)?, shelf, found: Found::default(), cluster: None };
         let Section::Contents(contents) = reader.next(true)? else { return Err(ArchiveError::Damaged) };
         let read = if reader.sections.version >= Version::FIRST { contents.first.wave } else { contents.first.floor };
         Ok(Self { reader, contents, read })

@@ -269,7 +269,7 @@ impl Evaluator {
                     let (own, theirs) = (self.graph(), self.program.graph());
                     let namesake = || own.find(theirs.name(struck));
                     if let Some(id) = theirs.part(struck).map_or_else(namesake, |_| theirs.predecessor(struck, own)) {
-                        strike(&mut self.engine, id, key, &cause);
+                        strike(&mut self.engine, id, key, cause.clone());
                     }
                 }
             }

@@ -9,7 +9,7 @@ use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::cursor::Cursor;
 use crate::protocol::findings::Page;
 use crate::protocol::quarantine::Quarantine;
-use crate::protocol::state::{CellState, Entry, Found, Reach, Top};
+use crate::protocol::state::{CellState, ChunkEntry, Found, Reach, Top};
 use crate::store::{EntryFetch, StateFetch};
 use bytes::Bytes;
 use std::mem::take;
@@ -22,12 +22,12 @@ const HEADS_MAX: usize = 8;
 
 pub struct Pager {
     pub cursor: Cursor,
-    stage: Stage,
+    stage: ExportStage,
     cluster: u64,
 }
 
 #[derive(Default)]
-enum Stage {
+enum ExportStage {
     #[default]
     Idle,
     FetchingHeads(Vec<CellState>, Box<StateFetch>),
@@ -38,39 +38,41 @@ enum Stage {
 
 impl Pager {
     pub fn new(cursor: Cursor, cluster: u64) -> Self {
-        Self { cursor, stage: Stage::Idle, cluster }
+        Self { cursor, stage: ExportStage::Idle, cluster }
     }
 
     /// Whether its next job is to have blocks.
     pub fn is_hungry(&self) -> bool {
-        matches!(self.stage, Stage::Idle) && self.cursor.due().is_empty() && self.cursor.states.is_empty()
+        matches!(self.stage, ExportStage::Idle) && self.cursor.due().is_empty() && self.cursor.states.is_empty()
     }
 
     /// Tells whether it has all for its next job but the blocks. A loss comes with the blob that it concerns.
     pub fn poll(&mut self, cx: &mut Context) -> Result<bool, (Option<Key>, Lost)> {
         let cursor = &mut self.cursor;
         match &mut self.stage {
-            Stage::Idle if !cursor.due().is_empty() => {
+            ExportStage::Idle if !cursor.due().is_empty() => {
                 let mut bytes = 0;
-                let fits = |entries: &&[Entry]| take_room(&mut bytes, entries[0].container_len());
+                let fits = |entries: &&[ChunkEntry]| take_room(&mut bytes, entries[0].container_len());
                 let containers = cursor.due().chunk_by(|one, next| one.container() == next.container());
                 let entries = containers.take_while(fits).flatten().cloned().collect();
-                self.stage = Stage::FetchingChunks(EntryFetch::new(entries).into());
+                self.stage = ExportStage::FetchingChunks(EntryFetch::new(entries).into());
             }
-            Stage::Idle if !cursor.states.is_empty() => {
+            ExportStage::Idle if !cursor.states.is_empty() => {
                 let states = Vec::from_iter(cursor.states.drain(..HEADS_MAX.min(cursor.states.len())));
                 let fetch = StateFetch::new(cx, states.clone(), Reach::Head, Found::default());
-                self.stage = Stage::FetchingHeads(states, fetch.into());
+                self.stage = ExportStage::FetchingHeads(states, fetch.into());
             }
-            Stage::FetchingHeads(states, fetch) => match fetch.poll(cx).map_err(|lost| (fetch.awaited(), lost))? {
-                Some(found) => self.stage = Stage::Heads(take(states), found),
+            ExportStage::FetchingHeads(states, fetch) => {
+                match fetch.poll(cx).map_err(|lost| (fetch.awaited(), lost))? {
+                    Some(found) => self.stage = ExportStage::Heads(take(states), found),
+                    None => return Ok(false),
+                }
+            }
+            ExportStage::FetchingChunks(fetch) => match fetch.poll(cx).map_err(|lost| (fetch.awaited(), lost))? {
+                Some(chunks) => self.stage = ExportStage::Chunks(chunks),
                 None => return Ok(false),
             },
-            Stage::FetchingChunks(fetch) => match fetch.poll(cx).map_err(|lost| (fetch.awaited(), lost))? {
-                Some(chunks) => self.stage = Stage::Chunks(chunks),
-                None => return Ok(false),
-            },
-            Stage::Idle | Stage::Heads(..) | Stage::Chunks(_) => return Ok(true),
+            ExportStage::Idle | ExportStage::Heads(..) | ExportStage::Chunks(_) => return Ok(true),
         }
         self.poll(cx)
     }
@@ -86,8 +88,8 @@ impl Pager {
     pub fn run(&mut self, blocks: Vec<Block>, quarantines: &[Quarantine]) -> Result<Option<Page>, String> {
         let mut out = vec![];
         match take(&mut self.stage) {
-            Stage::Heads(states, found) => states.iter().try_for_each(|it| self.plan(it, &found, &mut out))?,
-            Stage::Chunks(chunks) => {
+            ExportStage::Heads(states, found) => states.iter().try_for_each(|it| self.plan(it, &found, &mut out))?,
+            ExportStage::Chunks(chunks) => {
                 if chunks.iter().any(|(hash, bytes)| xxh3_128(bytes) != *hash) {
                     return Err("a cell's saved state is damaged".into());
                 }
@@ -149,9 +151,9 @@ impl Pager {
         }
         let cursor = &mut self.cursor;
         let known = Arc::make_mut(&mut cursor.known);
-        let is_new = |entry: &Entry| entry.hash().is_some_and(|hash| known.insert(hash));
-        let new = state.entries(found)?.into_iter().flat_map(Entry::into_pieces).filter(is_new);
-        let (mut pages, others): (Vec<_>, Vec<_>) = new.partition(Entry::is_page);
+        let is_new = |entry: &ChunkEntry| entry.hash().is_some_and(|hash| known.insert(hash));
+        let new = state.entries(found)?.into_iter().flat_map(ChunkEntry::into_pieces).filter(is_new);
+        let (mut pages, others): (Vec<_>, Vec<_>) = new.partition(ChunkEntry::is_page);
         Arc::make_mut(&mut cursor.later).extend(others);
         pages.extend_from_slice(cursor.due());
         cursor.set_due(pages);

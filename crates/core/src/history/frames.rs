@@ -14,13 +14,13 @@ use wavefront_graph::{Kinds, SignalId};
 pub struct FrameReplay {
     pub playback: Playback,
     goal: Goal,
-    wanted: Wanted,
+    wanted: WantedSignals,
     pub doubts: Doubts<Frame>,
     has_snapshot: bool,
 }
 
 /// The selection in the program that the playback has reached.
-struct Wanted {
+struct WantedSignals {
     selection: Selection,
     set: FixedBitSet,
 }
@@ -39,7 +39,7 @@ impl FrameReplay {
         let replay = Self {
             playback: Playback::new(bookmark, kinds.clone(), scope, known),
             goal,
-            wanted: Wanted::new(selection),
+            wanted: WantedSignals::new(selection),
             doubts: Doubts::after(bookmark.wave, may_doubt),
             has_snapshot: false,
         };
@@ -88,7 +88,7 @@ impl FrameReplay {
     }
 }
 
-impl Wanted {
+impl WantedSignals {
     fn new(selection: Selection) -> Self {
         Self { set: selection.signals.iter().map(|signal| signal.index()).collect(), selection }
     }

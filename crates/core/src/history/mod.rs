@@ -31,5 +31,5 @@ pub use crate::types::Moment;
 pub use archive::{Archive, Shelf};
 pub use examiner::Mismatch;
 pub use format::ArchiveError;
-pub use verify::Verdict;
+pub use verify::Verification;
 pub use what_if::{Difference, Divergence, WhatIf};

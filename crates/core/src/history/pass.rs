@@ -14,19 +14,19 @@ pub struct Pass {
     selection: Selection,
     pub number: usize,
     /// The first pass makes it, once it has the bookmark's program.
-    plan: Arc<OnceLock<Plan>>,
+    plan: Arc<OnceLock<PassPlan>>,
 }
 
-pub struct Plan {
+pub struct PassPlan {
     /// On that program.
     pub selection: Selection,
     /// Never empty.
-    pub cells: Vec<Share>,
+    pub cells: Vec<PassShare>,
 }
 
 /// What the selection needs of one cell.
 #[derive(Default)]
-pub struct Share {
+pub struct PassShare {
     pub cell: CellId,
     pub owned: Vec<SignalId>,
     pub wanted: BTreeSet<SignalId>,
@@ -35,10 +35,10 @@ pub struct Share {
     pub is_doubted: bool,
 }
 
-impl Plan {
+impl PassPlan {
     fn new(selection: Selection) -> Self {
         let (program, graph) = (&selection.program, selection.program.graph());
-        let mut cells = BTreeMap::<CellId, Share>::new();
+        let mut cells = BTreeMap::<CellId, PassShare>::new();
         for id in BTreeSet::from_iter(needed_by(&selection)) {
             let cell = program.cell_of(id);
             let own = cells.entry(cell).or_default();
@@ -54,8 +54,8 @@ impl Plan {
         for id in selection.holders() {
             cells.entry(program.cell_of(id)).or_default().wanted.insert(graph.visible(id));
         }
-        let mut cells = Vec::from_iter(cells.into_iter().map(|(cell, share)| Share { cell, ..share }));
-        cells.resize_with(cells.len().max(1), Share::default);
+        let mut cells = Vec::from_iter(cells.into_iter().map(|(cell, share)| PassShare { cell, ..share }));
+        cells.resize_with(cells.len().max(1), PassShare::default);
         Self { selection, cells }
     }
 }
@@ -63,7 +63,8 @@ impl Plan {
 impl Pass {
     /// The program after an edit only bears out what the signals came to.
     pub fn owned(&self, program: &Arc<Program>) -> Vec<SignalId> {
-        let Plan { selection, cells } = self.plan.get_or_init(|| Plan::new(self.selection.replayed_on(program)));
+        let PassPlan { selection, cells } =
+            self.plan.get_or_init(|| PassPlan::new(self.selection.replayed_on(program)));
         let (graph, owned) = (program.graph(), &cells[self.number].owned);
         if program.epoch() == selection.program.epoch() {
             return owned.clone();
@@ -77,7 +78,7 @@ impl Pass {
     }
 
     /// `None` until a playback has begun.
-    pub fn plan(&self) -> Option<&Plan> {
+    pub fn plan(&self) -> Option<&PassPlan> {
         self.plan.get()
     }
 

@@ -3,7 +3,7 @@
 //! The frames are whole only after the last pass. So all passes end at one checkpoint, before the frames grow too large.
 
 use super::examiner::Examiner;
-use super::pass::{Pass, Plan, Share};
+use super::pass::{Pass, PassPlan, PassShare};
 use super::playback::{Bench, Playback, PlaybackState, Scope};
 use crate::program::codec;
 use crate::program::plan::CellId;
@@ -26,13 +26,13 @@ pub struct Passes {
     after: Wave,
     end: Wave,
     /// From the bookmark on, and the size of those that this pass has been through.
-    waves: Vec<Recorded>,
+    waves: Vec<RecordedWave>,
     bytes: usize,
     has_ended: bool,
 }
 
 #[derive(Default)]
-struct Recorded {
+struct RecordedWave {
     time: WaveTime,
     /// For each cell whose pass is yet to come.
     news: BTreeMap<CellId, Vec<u8>>,
@@ -88,7 +88,9 @@ impl Passes {
         self.playback.state.take_if(|_| self.has_ended);
         // A quarantine that spares one cell may have struck another.
         bench.spared.clear();
-        let Some(Plan { selection, cells }) = self.pass.plan().filter(|_| self.is_done()) else { return Ok(vec![]) };
+        let Some(PassPlan { selection, cells }) = self.pass.plan().filter(|_| self.is_done()) else {
+            return Ok(vec![]);
+        };
         let Bookmark { wave: start, since, .. } = self.bookmark;
         let met = bench.quarantines.iter().filter(|it| it.is_withheld() && it.from > since && it.from <= self.end);
         let spared = met.filter(|it| cells.iter().all(|share| it.spares(&selection.program, &share.owned)));
@@ -106,7 +108,7 @@ impl Passes {
         let (checkpoint, is_change) = (ended.map(|it| it.checkpoint), ended.is_some_and(|it| it.is_change));
         if !is_change {
             let place = (block.wave - self.bookmark.wave - 1) as usize;
-            self.waves.resize_with(self.waves.len().max(place + 1), Recorded::default);
+            self.waves.resize_with(self.waves.len().max(place + 1), RecordedWave::default);
             self.bytes += self.waves[place].add(share, &block, state, bench);
         }
         let is_end =
@@ -124,9 +126,9 @@ impl Passes {
     }
 }
 
-impl Recorded {
+impl RecordedWave {
     /// Runs the wave in one cell, and gives the size of all that is kept of it.
-    fn add(&mut self, share: &Share, block: &Block, state: &mut PlaybackState, bench: &mut Bench) -> usize {
+    fn add(&mut self, share: &PassShare, block: &Block, state: &mut PlaybackState, bench: &mut Bench) -> usize {
         let Self { time, news, values } = self;
         let fresh = if block.wave == state.since + 1 { &state.fresh[..] } else { &[] };
         let readers = |signal| share.readers.get(&signal).into_iter().flatten();

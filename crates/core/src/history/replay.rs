@@ -8,7 +8,7 @@ use super::frames::FrameReplay;
 use super::log_reader::{Haul, LogReader, blobs_of};
 use super::passes::Passes;
 use super::playback::Playback;
-use super::seek::Probed;
+use super::seek::ProbedBlock;
 use super::series::Tabulator;
 use crate::context::Context;
 use crate::context::blob_cache::Lost;
@@ -20,7 +20,7 @@ use crate::protocol::block::Block;
 use crate::protocol::cursor::Cursor;
 use crate::protocol::findings::{Explanation, Page, Scanned, SetAsideReport};
 use crate::protocol::quarantine::Quarantine;
-use crate::protocol::state::{CellState, Entry, Found, Head, Reach};
+use crate::protocol::state::{CellState, ChunkEntry, Found, Head, Reach};
 use crate::protocol::view::ClusterState;
 use crate::store::StateFetch;
 use crate::types::timeout::{BEHIND, OPERATION_US};
@@ -32,7 +32,7 @@ const REPLAY_STEP_NS: u64 = 1_000_000;
 pub struct Replay {
     pub log_reader: LogReader,
     /// The subject, or the job that has it.
-    subject: Result<Box<Subject>, JobId>,
+    subject: Result<Box<ReplaySubject>, JobId>,
     /// How many quarantines had withheld waves when it began to run.
     withheld: Option<usize>,
     /// Of the states that its playback waits for, with the oldest checkpoint that they may be of.
@@ -46,7 +46,7 @@ pub struct Replay {
     asked_us: Option<(Micros, Micros)>,
 }
 
-pub enum Subject {
+pub enum ReplaySubject {
     Frames(FrameReplay),
     Passes(Box<Passes>),
     Explain(Explainer),
@@ -56,7 +56,7 @@ pub enum Subject {
     Series(Tabulator),
     Export(Box<Pager>),
     /// Its job met blocks whose blobs must be fetched first.
-    Waiting(Box<Subject>, Vec<Block>),
+    Waiting(Box<ReplaySubject>, Vec<Block>),
 }
 
 /// What a job has found.
@@ -64,7 +64,7 @@ pub enum Yield {
     Nothing,
     Frames(Vec<Frame>),
     Explanation(Explanation),
-    Probed(Probed),
+    Probed(ProbedBlock),
     SetAside(SetAsideReport),
     Series(Scanned),
     Page(Page),
@@ -72,16 +72,16 @@ pub enum Yield {
 
 /// One job of a replay.
 pub struct ReplayStep {
-    subject: Box<Subject>,
+    subject: Box<ReplaySubject>,
     haul: Option<Haul>,
     quarantines: Vec<Quarantine>,
 }
 
-pub type Replayed = Result<(Box<Subject>, Yield), Refusal>;
+pub type Replayed = Result<(Box<ReplaySubject>, Yield), Refusal>;
 
 impl Replay {
     /// Reads the waves in `after + 1..=last`.
-    pub fn new(subject: Subject, after: Wave, last: Wave) -> Self {
+    pub fn new(subject: ReplaySubject, after: Wave, last: Wave) -> Self {
         let log_reader = LogReader::new(after, last);
         Self {
             log_reader,
@@ -101,14 +101,14 @@ impl Replay {
 
     /// Whether it has come to an end of its own.
     pub fn is_done(&self) -> bool {
-        matches!(self.subject.as_deref(), Ok(Subject::Passes(passes)) if passes.is_done())
+        matches!(self.subject.as_deref(), Ok(ReplaySubject::Passes(passes)) if passes.is_done())
     }
 
     /// Gives a wave now and then while what it has found there waits for a checkpoint that has yet to be taken.
     pub fn wants_checkpoint(&mut self, cx: &Context, cluster_state: &ClusterState) -> Result<Option<Wave>, Refusal> {
         let awaited = match self.subject.as_deref() {
-            Ok(Subject::Frames(frames)) => frames.doubts.awaited(),
-            Ok(Subject::Explain(explainer)) => explainer.doubts.awaited(),
+            Ok(ReplaySubject::Frames(frames)) => frames.doubts.awaited(),
+            Ok(ReplaySubject::Explain(explainer)) => explainer.doubts.awaited(),
             _ => None,
         };
         let is_due = self.asked_us.is_none_or(|(_, last_us)| cx.is_past(last_us, BEHIND));
@@ -124,21 +124,21 @@ impl Replay {
     }
 
     pub fn invariant(&self) -> Invariant {
-        holds!(!matches!(self.subject.as_deref(), Ok(Subject::Waiting(..))));
-        if let Ok(Subject::Frames(FrameReplay { playback, .. })) = self.subject.as_deref() {
+        holds!(!matches!(self.subject.as_deref(), Ok(ReplaySubject::Waiting(..))));
+        if let Ok(ReplaySubject::Frames(FrameReplay { playback, .. })) = self.subject.as_deref() {
             playback.invariant(self.log_reader.handed_out())?;
         }
         self.log_reader.invariant()
     }
 
-    pub fn resume(&mut self, mut subject: Box<Subject>) {
-        if let Subject::Passes(passes) = &mut *subject
+    pub fn resume(&mut self, mut subject: Box<ReplaySubject>) {
+        if let ReplaySubject::Passes(passes) = &mut *subject
             && passes.begin_next_pass()
         {
             self.log_reader = LogReader::new(self.after, Wave::MAX);
         }
         self.subject = Ok(match *subject {
-            Subject::Waiting(subject, blocks) => {
+            ReplaySubject::Waiting(subject, blocks) => {
                 self.log_reader.refill(blocks);
                 subject
             }
@@ -150,14 +150,14 @@ impl Replay {
         let (false, Ok(subject)) = (self.is_done(), &mut self.subject) else { return Ok(()) };
         // Any node can run one cell.
         let bytes_max =
-            if matches!(**subject, Subject::Passes(_)) { usize::MAX } else { state_bytes_max(cx, cluster_state) };
+            if matches!(**subject, ReplaySubject::Passes(_)) { usize::MAX } else { state_bytes_max(cx, cluster_state) };
         let withheld = cluster_state.view.quarantines.iter().filter(|quarantine| quarantine.is_withheld()).count();
         if *self.withheld.get_or_insert(withheld) != withheld {
             return Err(Refusal::Unavailable(
                 "a reactor was quarantined in waves that may have been run already".into(),
             ));
         }
-        if let Subject::Export(pager) = &mut **subject {
+        if let ReplaySubject::Export(pager) = &mut **subject {
             let Cursor { first, last, after, checkpoint, .. } = pager.cursor;
             // An archive has the quarantines, and this node has all of them once it knows of the last checkpoint.
             if (after == first.wave && last.wave > cluster_state.marks.checkpoint)
@@ -195,8 +195,8 @@ impl Replay {
             }
         }
         let is_hungry = match &mut **subject {
-            Subject::Export(pager) => pager.is_hungry(),
-            Subject::Series(tabulator) => tabulator.is_hungry(),
+            ReplaySubject::Export(pager) => pager.is_hungry(),
+            ReplaySubject::Series(tabulator) => tabulator.is_hungry(),
             other => other.playback().is_none_or(|playback| playback.is_hungry()),
         };
         let haul = if is_hungry { self.log_reader.poll(cx, cluster_state)? } else { None };
@@ -216,8 +216,9 @@ fn state_bytes_max(cx: &Context, cluster_state: &ClusterState) -> usize {
 
 /// Pages are read as they are needed, and do not count.
 fn check_size(cx: &Context, states: &[CellState], found: &Found) -> Result<(), Refusal> {
-    let hot =
-        |head: Head| head.root.len() + head.chunks.iter().filter(|it| !it.is_page()).map(Entry::len).sum::<usize>();
+    let hot = |head: Head| {
+        head.root.len() + head.chunks.iter().filter(|it| !it.is_page()).map(ChunkEntry::len).sum::<usize>()
+    };
     let (bytes, limit) =
         (states.iter().flat_map(|state| state.head(found)).map(hot).sum::<usize>(), cx.settings.replay_state_bytes);
     if bytes <= limit {
@@ -237,7 +238,7 @@ fn refusal(cx: &mut Context, cluster_state: &ClusterState, after: Wave, awaited:
     Refusal::Unavailable(format!("too few nodes that hold wave {after} answered"))
 }
 
-impl Subject {
+impl ReplaySubject {
     pub fn playback(&mut self) -> Option<&mut Playback> {
         match self {
             Self::Frames(FrameReplay { playback, .. })
@@ -261,30 +262,30 @@ impl Task for ReplayStep {
 
     fn run(mut self, progress: &Progress, work_ns: &mut u64) -> Replayed {
         let mut blocks = self.haul.map_or(Ok(vec![]), Haul::blocks).map_err(Refusal::Unavailable)?;
-        if let (Subject::Probe, Some(block)) = (&*self.subject, blocks.first()) {
-            return Ok((self.subject, Yield::Probed(Probed::of(block))));
+        if let (ReplaySubject::Probe, Some(block)) = (&*self.subject, blocks.first()) {
+            return Ok((self.subject, Yield::Probed(ProbedBlock::of(block))));
         }
-        if let Subject::Export(pager) = &*self.subject {
+        if let ReplaySubject::Export(pager) = &*self.subject {
             pager.strip(&mut blocks);
         }
         if blocks.iter().any(|block| block.blobs.contents.len() < blobs_of(block).count()) {
-            return Ok((Box::new(Subject::Waiting(self.subject, blocks)), Yield::Nothing));
+            return Ok((Box::new(ReplaySubject::Waiting(self.subject, blocks)), Yield::Nothing));
         }
         let mut bench = Bench { budget_ns: REPLAY_STEP_NS, ..Bench::unlimited(&self.quarantines, progress) };
         let found = match &mut *self.subject {
-            Subject::Frames(replay) => Ok(Yield::Frames(replay.run(blocks, &mut bench)?)),
-            Subject::Passes(passes) => Ok(Yield::Frames(passes.run(blocks, &mut bench)?)),
-            Subject::Explain(explainer) => {
+            ReplaySubject::Frames(replay) => Ok(Yield::Frames(replay.run(blocks, &mut bench)?)),
+            ReplaySubject::Passes(passes) => Ok(Yield::Frames(passes.run(blocks, &mut bench)?)),
+            ReplaySubject::Explain(explainer) => {
                 Ok(explainer.run(blocks, &mut bench)?.map_or(Yield::Nothing, Yield::Explanation))
             }
-            Subject::SetAside(lister) => {
+            ReplaySubject::SetAside(lister) => {
                 lister.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::SetAside))
             }
-            Subject::Series(tabulator) => {
+            ReplaySubject::Series(tabulator) => {
                 tabulator.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::Series))
             }
-            Subject::Probe | Subject::Waiting(..) => Ok(Yield::Nothing),
-            Subject::Export(pager) => {
+            ReplaySubject::Probe | ReplaySubject::Waiting(..) => Ok(Yield::Nothing),
+            ReplaySubject::Export(pager) => {
                 pager.run(blocks, &self.quarantines).map(|page| page.map_or(Yield::Nothing, Yield::Page))
             }
         };

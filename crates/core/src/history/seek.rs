@@ -7,13 +7,13 @@ use crate::protocol::message::Answer;
 use crate::types::{Refusal, Wave};
 
 /// What one block tells.
-pub struct Probed {
+pub struct ProbedBlock {
     wave: Wave,
     time_ms: u64,
     signpost: Option<Bookmark>,
 }
 
-impl Probed {
+impl ProbedBlock {
     pub fn of(block: &Block) -> Self {
         let signpost = |it: &LogCommand| if let LogCommand::Signpost(bookmark) = it { Some(*bookmark) } else { None };
         Self { wave: block.wave, time_ms: block.time_ms, signpost: block.log_commands.iter().find_map(signpost) }
@@ -35,7 +35,7 @@ impl Bracket {
         }
     }
 
-    pub fn narrow(&mut self, probed: &Probed) {
+    pub fn narrow(&mut self, probed: &ProbedBlock) {
         match self {
             Self::Before { wave, best } => {
                 *best = probed.signpost.filter(|found| found.wave > best.wave).unwrap_or(*best);
@@ -74,7 +74,7 @@ mod tests {
             match bracket.next() {
                 Ok(wave) => {
                     let signpost = wave.is_multiple_of(SIGNPOST_WAVES).then(|| bookmark(wave - 5));
-                    bracket.narrow(&Probed { wave, time_ms: wave / 3, signpost });
+                    bracket.narrow(&ProbedBlock { wave, time_ms: wave / 3, signpost });
                 }
                 Err(answer) => return answer,
             }

@@ -13,7 +13,7 @@ use std::io::Read;
 use wavefront_graph::{ChangePlan, Kinds};
 
 #[derive(Debug, Serialize)]
-pub struct Verdict {
+pub struct Verification {
     pub first: Moment,
     pub last: Moment,
     pub updates: u64,
@@ -30,11 +30,11 @@ pub struct Verdict {
 
 impl<R: Read> Archive<R> {
     /// Replays it with the graph that the cluster had, and beside that with another if one is given.
-    pub fn replay(self, kinds: &Kinds, what_if: Option<WhatIf>) -> Result<Verdict, ArchiveError> {
+    pub fn replay(self, kinds: &Kinds, what_if: Option<WhatIf>) -> Result<Verification, ArchiveError> {
         reading(|| self.run(kinds, what_if))
     }
 
-    fn run(mut self, kinds: &Kinds, mut what_if: Option<WhatIf>) -> Result<Verdict, ArchiveError> {
+    fn run(mut self, kinds: &Kinds, mut what_if: Option<WhatIf>) -> Result<Verification, ArchiveError> {
         let (first, last, quarantines, progress) =
             (self.first(), self.last(), self.contents.quarantines.clone(), Progress::default());
         let (mut playback, mut bench) = (self.playback(kinds, Scope::All), Bench::unlimited(&quarantines, &progress));
@@ -70,6 +70,6 @@ impl<R: Read> Archive<R> {
         let (checkpoints, mismatches) = (examiner.checkpoints, examiner.mismatches.into_values().collect());
         let (plan, divergences) = rival.map(Rival::finish).unzip();
         let divergences = divergences.unwrap_or_default();
-        Ok(Verdict { first, last, updates, outputs, checkpoints, mismatches, plan, divergences })
+        Ok(Verification { first, last, updates, outputs, checkpoints, mismatches, plan, divergences })
     }
 }

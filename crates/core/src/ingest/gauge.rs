@@ -17,7 +17,7 @@ pub struct Turn {
 
 /// How far the cells have got.
 #[derive(Clone, Copy)]
-pub struct Progress {
+pub struct GaugeProgress {
     pub reached: Wave,
     /// When that last rose.
     pub moved_us: Micros,
@@ -29,8 +29,8 @@ pub struct Progress {
 pub struct Gauge {
     waves: VecDeque<Fed>,
     /// Of those and the open wave, and of the open wave alone.
-    load: Load,
-    open: Load,
+    load: GaugeLoad,
+    open: GaugeLoad,
     limit: BySize<usize>,
     pipeline: Pipeline,
     /// When they last finished a wave that was fed.
@@ -46,7 +46,7 @@ pub struct Gauge {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Load {
+struct GaugeLoad {
     units: BySize<usize>,
     batches: usize,
     /// Those that went in though there was no room.
@@ -57,13 +57,13 @@ struct Fed {
     /// A blob has none at first.
     wave: Option<Wave>,
     closed_us: Micros,
-    own: Load,
+    own: GaugeLoad,
     /// All that was unfinished with it, and when work on that may have begun.
-    load: Load,
+    load: GaugeLoad,
     began_us: Micros,
 }
 
-impl Load {
+impl GaugeLoad {
     fn remove(&mut self, part: Self) {
         part.units.iter().for_each(|(size, units)| self.units[size] -= units);
         (self.batches, self.overdrafts) = (self.batches - part.batches, self.overdrafts - part.overdrafts);
@@ -71,14 +71,19 @@ impl Load {
 }
 
 impl Gauge {
-    pub fn review(&mut self, cx: &Context, scale: Scale, Progress { reached, moved_us, stalled_us }: Progress) {
+    pub fn review(
+        &mut self,
+        cx: &Context,
+        scale: Scale,
+        GaugeProgress { reached, moved_us, stalled_us }: GaugeProgress,
+    ) {
         let mut last = None;
         while let Some(fed) = self.waves.pop_front_if(|fed| fed.wave.is_some_and(|wave| wave <= reached)) {
             self.load.remove(fed.own);
             self.usual.count(cx.mono_us(), fed.own.units[Size::Small], BEHIND.base_us);
             last = Some(fed);
         }
-        if let Some(Fed { closed_us, load: Load { units, batches, .. }, began_us, .. }) = last {
+        if let Some(Fed { closed_us, load: GaugeLoad { units, batches, .. }, began_us, .. }) = last {
             let (load, took_us, worked_us) = (units.values().sum(), cx.since(closed_us), cx.since(began_us));
             self.pipeline.on_passed(cx, scale, Passage { load, batches, took_us, worked_us });
             self.passed_us = cx.mono_us();
@@ -168,7 +173,7 @@ mod tests {
 
     /// It takes 300 keys at first.
     fn review(gauge: &mut Gauge, cx: &Context, reached: Wave, stalled_us: Micros) {
-        let progress = Progress { reached, moved_us: cx.mono_us() - stalled_us, stalled_us };
+        let progress = GaugeProgress { reached, moved_us: cx.mono_us() - stalled_us, stalled_us };
         gauge.review(cx, Scale::of_keys(1_000_000, 0), progress);
     }
 

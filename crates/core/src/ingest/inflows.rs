@@ -4,7 +4,7 @@
 //! The leader keeps these limits, or with shards each primary. `journal/admission-by-work.md` has the reasons.
 
 use super::admission::Size;
-use super::gauge::{Gauge, Progress, Turn};
+use super::gauge::{Gauge, GaugeProgress, Turn};
 use super::valve::Scale;
 use crate::context::Context;
 use crate::program::Program;
@@ -16,7 +16,7 @@ use rustc_hash::FxHashSet;
 /// For one program.
 #[derive(Default)]
 pub struct Inflows {
-    flows: Vec<Flow>,
+    flows: Vec<GaugedFlow>,
     /// Those that the open wave feeds.
     fed: Vec<usize>,
     /// The regions of those whose batches may soon have to wait.
@@ -24,12 +24,12 @@ pub struct Inflows {
 }
 
 #[derive(Default)]
-struct Flow {
+struct GaugedFlow {
     gauge: Gauge,
     open_keys: FxHashSet<u64>,
 }
 
-impl Flow {
+impl GaugedFlow {
     /// Half must fit. Else a second batch would never be tried beside a cost that each wave has anyway.
     fn needed(keys: usize) -> usize {
         keys.div_ceil(2)
@@ -49,12 +49,12 @@ impl Inflows {
         cx: &Context,
         (program, places): (&Program, usize),
         round_trip_us: Micros,
-        progress: impl Fn(Regions) -> Progress,
+        progress: impl Fn(Regions) -> GaugeProgress,
     ) {
         let inflows = &program.inflows().all;
-        self.flows.resize_with(inflows.len(), Flow::default);
+        self.flows.resize_with(inflows.len(), GaugedFlow::default);
         self.pressed = Regions::NONE;
-        for (Flow { gauge, .. }, inflow) in self.flows.iter_mut().zip(inflows) {
+        for (GaugedFlow { gauge, .. }, inflow) in self.flows.iter_mut().zip(inflows) {
             gauge.review(
                 cx,
                 Scale::of_keys(inflow.key_ns.saturating_mul(places as u64), round_trip_us),
@@ -76,16 +76,16 @@ impl Inflows {
     /// Whether a later batch has taken room that this one needs.
     pub fn have_passed_over(&self, size: Size, demand: &Demand, turn: Turn) -> bool {
         let mut own = demand.iter().filter_map(|(inflow, keys)| Some((&self.flows.get(*inflow)?.gauge, keys.len())));
-        own.any(|(gauge, keys)| gauge.has_passed_over(size, Flow::needed(keys), turn))
+        own.any(|(gauge, keys)| gauge.has_passed_over(size, GaugedFlow::needed(keys), turn))
     }
 
     /// Counts a batch that was admitted to the open wave.
     pub fn feed(&mut self, cx: &Context, size: Size, demand: &Demand, place: u64) {
         for &(inflow, ref keys) in demand {
-            let Flow { gauge, open_keys } = &mut self.flows[inflow];
+            let GaugedFlow { gauge, open_keys } = &mut self.flows[inflow];
             self.fed.extend(open_keys.is_empty().then_some(inflow));
             let new = keys.iter().filter(|&&key| open_keys.insert(key)).count();
-            gauge.feed(cx, size, (new, Flow::needed(new)), place);
+            gauge.feed(cx, size, (new, GaugedFlow::needed(new)), place);
         }
     }
 

@@ -20,7 +20,7 @@ mod waiting;
 
 /// A writer's first batch, with so many bytes for its updates.
 #[cfg(test)]
-fn entry_of(bytes: usize) -> Vec<u8> {
+pub fn entry_of(bytes: usize) -> Vec<u8> {
     use crate::program::codec::{put_bytes, put_varint};
     let mut entry = vec![];
     put_bytes(&mut entry, b"writer");

@@ -38,11 +38,18 @@ impl Default for Links {
 impl Links {
     const BYTES_MIN: usize = 64 << 10;
     const BURST_BYTES_MAX: usize = 512 << 10;
+    const BURST_BYTES_PER_MEMBER: usize = 4 << 10;
     /// Well under the time after which a blob is sent again. A write waits in it several times.
     const QUEUE: Timeout = Timeout::round_trip(100_000);
 
     pub fn bytes_max(&self) -> usize {
         self.bytes.max(self.burst_bytes)
+    }
+
+    /// The same for what goes to all members. Among very many, the usual burst would give each only a few bytes.
+    pub fn bytes_max_to_all(&self, cx: &Context) -> usize {
+        let may_burst = cx.bus.net.slack.is_large_cluster() && self.burst_bytes == Self::BURST_BYTES_MAX;
+        self.bytes_max().max(if may_burst { Self::BURST_BYTES_PER_MEMBER * cx.bus.net.members.len() } else { 0 })
     }
 
     /// Something got through in that time. With it, `load_bytes` had been under way, all its own if it `was_alone`.

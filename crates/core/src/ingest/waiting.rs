@@ -36,7 +36,7 @@ pub struct Waiting {
 }
 
 #[derive(Clone, Copy)]
-pub struct Asker {
+pub struct WaitingAsker {
     pub node: NodeId,
     pub ticket: u64,
     /// So many of its last batches were past the credit.
@@ -46,7 +46,7 @@ pub struct Asker {
 }
 
 pub struct Asked {
-    pub asker: Asker,
+    pub asker: WaitingAsker,
     pub stamp: Stamp,
     pub epoch: u64,
     pub entries: Bytes,
@@ -58,7 +58,7 @@ pub struct Asked {
 }
 
 impl Asked {
-    pub fn new(cx: &Context, asker: Asker, stamp: Stamp, epoch: u64, entries: Bytes, lane: Lane) -> Self {
+    pub fn new(cx: &Context, asker: WaitingAsker, stamp: Stamp, epoch: u64, entries: Bytes, lane: Lane) -> Self {
         let turn = Turn { place: cx.mono_us(), since_us: cx.mono_us() };
         Self { asker, stamp, epoch, entries, lane, turn, writer: 0, demand: vec![] }
     }
@@ -105,7 +105,7 @@ impl Waiting {
             line.extend(batch::entries(&entries).enumerate().map(|(index, entry)| {
                 let refused_us = cx.mono_us() - self.refusals.waited_us(cx, [entry.writer].into_iter());
                 Asked {
-                    asker: Asker { part: Some((whole, index)), ..asker },
+                    asker: WaitingAsker { part: Some((whole, index)), ..asker },
                     stamp,
                     epoch,
                     entries: entries.slice_ref(entry.whole),
@@ -154,13 +154,18 @@ impl Waiting {
         taken
     }
 
-    pub fn refuse(&mut self, cx: &mut Context, asker: Asker, entries: &[u8]) {
+    pub fn refuse(&mut self, cx: &mut Context, asker: WaitingAsker, entries: &[u8]) {
         self.has_refused = true;
         writers(entries).for_each(|writer| self.refusals.on_refused(cx, writer));
         self.answer(cx, asker, batch::entries(entries).map(|_| Answer::Refused(Refusal::Overloaded)).collect());
     }
 
-    pub fn answer(&mut self, cx: &mut Context, Asker { node, ticket, refused, part }: Asker, own: Vec<Answer>) {
+    pub fn answer(
+        &mut self,
+        cx: &mut Context,
+        WaitingAsker { node, ticket, refused, part }: WaitingAsker,
+        own: Vec<Answer>,
+    ) {
         let answers = match part {
             Some((whole, index)) => self.unanswered.settle(whole, index, own),
             None => Some(own),

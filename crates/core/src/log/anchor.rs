@@ -47,7 +47,7 @@ struct Life {
 
 /// It follows the life. Anchors of formats 2 and 3 have none.
 #[derive(Default, Serialize, Deserialize)]
-struct Waiting {
+struct AnchorWaiting {
     /// The last anchors of runs that did more than wait.
     kept: BTreeSet<Bytes>,
     invitation: Option<Invitation>,
@@ -109,11 +109,11 @@ struct Claim {
 
 impl Claim {
     fn read(bytes: &[u8]) -> Option<Self> {
-        let (claim, Waiting { kept, invitation }) = Self::read_own(bytes)?;
+        let (claim, AnchorWaiting { kept, invitation }) = Self::read_own(bytes)?;
         Some(Self { kept: kept.iter().filter_map(|it| Some(Self::read_own(it)?.0)).collect(), invitation, ..claim })
     }
 
-    fn read_own(bytes: &[u8]) -> Option<(Self, Waiting)> {
+    fn read_own(bytes: &[u8]) -> Option<(Self, AnchorWaiting)> {
         let body = record::unframe(bytes)?.1;
         let (anchor, rest) = postcard::take_from_bytes::<Anchor>(body).ok()?;
         let (life, rest) = postcard::take_from_bytes(rest).map_or((None, &[][..]), |(life, rest)| (Some(life), rest));
@@ -169,7 +169,7 @@ fn counts(roster: Option<&Roster>, node: NodeId, run: Incarnation) -> bool {
 
 /// What the anchors say of the folder.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Verdict {
+pub enum AnchorVerdict {
     /// It holds all that this run synced.
     Verified(Incarnation),
     Unknown,
@@ -196,13 +196,13 @@ pub struct Anchors {
     /// When the anchor on disk must catch up, even if there is nothing to append.
     overdue_us: Micros,
     lags: bool,
-    appending: Option<Appending>,
+    appending: Option<AnchorAppend>,
 }
 
 /// What the anchor on disk never lags in.
 type Essence = (Option<Sides>, Life, Option<Invitation>);
 
-struct Appending {
+struct AnchorAppend {
     anchor: Anchor,
     essence: Essence,
     bytes: Bytes,
@@ -273,7 +273,7 @@ impl Anchors {
         config: &Config,
         folder: &Folder,
         segment: &mut u64,
-    ) -> Result<Verdict, StartError> {
+    ) -> Result<AnchorVerdict, StartError> {
         let is_own = |claim: &Claim| claim.anchor.cluster_name == config.cluster && claim.anchor.node == cx.me;
         // Each run's first anchor goes to disk. So if the two differ, one has been passed by, or has come with a volume.
         let are_of_one_run = (self.in_memory.as_ref().zip(self.on_disk.as_ref()))
@@ -285,7 +285,7 @@ impl Anchors {
         *segment = claims().map(|claim| claim.newest().saturating_add(1)).fold(*segment, u64::max);
         if crate::types::planted!(cx, DiskAnchorIgnored) && in_memory.is_none() {
             self.tie = None;
-            return Ok(Verdict::Unknown);
+            return Ok(AnchorVerdict::Unknown);
         }
         let convicts = |claim: &&Claim| claim.convicts(folder, &self.seals);
         let is_untouched = !claims().any(|claim| convicts(&claim));
@@ -314,12 +314,14 @@ impl Anchors {
         self.is_wary = convicting().any(has_only_waited)
             || claims().next_back().and_then(|claim| claim.life).is_some_and(|life| life.is_wary);
         Ok(match in_memory.as_ref().filter(|_| are_of_one_run) {
-            Some(claim) if crate::types::planted!(cx, AnyFolderVerified) => Verdict::Verified(claim.anchor.incarnation),
-            _ if !convicting().all(has_only_waited) => Verdict::Old,
-            Some(claim) if is_untouched && !self.is_wary && !claim.open.contains_key(&claim.newest()) => {
-                Verdict::Verified(claim.anchor.incarnation)
+            Some(claim) if crate::types::planted!(cx, AnyFolderVerified) => {
+                AnchorVerdict::Verified(claim.anchor.incarnation)
             }
-            _ => Verdict::Unknown,
+            _ if !convicting().all(has_only_waited) => AnchorVerdict::Old,
+            Some(claim) if is_untouched && !self.is_wary && !claim.open.contains_key(&claim.newest()) => {
+                AnchorVerdict::Verified(claim.anchor.incarnation)
+            }
+            _ => AnchorVerdict::Unknown,
         })
     }
 
@@ -356,11 +358,11 @@ impl Anchors {
         let durable_us = is_durable.then(|| cx.mono_us() + cx.rng.random_range(DURABLE_US));
         let is_skipped = crate::types::planted!(cx, AnchorLags) && !is_durable;
         let kept = if only_waits(&anchor, Some(life)) { self.kept.clone() } else { BTreeSet::new() };
-        let (keeps_earlier, waiting) = (!kept.is_empty(), Waiting { kept, invitation: self.invitation });
+        let (keeps_earlier, waiting) = (!kept.is_empty(), AnchorWaiting { kept, invitation: self.invitation });
         // Any program must be able to read an anchor, so it only ever gains fields at its end.
         let body = |bytes| crate::types::encode_onto(&(&anchor, life, waiting), bytes);
         let bytes = Bytes::from(record::frame(crate::types::Version::FIRST, 0, body));
-        self.appending = Some(Appending { anchor, essence, bytes: bytes.clone(), durable_us });
+        self.appending = Some(AnchorAppend { anchor, essence, bytes: bytes.clone(), durable_us });
         AnchorWrite { bytes: if is_skipped { Bytes::new() } else { bytes }, is_durable, keeps_earlier }
     }
 
@@ -369,7 +371,7 @@ impl Anchors {
     }
 
     pub fn on_synced(&mut self) {
-        if let Some(Appending { anchor, essence, bytes, durable_us }) = self.appending.take() {
+        if let Some(AnchorAppend { anchor, essence, bytes, durable_us }) = self.appending.take() {
             self.durable = durable_us.map_or(self.durable, |due_us| (Some(essence), due_us));
             if !only_waits(&anchor, Some(essence.1)) {
                 self.kept = [bytes].into();

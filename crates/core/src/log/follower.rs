@@ -185,7 +185,8 @@ impl Follower {
             // A program that is in force already is waited for.
             let is_next = self.view.as_ref().is_some_and(|view| view.epoch != packed.epoch);
             let present = self.cluster_state.as_ref().filter(|_| is_next).map(|it| it.program.clone());
-            cx.work(Unpack(packed, cx.kinds.clone(), present));
+            let gives_way = present.is_some() && cx.bus.net.slack.is_large_cluster();
+            cx.work(Unpack { packed, kinds: cx.kinds.clone(), present, gives_way });
         }
     }
 
@@ -312,14 +313,24 @@ impl Follower {
     }
 }
 
-pub struct Unpack(PackedProgram, Kinds, Option<Arc<Program>>);
+pub struct Unpack {
+    packed: PackedProgram,
+    kinds: Kinds,
+    present: Option<Arc<Program>>,
+    /// Very many nodes share machines, and all read the whole graph at once. That would take the waves' cores.
+    gives_way: bool,
+}
 
 impl Task for Unpack {
     /// With the program's epoch.
     type Outcome = (u64, Result<Arc<Program>, String>);
 
+    fn is_background(&self) -> bool {
+        self.gives_way
+    }
+
     fn run(self, _: &Progress, _: &mut u64) -> Self::Outcome {
-        let Self(packed, kinds, present) = self;
+        let Self { packed, kinds, present, .. } = self;
         (packed.epoch, packed.unpack(&kinds).inspect(|next| present.iter().for_each(|present| next.open_like(present))))
     }
 }

@@ -3,7 +3,7 @@
 use super::ties::Ties;
 use crate::context::DiskRange;
 use crate::protocol::block::TermLineage;
-use crate::protocol::cuts::{Cut, Cuts, Runs, hold};
+use crate::protocol::cuts::{CutId, Cuts, Runs, hold};
 use crate::protocol::fragment::Fragment;
 use crate::protocol::repair::Stock;
 use crate::store::Inventory;
@@ -41,7 +41,7 @@ pub struct Tombstone {
 }
 
 impl Tombstone {
-    fn covers(&self, extent: &Extent) -> bool {
+    fn covers(&self, extent: &WaveExtent) -> bool {
         extent.offset < self.end && extent.last > self.after
     }
 }
@@ -58,7 +58,7 @@ struct Standard {
 }
 
 impl Standard {
-    fn count(&self, extent: &Extent, held: &mut BTreeMap<Wave, Wave>, widest_k: &mut usize) {
+    fn count(&self, extent: &WaveExtent, held: &mut BTreeMap<Wave, Wave>, widest_k: &mut usize) {
         if let Some((first, last)) = self.useful_part(extent) {
             hold(held, first, last);
             *widest_k = extent.k.max(*widest_k);
@@ -66,12 +66,12 @@ impl Standard {
     }
 
     /// The first is after the last if none of it is.
-    fn on_lineage(&self, extent: &Extent) -> (Wave, Wave) {
+    fn on_lineage(&self, extent: &WaveExtent) -> (Wave, Wave) {
         let span = self.lineage.as_ref().map_or(Some((0, Wave::MAX)), |lineage| lineage.span(extent.origin));
         span.map_or((1, 0), |(first, last)| (first.max(extent.first), last.min(extent.last)))
     }
 
-    fn useful_part(&self, extent: &Extent) -> Option<(Wave, Wave)> {
+    fn useful_part(&self, extent: &WaveExtent) -> Option<(Wave, Wave)> {
         let (first, last) = self.on_lineage(extent);
         let is_own = extent.k == 1 || self.slot.is_none_or(|slot| extent.cut.on_slot(slot).is_some());
         (first <= last && is_own && !extent.is_damaged && self.k_max.is_none_or(|k_max| extent.k <= k_max))
@@ -81,15 +81,15 @@ impl Standard {
 
 /// What the index notes of a fragment.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Entry {
+pub struct IndexEntry {
     origin: Term,
     wave: Wave,
     /// How many such fragments rebuild the block and its blobs.
     k: usize,
-    cut: Cut,
+    cut: CutId,
 }
 
-impl Entry {
+impl IndexEntry {
     /// A blob that the inventory lacks may come later, or lie in a segment that was not read. Summaries keep the entry
     /// as it is, so such a blob counts as coded as widely as so many members can.
     pub fn of(fragment: &Fragment, inventory: &Inventory, (members, positions_since): (usize, Wave)) -> Self {
@@ -100,11 +100,11 @@ impl Entry {
             Some(keys) => keys.iter().map(|key| inventory.k(key).unwrap_or_else(unknown)).fold(k, usize::max),
             None => k.max(widest_k(fragment.code.n.into())),
         };
-        Self { origin: fragment.origin, wave: fragment.wave, k, cut: Cut::of(fragment, positions_since) }
+        Self { origin: fragment.origin, wave: fragment.wave, k, cut: CutId::of(fragment, positions_since) }
     }
 
     pub fn contested(self) -> Self {
-        Self { cut: Cut::CONTESTED, ..self }
+        Self { cut: CutId::CONTESTED, ..self }
     }
 }
 
@@ -115,7 +115,7 @@ pub struct Segment {
     pub bytes: u64,
     has_record: bool,
     last_wave: Wave,
-    extents: Vec<Extent>,
+    extents: Vec<WaveExtent>,
     /// It is stored apart. Before version 6 it was not noted.
     #[serde(skip)]
     pub ties: Option<Ties>,
@@ -123,7 +123,7 @@ pub struct Segment {
 
 impl Segment {
     /// They are stored apart, from version 5 on.
-    pub fn cuts(&mut self) -> impl Iterator<Item = &mut Cut> {
+    pub fn cuts(&mut self) -> impl Iterator<Item = &mut CutId> {
         self.extents.iter_mut().map(|extent| &mut extent.cut)
     }
 
@@ -137,7 +137,7 @@ impl Segment {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Extent {
+struct WaveExtent {
     first: Wave,
     last: Wave,
     origin: Term,
@@ -145,7 +145,7 @@ struct Extent {
     k: usize,
     /// Of those that are no whole copies.
     #[serde(skip)]
-    cut: Cut,
+    cut: CutId,
     is_damaged: bool,
     offset: u64,
     end: u64,
@@ -178,7 +178,7 @@ impl Index {
     }
 
     /// Notes a record with these fragments.
-    pub fn add(&mut self, at: DiskRange, mut entries: Vec<Entry>) {
+    pub fn add(&mut self, at: DiskRange, mut entries: Vec<IndexEntry>) {
         let (segment, end) = (self.segments.entry(at.segment).or_default(), at.offset + at.len);
         (segment.bytes, segment.has_record) = (segment.bytes.max(end), true);
         entries.sort_unstable();
@@ -193,7 +193,8 @@ impl Index {
         {
             let (first, last, origin) = (run[0].wave, run[run.len() - 1].wave, run[0].origin);
             let k = run.iter().fold(1, |k, entry| entry.k.max(k));
-            let mut new = Extent { first, last, origin, k, cut: run[0].cut, is_damaged: false, offset: at.offset, end };
+            let mut new =
+                WaveExtent { first, last, origin, k, cut: run[0].cut, is_damaged: false, offset: at.offset, end };
             new.is_damaged = self.tombstones.get(&at.segment).into_iter().flatten().any(|it| it.covers(&new));
             self.standard.count(&new, &mut self.held, &mut self.widest_k);
             segment.last_wave = segment.last_wave.max(last);
@@ -375,7 +376,7 @@ impl Index {
     /// Where to read the fragments from `first` on: up to `last`, or until `bytes_max` are reached.
     pub fn locate(&self, first: Wave, last: Wave, bytes_max: u64) -> Vec<DiskRange> {
         let segments = self.segments.iter().filter(|(_, segment)| segment.last_wave >= first);
-        let mut found: Vec<(u64, &Extent)> = segments
+        let mut found: Vec<(u64, &WaveExtent)> = segments
             .flat_map(|(&id, segment)| segment.extents.iter().map(move |extent| (id, extent)))
             .filter(|(_, extent)| extent.first <= last && extent.last >= first)
             .collect();
@@ -402,7 +403,7 @@ impl Index {
 
     /// The waves up to `dropped_through` are left to the others, and count for any cut.
     pub fn cuts(&self, dropped_through: Wave) -> Cuts {
-        let (mut any, mut coded) = (Runs::from([(0, dropped_through)]), BTreeMap::<Cut, Runs>::new());
+        let (mut any, mut coded) = (Runs::from([(0, dropped_through)]), BTreeMap::<CutId, Runs>::new());
         for extent in self.segments.values().flat_map(|segment| &segment.extents) {
             if let Some((first, last)) = self.standard.useful_part(extent) {
                 hold(if extent.k == 1 { &mut any } else { coded.entry(extent.cut).or_default() }, first, last);
@@ -427,7 +428,7 @@ impl Index {
                 let (k, runs) = stock.coded.entry(cut).or_default();
                 *k = (extent.k as u16).max(*k);
                 hold(runs, first, last);
-                if extent.cut == Cut::CONTESTED {
+                if extent.cut == CutId::CONTESTED {
                     hold(&mut stock.contested, first, last);
                 }
             }
@@ -503,8 +504,8 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
 
-    fn entry(wave: Wave, k: usize) -> Entry {
-        Entry { origin: Term::default(), wave, k, cut: Cut::default() }
+    fn entry(wave: Wave, k: usize) -> IndexEntry {
+        IndexEntry { origin: Term::default(), wave, k, cut: CutId::default() }
     }
 
     #[test]
@@ -538,7 +539,7 @@ mod tests {
             let fragment = Fragment { blobs: Some(blobs), ..whole.clone() }
                 .cut(Code { k: 2, n: 40 }, crate::types::Version::FIVE)
                 .swap_remove(0);
-            Entry::of(&fragment, &Inventory::default(), (40, 0)).k
+            IndexEntry::of(&fragment, &Inventory::default(), (40, 0)).k
         };
         assert_eq!((k(vec![]), k(vec![crate::protocol::blob::Key { until: 9, id: 1 }])), (2, 13));
     }
@@ -548,7 +549,7 @@ mod tests {
         let blobs = Some(vec![crate::protocol::blob::Key { until: 9, id: 1 }]);
         let whole = Fragment::whole(&crate::protocol::block::samples::block(1, 1, 0), Term::default());
         let k = |members| {
-            Entry::of(&Fragment { blobs: blobs.clone(), ..whole.clone() }, &Inventory::default(), (members, 0)).k
+            IndexEntry::of(&Fragment { blobs: blobs.clone(), ..whole.clone() }, &Inventory::default(), (members, 0)).k
         };
         assert_eq!([1, 3, 4, 5, 40].map(k), [1, 1, 2, 2, 13]);
         // It still counts for as long as all stay.
@@ -562,7 +563,8 @@ mod tests {
             whole.cut(crate::protocol::erasure::Code { k: 2, n: 5 }, crate::types::Version::FIVE).swap_remove(0);
         let [old, new, copy] = [(&coded, 0), (&coded, 9), (&whole, 9)].map(|(fragment, positions_since)| {
             let mut index = Index::default();
-            index.add(DiskRange::default(), vec![Entry::of(fragment, &Inventory::default(), (5, positions_since))]);
+            index
+                .add(DiskRange::default(), vec![IndexEntry::of(fragment, &Inventory::default(), (5, positions_since))]);
             index.cuts(0)
         });
         let split = |needed| crate::protocol::cuts::split(&[&old, &new, &copy], needed, (1, 1));
@@ -579,7 +581,7 @@ mod tests {
             Fragment { code, index: Some(0), blobs: None, ..Fragment::whole(&block(1, 1, 0), Term::default()) };
         index.add(
             DiskRange { segment: 0, offset: 0, len: 1 },
-            vec![Entry::of(&fragment, &Inventory::default(), (300, 0))],
+            vec![IndexEntry::of(&fragment, &Inventory::default(), (300, 0))],
         );
         index.limit_k(bolder_k(75));
         assert_eq!(index.gap(1, 1), None);

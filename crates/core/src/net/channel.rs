@@ -3,7 +3,7 @@
 //! TCP does this within a connection. A channel outlasts connections and changes of path, and sends a segment again only
 //! when the receiver has shown it to be missing. So a slow link never gets a second copy.
 
-use super::packet::Place;
+use super::packet::SegmentPlace;
 use crate::types::{Class, Invariant, Micros, holds};
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -20,7 +20,7 @@ const MESSAGE_BYTES_MAX: usize = 1 << 30;
 pub struct Sender {
     class: Class,
     /// All that are not acknowledged. The first has the number `base`, and the first `sent` are on their way.
-    segments: VecDeque<Segment>,
+    segments: VecDeque<ChannelSegment>,
     base: u64,
     sent: usize,
     pass: u8,
@@ -29,7 +29,7 @@ pub struct Sender {
     pub bytes_in_flight: usize,
 }
 
-struct Segment {
+struct ChannelSegment {
     parts: Vec<Bytes>,
     len: usize,
     offset: usize,
@@ -68,7 +68,16 @@ impl Sender {
             let parts =
                 if offset + len == total { std::mem::take(&mut rest).into() } else { split_off(&mut rest, len) };
             let (queued_us, sent_us) = (now_us, None);
-            self.segments.push_back(Segment { parts, len, offset, total, key, queued_us, sent_us, is_resent: false });
+            self.segments.push_back(ChannelSegment {
+                parts,
+                len,
+                offset,
+                total,
+                key,
+                queued_us,
+                sent_us,
+                is_resent: false,
+            });
         }
         self.bytes += total;
         total.div_ceil(size)
@@ -92,21 +101,24 @@ impl Sender {
         self.segments.front().filter(|_| self.sent > 0)?.sent_us
     }
 
-    pub fn next_segment(&mut self, now_us: Micros) -> Option<(Place, Vec<Bytes>)> {
+    pub fn next_segment(&mut self, now_us: Micros) -> Option<(SegmentPlace, Vec<Bytes>)> {
         let place = self.probe();
         let segment = self.segments.get_mut(self.sent).filter(|_| self.bytes_in_flight < IN_FLIGHT_BYTES_MAX)?;
         segment.is_resent = segment.sent_us.replace(now_us).is_some();
         (self.sent, self.bytes_in_flight) = (self.sent + 1, self.bytes_in_flight + segment.len);
-        Some((Place { offset: segment.offset as u32, total: segment.total as u32, ..place }, segment.parts.clone()))
+        Some((
+            SegmentPlace { offset: segment.offset as u32, total: segment.total as u32, ..place },
+            segment.parts.clone(),
+        ))
     }
 
-    pub fn probe(&self) -> Place {
+    pub fn probe(&self) -> SegmentPlace {
         let Self { class, base, pass, .. } = *self;
-        Place { class, base, after_base: self.sent as u32, pass, offset: 0, total: 0 }
+        SegmentPlace { class, base, after_base: self.sent as u32, pass, offset: 0, total: 0 }
     }
 
     /// If the last segments were lost, no later one shows it. So they are followed by a probe now and then.
-    pub fn tail_probe(&mut self, now_us: Micros, patience_us: Micros) -> Option<Place> {
+    pub fn tail_probe(&mut self, now_us: Micros, patience_us: Micros) -> Option<SegmentPlace> {
         let sent_us = self.sent_us()?;
         let is_due = now_us > sent_us.max(self.probed_us) + patience_us;
         is_due.then(|| {
@@ -170,7 +182,7 @@ pub struct Receiver {
 
 impl Receiver {
     /// Gives a message once it is whole.
-    pub fn on_segment(&mut self, place: Place, bytes: Bytes) -> Option<Bytes> {
+    pub fn on_segment(&mut self, place: SegmentPlace, bytes: Bytes) -> Option<Bytes> {
         if self.is_reset_by(place) {
             *self = Self { next: place.base, ..Self::default() };
         }
@@ -196,7 +208,7 @@ impl Receiver {
     }
 
     /// Whether the sender has given up on segments that never came.
-    pub fn is_reset_by(&self, place: Place) -> bool {
+    pub fn is_reset_by(&self, place: SegmentPlace) -> bool {
         place.base > self.next
     }
 

@@ -35,9 +35,9 @@ const HEAVY_BYTES: usize = 2_500_000;
 const LOAD_SPAN_US: Micros = 500_000;
 
 #[derive(Default)]
-pub struct Load(Window);
+pub struct LinkLoad(Window);
 
-impl Load {
+impl LinkLoad {
     pub fn count(&mut self, now_us: Micros, bytes: usize) {
         self.0.count(now_us, PACKET_AS_BYTES + bytes, LOAD_SPAN_US);
     }

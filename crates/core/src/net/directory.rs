@@ -6,9 +6,9 @@ use std::mem::replace;
 use std::sync::Arc;
 
 #[derive(Default)]
-pub struct Directory(BTreeMap<NodeId, Entry>);
+pub struct Directory(BTreeMap<NodeId, AddressEntry>);
 
-struct Entry {
+struct AddressEntry {
     address: Arc<str>,
     is_pinned: bool,
     /// Whether it was learnt or in use at the last sweep or since.
@@ -18,7 +18,8 @@ struct Entry {
 impl Directory {
     pub fn learn(&mut self, address: &str, is_pinned: bool) -> NodeId {
         let id = NodeId::of(address);
-        let entry = self.0.entry(id).or_insert_with(|| Entry { address: address.into(), is_pinned, is_fresh: true });
+        let entry =
+            self.0.entry(id).or_insert_with(|| AddressEntry { address: address.into(), is_pinned, is_fresh: true });
         (entry.is_pinned, entry.is_fresh) = (entry.is_pinned || is_pinned, true);
         id
     }

@@ -27,11 +27,11 @@ pub enum Duty {
 
 #[derive(Default)]
 pub struct Groups {
-    groups: Vec<Group>,
+    groups: Vec<RelayGroup>,
     group_of: FxHashMap<NodeId, usize>,
 }
 
-struct Group {
+struct RelayGroup {
     /// Each with whether it may relay.
     members: Vec<(NodeId, bool)>,
     /// The place of the member that is the root if it can be.
@@ -65,7 +65,7 @@ impl Groups {
                 }
                 let root = members.iter().position(|(id, may_relay)| *may_relay && roots.contains(id)).unwrap_or(0);
                 let carriers = members.iter().filter(|(_, may_relay)| *may_relay).map(|&(id, _)| id).collect();
-                groups.groups.push(Group { members, root, carriers });
+                groups.groups.push(RelayGroup { members, root, carriers });
             }
         }
         groups
@@ -74,7 +74,7 @@ impl Groups {
     /// Leaves bulk to these members, unless no group has enough of them.
     #[must_use]
     pub fn with_carriers(mut self, is_carrier: impl Fn(NodeId) -> bool) -> Self {
-        let has_enough = |group: &Group| {
+        let has_enough = |group: &RelayGroup| {
             CARRIERS_PART * group.carriers.iter().filter(|&&id| is_carrier(id)).count() >= group.members.len()
         };
         if self.groups.iter().any(has_enough) {
@@ -108,7 +108,7 @@ impl Groups {
 
     /// That relay, and those that stand in for it, in their order.
     pub fn relays(&self, member: NodeId, duty: Duty) -> Option<impl Iterator<Item = NodeId>> {
-        let Group { members, root, .. } = &self.groups[*self.group_of.get(&member)?];
+        let RelayGroup { members, root, .. } = &self.groups[*self.group_of.get(&member)?];
         let place = match duty {
             Duty::Root => 0,
             Duty::Out(lane) => (1 + lane % 2 * 2) * members.len() / 5,

@@ -18,9 +18,9 @@ mod transport;
 
 pub use cost::PacketCost;
 pub use groups::{Duty, Groups};
-pub use packet::{Head, Kind};
+pub use packet::{Kind, PacketHead};
 pub use relay::Relay;
-pub use transport::{Packet, Transport, Unreadable};
+pub use transport::{ForeignPacket, Packet, Transport};
 
 use crate::types::Micros;
 

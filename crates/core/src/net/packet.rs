@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
-pub struct Head<'a> {
+pub struct PacketHead<'a> {
     /// The address of the node that made this head.
     pub sender: &'a str,
     pub kind: Kind,
@@ -19,7 +19,7 @@ pub enum Kind {
     Session {
         run: u32,
         ack: Option<Ack>,
-        segment: Option<Place>,
+        segment: Option<SegmentPlace>,
     },
     /// Asks whether a path works. It is answered on the same path.
     Ping(Micros),
@@ -45,7 +45,7 @@ pub enum Kind {
 
 /// Where a segment belongs. One with `total` 0 is a probe: it only shows how many were sent.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Place {
+pub struct SegmentPlace {
     pub class: Class,
     /// The sender no longer holds the segments before this one.
     pub base: u64,
@@ -67,7 +67,7 @@ pub struct Ack {
     pub held_us: u32,
 }
 
-impl<'a> Head<'a> {
+impl<'a> PacketHead<'a> {
     pub fn before(&self, body: impl IntoIterator<Item = Bytes>) -> Vec<Bytes> {
         [crate::types::encode_onto(self, Vec::with_capacity(80)).into()].into_iter().chain(body).collect()
     }

@@ -26,7 +26,7 @@ pub struct Path {
     delay_us: Micros,
     /// Since when an acknowledgement is owed.
     owed_us: Option<Micros>,
-    stall: Option<Stall>,
+    stall: Option<PathStall>,
     /// When a stall last ended.
     recovered_us: Option<Micros>,
     /// When the straight way last took over from a detour.
@@ -35,7 +35,7 @@ pub struct Path {
     tried_us: Micros,
 }
 
-struct Stall {
+struct PathStall {
     probes: Retry,
     /// The shortest other route that is known to work.
     found: Option<Via>,
@@ -43,7 +43,7 @@ struct Stall {
     has_waited: bool,
 }
 
-pub enum Step {
+pub enum PathStep {
     Wait,
     /// Probe this path, and seek others.
     Search {
@@ -122,7 +122,7 @@ impl Path {
 
     /// Another route is known to work.
     pub fn on_found(&mut self, via: &Via) {
-        if let Some(Stall { found, .. }) = self.stall.as_mut().filter(|_| *via != self.via)
+        if let Some(PathStall { found, .. }) = self.stall.as_mut().filter(|_| *via != self.via)
             && found.as_ref().is_none_or(|found| via.len() < found.len())
         {
             *found = Some(via.clone());
@@ -135,28 +135,28 @@ impl Path {
         *self = Self { via, recovered_us, returned_us, tried_us: now_us, ..Self::default() };
     }
 
-    pub fn tick(&mut self, now_us: Micros, patience_us: Micros, backs_off: bool) -> Step {
+    pub fn tick(&mut self, now_us: Micros, patience_us: Micros, backs_off: bool) -> PathStep {
         match &mut self.stall {
-            Some(Stall { found: Some(via), has_waited: true, .. }) => {
+            Some(PathStall { found: Some(via), has_waited: true, .. }) => {
                 let via = std::mem::take(via);
                 self.take(via, now_us);
-                Step::Changed
+                PathStep::Changed
             }
-            Some(Stall { found: Some(_), has_waited, .. }) => {
+            Some(PathStall { found: Some(_), has_waited, .. }) => {
                 *has_waited = true;
-                Step::Wait
+                PathStep::Wait
             }
-            Some(Stall { probes, .. }) => {
+            Some(PathStall { probes, .. }) => {
                 if !probes.try_again(now_us, patience_us) {
-                    return Step::Wait;
+                    return PathStep::Wait;
                 }
                 let repeats = probes.repeats;
                 *probes = if backs_off { *probes } else { Retry::after(now_us) };
-                Step::Search { repeats }
+                PathStep::Search { repeats }
             }
             None if self.owed_us.is_some_and(|owed_us| now_us > owed_us + patience_us) => {
-                self.stall = Some(Stall { probes: Retry::after(now_us), found: None, has_waited: false });
-                Step::Search { repeats: 0 }
+                self.stall = Some(PathStall { probes: Retry::after(now_us), found: None, has_waited: false });
+                PathStep::Search { repeats: 0 }
             }
             // A detour that outlasts its cause breaks with the next cut. But a link that has just failed again must wait.
             None if !self.via.is_empty()
@@ -164,9 +164,9 @@ impl Path {
                 && self.returned_us.is_none_or(|returned_us| now_us > returned_us + MEMORY_US) =>
             {
                 self.tried_us = now_us;
-                Step::PingStraight
+                PathStep::PingStraight
             }
-            None => Step::Wait,
+            None => PathStep::Wait,
         }
     }
 }

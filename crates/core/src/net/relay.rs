@@ -12,28 +12,28 @@ use std::collections::BTreeMap;
 const SWEEP_TICKS: u32 = 5;
 
 /// A message, its class, and the node that it is from.
-pub type Held = (Class, NodeId, Bytes);
+pub type HeldMessage = (Class, NodeId, Bytes);
 
 #[derive(Default)]
 pub struct Relay {
     /// By receiver.
-    rounds: FxHashMap<NodeId, Round>,
+    rounds: FxHashMap<NodeId, RelayRound>,
     /// The receivers for which something is held, and until when.
     due: BTreeMap<NodeId, Micros>,
     ticks: u32,
 }
 
 #[derive(Default)]
-struct Round {
+struct RelayRound {
     number: u64,
     /// Each sender's last round, and whether it has sent since the last sweep.
     senders: FxHashMap<NodeId, (u64, bool)>,
     arrived: usize,
-    held: Vec<Held>,
+    held: Vec<HeldMessage>,
 }
 
 impl Relay {
-    pub fn hold(&mut self, to: NodeId, message: Held, until_us: Micros) {
+    pub fn hold(&mut self, to: NodeId, message: HeldMessage, until_us: Micros) {
         let round = self.rounds.entry(to).or_default();
         let (last, is_active) = round.senders.entry(message.1).or_insert((u64::MAX, true));
         // Stragglers have had their time, and the next round has begun.
@@ -53,7 +53,7 @@ impl Relay {
         self.due.values().copied().min().unwrap_or(Micros::MAX)
     }
 
-    pub fn release(&mut self, now_us: Micros) -> impl Iterator<Item = (NodeId, Vec<Held>)> {
+    pub fn release(&mut self, now_us: Micros) -> impl Iterator<Item = (NodeId, Vec<HeldMessage>)> {
         let due = self.due.extract_if(.., move |_, due_us| *due_us <= now_us);
         due.filter_map(|(to, _)| Some((to, std::mem::take(&mut self.rounds.get_mut(&to)?.held))))
     }
@@ -67,7 +67,7 @@ impl Relay {
 
     /// Stops waiting for those who have sent nothing since the last sweep.
     fn sweep(&mut self) {
-        self.rounds.retain(|_, Round { number, senders, arrived, held }| {
+        self.rounds.retain(|_, RelayRound { number, senders, arrived, held }| {
             senders.retain(|_, (_, is_active)| std::mem::take(is_active));
             *arrived = senders.values().filter(|(last, _)| last == number).count();
             !senders.is_empty() || !held.is_empty()

@@ -2,7 +2,7 @@
 
 use super::ceiling::{Arrived, QUEUE_US_MAX};
 use super::channel::{Freed, Receiver, Sender};
-use super::packet::{Ack, Place};
+use super::packet::{Ack, SegmentPlace};
 use super::path::{Path, Via};
 use crate::types::timeout::{ACK_DELAY_US, ANSWER, BURST_US};
 use crate::types::window::Window;
@@ -17,7 +17,7 @@ pub struct Session {
     acknowledged: Window,
     /// The run of the peer that the receivers belong to.
     peer_run: Option<u32>,
-    owed: Option<Owed>,
+    owed: Option<OwedAck>,
     /// Whether the peer's last segment came on a detour.
     is_peer_on_detour: bool,
     /// The nodes that wait to be offered this path, and the way back to each.
@@ -32,7 +32,7 @@ pub struct Session {
 }
 
 /// An acknowledgement. It rides with the next segment, or else goes alone at a tick.
-struct Owed {
+struct OwedAck {
     /// It goes back the way that the segment came, which is known to work.
     via: Via,
     /// When the first and the last segment came that it is for.
@@ -95,7 +95,7 @@ impl Session {
         }
     }
 
-    pub fn on_segment(&mut self, place: Place, bytes: Bytes, via: Via, now_us: Micros) -> Option<Bytes> {
+    pub fn on_segment(&mut self, place: SegmentPlace, bytes: Bytes, via: Via, now_us: Micros) -> Option<Bytes> {
         if place.class == Class::Bulk && bytes.len() < place.total as usize {
             self.streamed_us = now_us;
         }
@@ -113,7 +113,7 @@ impl Session {
         } else if !via.is_empty() {
             self.path.on_found(&via);
         }
-        self.owed = Some(Owed { via, since_us, came_us: now_us, is_urgent: is_urgent || self.owes_urgent_ack() });
+        self.owed = Some(OwedAck { via, since_us, came_us: now_us, is_urgent: is_urgent || self.owes_urgent_ack() });
         message
     }
 

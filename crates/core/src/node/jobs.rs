@@ -9,9 +9,9 @@ use crate::context::stripe_cache::JoinStripe;
 use crate::control::{Assemble, CarryOver, Pack, Recode};
 use crate::dataflow::cell::CellBlueprint;
 use crate::dataflow::extracts::MakePage;
-use crate::dataflow::paging::{PageOut, Survey, Warm};
-use crate::dataflow::run::Run;
-use crate::dataflow::saves::Seal;
+use crate::dataflow::paging::{PageOut, PageSurvey, Warm};
+use crate::dataflow::run::CellRun;
+use crate::dataflow::saves::StateSeal;
 use crate::dataflow::snapshots::EncodePart;
 use crate::dataflow::succession::LayOut;
 use crate::dataflow::transfers::FillTransfer;
@@ -61,13 +61,13 @@ impl Node {
         if done.take::<Discard>().or_else(|| done.take::<PageOut>()).is_some() {
             return;
         }
-        if let Some(ran) = done.take::<Run>() {
+        if let Some(ran) = done.take::<CellRun>() {
             let Some(cluster_state) = &self.follower.cluster_state else { return };
             self.cells.on_new_pages(job, done.new_pages);
             for (wave, key, answers) in self.cells.on_ran(cx, cluster_state, job, ran, took_us) {
                 self.primaries.on_answered(wave, key, answers);
             }
-        } else if let Some(sealed) = done.take::<Seal>() {
+        } else if let Some(sealed) = done.take::<StateSeal>() {
             let Some(cluster_state) = &self.follower.cluster_state else { return };
             self.cells.on_sealed(cx, cluster_state, job, sealed);
         } else if let Some(joined) = done.take::<Join>() {
@@ -81,7 +81,7 @@ impl Node {
             self.cells.on_planned(cx, cluster_state, job, plan);
         } else if let Some(content) = done.take::<LoadBlob>() {
             cx.blob_loads.on_loaded(job, Some(content));
-        } else if let Some(found) = done.take::<Survey>() {
+        } else if let Some(found) = done.take::<PageSurvey>() {
             self.cells.warming.on_surveyed(found);
         } else if let Some(has_room) = done.take::<Warm>() {
             self.cells.warming.on_warmed(job, has_room);

@@ -6,7 +6,7 @@ use crate::context::bundle::{Bundle, Origin};
 use crate::control::Leader;
 use crate::dataflow::spread::unfold;
 use crate::log::election::Election;
-use crate::net::Unreadable;
+use crate::net::ForeignPacket;
 use crate::protocol::blob::BlobMessage;
 use crate::protocol::message::{LeaderMessage, Message, Promise};
 use crate::protocol::repair::RepairMessage;
@@ -22,13 +22,13 @@ use bytes::Bytes;
 const LINGERING_BYTES_MAX: usize = 8 << 10;
 
 impl Node {
-    pub(super) fn on_packet(&mut self, packet: Bytes) -> Result<(), Unreadable> {
+    pub(super) fn on_packet(&mut self, packet: Bytes) -> Result<(), ForeignPacket> {
         let Some((from, class, bytes)) = self.cx.bus.net.receive(packet, self.cx.now.mono_us)? else { return Ok(()) };
-        let (origin, body) = Origin::split(&bytes).ok_or(Unreadable)?;
+        let (origin, body) = Origin::split(&bytes).ok_or(ForeignPacket)?;
         if !self.on_origin(from, origin, !body.is_empty()) {
             return Ok(());
         }
-        let Bundle { messages, entrusted, relayed, .. } = Bundle::decode(&bytes).ok_or(Unreadable)?;
+        let Bundle { messages, entrusted, relayed, .. } = Bundle::decode(&bytes).ok_or(ForeignPacket)?;
         let (is_foreign, is_ahead) = (self.cx.bus.is_foreign(origin), self.cx.bus.is_outgrown_by(origin));
         let is_behind = self.cx.bus.has_outgrown(origin)
             || self.store.lost_tie().is_some_and(|it| it.has_outgrown(origin.cluster, origin.era));
@@ -73,7 +73,7 @@ impl Node {
         nodes: Vec<NodeId>,
         class: Class,
         message: Bytes,
-    ) -> Result<(), Unreadable> {
+    ) -> Result<(), ForeignPacket> {
         let since_us = self.cx.mono_us() + if self.may_linger(&message) { BURST_US } else { 0 };
         for to in nodes {
             match to == self.cx.me {
@@ -100,8 +100,8 @@ impl Node {
         }
     }
 
-    fn on_relayed(&mut self, from: NodeId, relay: NodeId, message: &[u8]) -> Result<(), Unreadable> {
-        let message = Message::decode_alone(message).ok_or(Unreadable)?;
+    fn on_relayed(&mut self, from: NodeId, relay: NodeId, message: &[u8]) -> Result<(), ForeignPacket> {
+        let message = Message::decode_alone(message).ok_or(ForeignPacket)?;
         self.follower.relay = Some(relay);
         self.on_message(from, message);
         self.follower.relay = None;

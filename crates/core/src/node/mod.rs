@@ -18,7 +18,7 @@ use crate::context::{Context, Input, Output};
 use crate::control::{Cutter, Foundation, Leader};
 use crate::dataflow::Cells;
 use crate::history::replay::Replayed;
-use crate::ingest::gateway::{Asker, Gateway};
+use crate::ingest::gateway::{Askers, Gateway};
 use crate::ingest::primary::Primaries;
 use crate::log::election::{Election, Voter};
 use crate::log::follower::Follower;
@@ -181,10 +181,10 @@ impl Node {
                 let name = cluster_state.zip(reactor).map(|(it, id)| (it.program.graph(), id));
                 let name = name.map_or("a reactor", |(graph, id)| graph.name(graph.visible(id)));
                 self.cx.warn("reactor_stuck", format!("{name} in wave {wave}: {cause}"));
-                self.on_replayed(job, Err(Refusal::Unavailable(cause.clone())));
+                self.on_replayed(job, Err(Refusal::Unavailable(cause.to_string())));
                 self.on_laid_out(job, None);
-                self.cells.extracts.on_stuck(job, &cause);
-                self.leader.iter_mut().for_each(|leader| leader.on_stuck(&mut self.cx, job, reactor, &cause));
+                self.cells.extracts.on_stuck(job, cause.as_str());
+                self.leader.iter_mut().for_each(|leader| leader.on_stuck(&mut self.cx, job, reactor, cause.as_str()));
                 if let Some(reactor) = reactor {
                     self.cells.on_stuck(&self.cx, job, (reactor, key), wave, cause);
                 }
@@ -373,7 +373,7 @@ impl Node {
     }
 
     fn ask(&mut self, id: RequestId, question: Question) {
-        self.gateway.ask(&self.cx, Asker::Clients(vec![(id, None)]), question);
+        self.gateway.ask(&self.cx, Askers::Clients(vec![(id, None)]), question);
     }
 
     fn on_feed_request(&mut self, request: FromHub) {

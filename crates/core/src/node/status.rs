@@ -106,7 +106,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
             },
             from_wave: quarantine.from,
             withheld_through_wave: quarantine.is_withheld().then_some(quarantine.logged),
-            cause: quarantine.cause.clone(),
+            cause: quarantine.cause.to_string(),
         });
         stopped.chain(barred_prices(saved, program.graph()))
     });
@@ -155,8 +155,9 @@ mod tests {
     #[test]
     fn a_barred_price_is_listed_once_and_until_it_is_replaced() {
         let bar = PriceBar::new("price", "same", BarredKeys::All);
-        let of =
-            |bill: &str| Quarantine::new(bill.into(), 5, 9, format!("{bar} hung"), false).barring(vec![bar.clone()]);
+        let of = |bill: &str| {
+            Quarantine::new(bill.into(), 5, 9, format!("{bar} hung").into(), false).barring(vec![bar.clone()])
+        };
         let listed = |kind| {
             let spec = serde_json::json!({"sources": [{"name": "spot"}],
                 "reactors": [{"name": "price", "kind": kind, "inputs": ["spot"]}]});

@@ -1,29 +1,29 @@
 //! A cell's state as it is saved: one root, and few, large chunks.
 //!
 //! The root begins with a list of signals' states and the fresh signals, which was all of it in format 1. A small
-//! state is still only that. Any other has a [`Tail`].
+//! state is still only that. Any other has a [`StateTail`].
 
 mod freezer;
 mod packs;
 mod saver;
 
-use super::starts::Start;
+use super::starts::ReactorStart;
 use crate::types::encode;
 use bytes::Bytes;
-pub use freezer::{Changes, Freezer};
+pub use freezer::{ChangedStates, Freezer};
 pub use saver::StateSaver;
 use serde::{Deserialize, Serialize};
 use wavefront_graph::{Graph, SavedState, SignalId, SignalState};
 
 const LARGEST_LISTED: usize = 16;
 
-type States = Vec<(SignalId, SignalState)>;
+type SignalStates = Vec<(SignalId, SignalState)>;
 /// What registers [hand over](wavefront_graph::Handover), each with the heir's number in the new graph.
 pub type Handed = Vec<(SignalId, Vec<u8>)>;
 
 /// Stored, so variants may only be appended.
 #[derive(Serialize, Deserialize)]
-enum Tail {
+enum StateTail {
     /// How many of the chunks each listed state has.
     Flat(Vec<usize>),
     /// No state is listed.
@@ -31,19 +31,19 @@ enum Tail {
     /// As `Flat`, in a transfer or a patch.
     Handing(Vec<usize>, Handed),
     /// As `Flat`, in a patch or a new cluster's cell.
-    Starting(Vec<usize>, Vec<Start>),
+    Starting(Vec<usize>, Vec<ReactorStart>),
 }
 
 pub struct Opened {
     /// Rising.
-    pub states: States,
+    pub states: SignalStates,
     /// The signals that a change of the graph has just brought.
     pub fresh: Vec<SignalId>,
     /// It goes on from this state.
     pub saver: StateSaver,
     pub handed: Handed,
     /// Of the new reactors that the runners compare.
-    pub starts: Vec<Start>,
+    pub starts: Vec<ReactorStart>,
 }
 
 impl Opened {
@@ -98,14 +98,14 @@ pub fn flat(states: &[(SignalId, SignalState)], fresh: &[SignalId]) -> SavedStat
     patch(states, fresh, vec![])
 }
 
-pub fn patch(states: &[(SignalId, SignalState)], fresh: &[SignalId], starts: Vec<Start>) -> SavedState {
+pub fn patch(states: &[(SignalId, SignalState)], fresh: &[SignalId], starts: Vec<ReactorStart>) -> SavedState {
     let chunks: Vec<_> = states.iter().flat_map(|(_, state)| &state.chunks).cloned().collect();
     let mut root = encode(&(states, fresh));
     let counts = || states.iter().map(|(_, state)| state.chunks.len()).collect();
     if !starts.is_empty() {
-        root.extend(encode(&Tail::Starting(counts(), starts)));
+        root.extend(encode(&StateTail::Starting(counts(), starts)));
     } else if !chunks.is_empty() {
-        root.extend(encode(&Tail::Flat(counts())));
+        root.extend(encode(&StateTail::Flat(counts())));
     }
     SavedState { root: root.into(), chunks }
 }
@@ -113,17 +113,17 @@ pub fn patch(states: &[(SignalId, SignalState)], fresh: &[SignalId], starts: Vec
 pub fn open(saved: &SavedState) -> Result<Opened, String> {
     let (mut states, fresh, mut tail) = read_root(&saved.root)?;
     let mut saver = StateSaver::default();
-    let handed = if let Some(Tail::Handing(_, handed)) = &mut tail { std::mem::take(handed) } else { vec![] };
-    let starts = if let Some(Tail::Starting(_, starts)) = &mut tail { std::mem::take(starts) } else { vec![] };
+    let handed = if let Some(StateTail::Handing(_, handed)) = &mut tail { std::mem::take(handed) } else { vec![] };
+    let starts = if let Some(StateTail::Starting(_, starts)) = &mut tail { std::mem::take(starts) } else { vec![] };
     match tail {
         None => {}
-        Some(Tail::Flat(counts) | Tail::Handing(counts, _) | Tail::Starting(counts, _)) => {
+        Some(StateTail::Flat(counts) | StateTail::Handing(counts, _) | StateTail::Starting(counts, _)) => {
             let mut chunks = &saved.chunks[..];
             for ((_, state), count) in states.iter_mut().zip(counts) {
                 state.chunks = chunks.split_off(..count).ok_or_else(|| unreadable("it lacks chunks"))?.to_vec();
             }
         }
-        Some(Tail::Packed(layout)) => {
+        Some(StateTail::Packed(layout)) => {
             (saver, states) =
                 StateSaver::open(layout, &saved.chunks).ok_or_else(|| unreadable("its packs do not fit"))?;
         }
@@ -132,15 +132,15 @@ pub fn open(saved: &SavedState) -> Result<Opened, String> {
 }
 
 /// The states that a [`StateSaver`] has put in the root itself.
-pub fn listed(root: &[u8]) -> Result<States, String> {
+pub fn listed(root: &[u8]) -> Result<SignalStates, String> {
     read_root(root).map(|(states, ..)| states)
 }
 
 /// The states of these signals, rising. It is an error if one is missing.
-pub fn open_some(saved: &SavedState, signals: &[SignalId]) -> Result<States, String> {
+pub fn open_some(saved: &SavedState, signals: &[SignalId]) -> Result<SignalStates, String> {
     let wanted = std::collections::BTreeSet::from_iter(signals.iter().copied());
     let states = match read_root(&saved.root)? {
-        (.., Some(Tail::Packed(layout))) => StateSaver::read(layout, &saved.chunks, &wanted).unwrap_or_default(),
+        (.., Some(StateTail::Packed(layout))) => StateSaver::read(layout, &saved.chunks, &wanted).unwrap_or_default(),
         _ => open(saved)?.states.into_iter().filter(|(signal, _)| wanted.contains(signal)).collect(),
     };
     if states.len() == wanted.len() { Ok(states) } else { Err(unreadable("it lacks a signal")) }
@@ -149,7 +149,7 @@ pub fn open_some(saved: &SavedState, signals: &[SignalId]) -> Result<States, Str
 /// The signals whose states differ between two twins' roots. Of a large state it sees only the users' reactors.
 pub fn differing(one: &[u8], other: &[u8]) -> Vec<SignalId> {
     let digests = |root| match read_root(root).ok()? {
-        (.., Some(Tail::Packed(layout))) => Some(layout.digests),
+        (.., Some(StateTail::Packed(layout))) => Some(layout.digests),
         (states, ..) => Some(states.iter().map(|(signal, state)| (*signal, saver::digest(state))).collect()),
     };
     let (one, other): (Vec<_>, Vec<_>) = (digests(one).unwrap_or_default(), digests(other).unwrap_or_default());
@@ -162,7 +162,7 @@ pub fn differing(one: &[u8], other: &[u8]) -> Vec<SignalId> {
 /// The chunks of a [`flat`] state are not counted.
 pub fn sizes(root: &[u8]) -> Sizes {
     match read_root(root) {
-        Ok((.., Some(Tail::Packed(layout)))) => layout.sizes,
+        Ok((.., Some(StateTail::Packed(layout)))) => layout.sizes,
         Ok((states, ..)) => Sizes::of(states.iter().map(|(id, state)| (*id, state.bytes() as u64))),
         Err(_) => Sizes::default(),
     }
@@ -171,11 +171,11 @@ pub fn sizes(root: &[u8]) -> Sizes {
 /// Two empty lists.
 const NOTHING_LISTED: [u8; 2] = [0, 0];
 
-fn bare_root(tail: &Tail) -> Bytes {
+fn bare_root(tail: &StateTail) -> Bytes {
     encode(&(NOTHING_LISTED, tail)).into()
 }
 
-fn read_root(root: &[u8]) -> Result<(States, Vec<SignalId>, Option<Tail>), String> {
+fn read_root(root: &[u8]) -> Result<(SignalStates, Vec<SignalId>, Option<StateTail>), String> {
     let ((states, fresh), rest) = postcard::take_from_bytes(root).map_err(unreadable)?;
     let tail = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose().map_err(unreadable)?;
     Ok((states, fresh, tail))

@@ -1,6 +1,6 @@
 //! The state from which a new cluster starts.
 
-use super::starts::Start;
+use super::starts::ReactorStart;
 use super::{Part, Program, cell_state, plan};
 use crate::program::change_log::ChangeLog;
 use crate::types::{Moment, Wave};
@@ -69,7 +69,7 @@ fn fresh_state(
     mut states: Vec<(SignalId, SignalState)>,
     reactors: impl Iterator<Item = SignalId>,
 ) -> SavedState {
-    let starts = Vec::from_iter(reactors.filter_map(|id| Start::of_founding(engine, id)));
+    let starts = Vec::from_iter(reactors.filter_map(|id| ReactorStart::of_founding(engine, id)));
     if !starts.is_empty() {
         let is_compared = |id: &SignalId| starts.binary_search_by_key(id, |it| it.reactor).is_ok();
         states.extend(engine.save().into_iter().filter(|(id, _)| is_compared(id)));

@@ -34,12 +34,12 @@ pub type Demand = Vec<(usize, Vec<u64>)>;
 
 /// What the keyed reactors behind a signal take for one key, and for all.
 #[derive(Clone, Copy, Default)]
-struct Cost {
+struct KeyCost {
     one_ns: u64,
     all_ns: u64,
 }
 
-impl Cost {
+impl KeyCost {
     const MAX: Self = Self { one_ns: u64::MAX, all_ns: u64::MAX };
 
     fn of(program: &Program, reactor: SignalId) -> Self {
@@ -67,8 +67,8 @@ impl Cost {
 fn costly_sources(program: &Program) -> BTreeMap<SignalId, u64> {
     let graph = program.graph();
     let keyed = graph.parted_ids().filter(|&id| !graph.is_source(id) && graph.space(id).is_some());
-    let mut costs = BTreeMap::from_iter(keyed.map(|id| (id, Cost::of(program, id))));
-    let total = costs.values().fold(Cost::default(), |sum, &cost| sum.plus(cost, Cost::MAX));
+    let mut costs = BTreeMap::from_iter(keyed.map(|id| (id, KeyCost::of(program, id))));
+    let total = costs.values().fold(KeyCost::default(), |sum, &cost| sum.plus(cost, KeyCost::MAX));
     while let Some(last) = costs.last_entry().filter(|last| !graph.is_source(*last.key())) {
         let (reactor, cost) = last.remove_entry();
         for &input in graph.inputs(reactor) {
@@ -76,7 +76,7 @@ fn costly_sources(program: &Program) -> BTreeMap<SignalId, u64> {
             *sum = sum.plus(cost, total);
         }
     }
-    let key_ns = |(source, cost): (SignalId, Cost)| {
+    let key_ns = |(source, cost): (SignalId, KeyCost)| {
         let wide_ns = cost.all_ns / graph.space(source).map_or(1, |space| space.expected.max(1));
         (cost.one_ns > 0 || wide_ns >= WIDE_NS).then_some((source, cost.one_ns.max(wide_ns)))
     };

@@ -1,7 +1,7 @@
 //! The tables that follow from a graph and its cut. Whoever makes a program works them out once, and folds all that
 //! have an entry for each signal.
 
-use super::plan::{CellId, Cut, Reach};
+use super::plan::{CellId, Cut, CutReach};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
@@ -17,14 +17,14 @@ const BY_PART: u32 = u32::MAX;
 
 /// Where each signal is.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Index {
+pub(super) struct SignalIndex {
     pub graph_id: u64,
     /// A hash of the cut.
     pub cut_id: u64,
     /// By signal, and then by part id.
     homes: Vec<Folded<Vec<CellId>, Vec<CellId>>>,
     /// By source. If some are keyed, one more page has their parts.
-    routings: Vec<Folded<Vec<Stretch>, Vec<Routing>>>,
+    routings: Vec<Folded<Vec<RouteStretch>, Vec<Routing>>>,
 }
 
 /// One cell's part of the graph.
@@ -36,12 +36,12 @@ pub(crate) struct Part {
     /// Both in rising order.
     pub upstream: Vec<CellId>,
     pub downstream: Vec<CellId>,
-    pub contents: Folded<Contents>,
+    pub contents: Folded<LayoutContents>,
 }
 
 /// What only a cell's runners need.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Contents {
+pub(crate) struct LayoutContents {
     pub owned: IdRuns,
     /// Those that end here.
     pub routes: Vec<u32>,
@@ -51,7 +51,7 @@ pub(crate) struct Contents {
 
 /// All sources that are read by the same cells. Of a keyed one, that may be only some parts.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Route {
+pub(crate) struct SourceRoute {
     pub cells: Vec<CellId>,
     sources: Folded<IdRuns, Vec<SignalId>>,
 }
@@ -64,14 +64,14 @@ pub(super) struct Routing {
 
 /// Consecutive sources on one route, or consecutive parts of one source.
 #[derive(Serialize, Deserialize)]
-struct Stretch {
+struct RouteStretch {
     route: u32,
     first_place: u32,
     len: u32,
 }
 
 #[derive(Clone, Default)]
-struct Draft {
+struct LayoutDraft {
     owned: Vec<SignalId>,
     routes: Vec<u32>,
     reactors: u32,
@@ -80,8 +80,8 @@ struct Draft {
     downstream: BTreeSet<CellId>,
 }
 
-pub(super) fn lay_out(graph: &Graph, cut: &Cut) -> (Vec<Part>, Vec<Route>, Index) {
-    let (mut drafts, reach) = (vec![Draft::default(); cut.cells as usize], Reach::new(graph, cut));
+pub(super) fn lay_out(graph: &Graph, cut: &Cut) -> (Vec<Part>, Vec<SourceRoute>, SignalIndex) {
+    let (mut drafts, reach) = (vec![LayoutDraft::default(); cut.cells as usize], CutReach::new(graph, cut));
     for (signal, home) in graph.units().map(|id| (id, cut.cell_of[id.index()])) {
         let before = drafts[home as usize].owned.last().map(|&id| graph.visible(id));
         drafts[home as usize].owned.push(signal);
@@ -98,7 +98,7 @@ pub(super) fn lay_out(graph: &Graph, cut: &Cut) -> (Vec<Part>, Vec<Route>, Index
     for (route, index) in routes.iter().zip(0..) {
         route.cells.iter().for_each(|&cell| drafts[cell as usize].routes.push(index));
     }
-    let index = Index {
+    let index = SignalIndex {
         graph_id: super::graph_id(graph),
         cut_id: xxh3_64(&crate::types::encode(cut)),
         homes: cut.cell_of.chunks(PAGE_LEN).map(|page| Folded::new(&page.to_vec())).collect(),
@@ -114,7 +114,7 @@ pub(super) fn own_cells(graph: &Graph, cells: &[Part]) -> Vec<CellId> {
     (0..).zip(cells).filter(|(_, part)| has_own(part)).map(|(cell, _)| cell).collect()
 }
 
-impl Index {
+impl SignalIndex {
     /// See [`Graph::open_like`].
     pub fn open_like(&self, graph: &Graph, old: &Self) {
         let pages = old.routings.iter().take(graph.source_count().div_ceil(PAGE_LEN)).enumerate();
@@ -144,13 +144,15 @@ impl Index {
 }
 
 impl Part {
-    fn of((Draft { owned, routes, reactors, readers, upstream, downstream }, estimate_ns): (Draft, u64)) -> Self {
+    fn of(
+        (LayoutDraft { owned, routes, reactors, readers, upstream, downstream }, estimate_ns): (LayoutDraft, u64),
+    ) -> Self {
         Self {
             reactors,
             estimate_ns,
             upstream: upstream.into_iter().collect(),
             downstream: downstream.into_iter().collect(),
-            contents: Folded::new(&Contents { owned: IdRuns::new(&owned), routes, readers }),
+            contents: Folded::new(&LayoutContents { owned: IdRuns::new(&owned), routes, readers }),
         }
     }
 
@@ -160,7 +162,7 @@ impl Part {
     }
 }
 
-impl Route {
+impl SourceRoute {
     /// By their place.
     pub fn sources(&self) -> &[SignalId] {
         self.sources.open(|sources| sources.to_vec())
@@ -168,23 +170,23 @@ impl Route {
 }
 
 /// Also gives the stretches of each page of sources.
-fn find_routes(graph: &Graph, cut: &Cut, reach: &Reach) -> (Vec<Route>, Vec<Vec<Stretch>>) {
+fn find_routes(graph: &Graph, cut: &Cut, reach: &CutReach) -> (Vec<SourceRoute>, Vec<Vec<RouteStretch>>) {
     let mut routes = IndexMap::<Vec<CellId>, Vec<SignalId>, FxBuildHasher>::default();
     let sources: Vec<SignalId> = graph.ids().take(graph.source_count()).collect();
     let likeness =
         |source: SignalId| (graph.class(source), cut.cell_of[source.index()], graph.parts_of(source, false).next());
     let stretches_of = |page: &[SignalId]| {
-        let mut stretches = Vec::<Stretch>::new();
+        let mut stretches = Vec::<RouteStretch>::new();
         for alike in page.chunk_by(|&one, &next| likeness(one) == likeness(next)) {
             if let Some(first) = graph.parts_of(alike[0], false).next() {
-                stretches.push(Stretch { route: BY_PART, first_place: first.0 - graph.len() as u32, len: 1 });
+                stretches.push(RouteStretch { route: BY_PART, first_place: first.0 - graph.len() as u32, len: 1 });
                 continue;
             }
             let entry = routes.entry(reach.cells(alike[0]));
             let (route, members, len) = (entry.index() as u32, entry.or_default(), alike.len() as u32);
             match stretches.last_mut() {
                 Some(last) if last.route == route => last.len += len,
-                _ => stretches.push(Stretch { route, first_place: members.len() as u32, len }),
+                _ => stretches.push(RouteStretch { route, first_place: members.len() as u32, len }),
             }
             members.extend(alike);
         }
@@ -198,15 +200,15 @@ fn find_routes(graph: &Graph, cut: &Cut, reach: &Reach) -> (Vec<Route>, Vec<Vec<
             let entry = routes.entry(alike[0].clone());
             let (route, members) = (entry.index() as u32, entry.or_default());
             members.extend((members.last() != Some(&source)).then_some(source));
-            of_parts.push(Stretch { route, first_place: members.len() as u32 - 1, len: alike.len() as u32 });
+            of_parts.push(RouteStretch { route, first_place: members.len() as u32 - 1, len: alike.len() as u32 });
         }
     }
     stretches.extend(graph.has_keys().then_some(of_parts));
-    let route = |(cells, sources): (_, Vec<_>)| Route { cells, sources: Folded::new(&IdRuns::new(&sources)) };
+    let route = |(cells, sources): (_, Vec<_>)| SourceRoute { cells, sources: Folded::new(&IdRuns::new(&sources)) };
     (routes.into_iter().map(route).collect(), stretches)
 }
 
-fn unfold_routings(graph: &Graph, page: usize, stretches: &[Stretch]) -> Vec<Routing> {
+fn unfold_routings(graph: &Graph, page: usize, stretches: &[RouteStretch]) -> Vec<Routing> {
     let mut places = stretches.iter().flat_map(|it| (0..it.len).map(move |step| (it.route, it.first_place + step)));
     let sources = page * PAGE_LEN..graph.source_count().min((page + 1) * PAGE_LEN);
     let mut routings = Vec::with_capacity(sources.len());
@@ -217,7 +219,7 @@ fn unfold_routings(graph: &Graph, page: usize, stretches: &[Stretch]) -> Vec<Rou
     routings
 }
 
-fn unfold_parts(graph: &Graph, stretches: &[Stretch]) -> Vec<Routing> {
+fn unfold_parts(graph: &Graph, stretches: &[RouteStretch]) -> Vec<Routing> {
     let places = stretches.iter().flat_map(|it| std::iter::repeat_n((it.route, it.first_place), it.len as usize));
     let name_hash = |part| xxh3_64(graph.name(graph.visible(part)).as_bytes());
     places

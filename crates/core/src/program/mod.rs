@@ -23,13 +23,13 @@ pub mod tests_of_keys;
 
 pub use apply::Apply;
 pub use genesis::{Genesis, Past};
-pub(crate) use layout::{Contents, Part, Route};
+pub(crate) use layout::{LayoutContents, Part, SourceRoute};
 pub use packed::PackedProgram;
 pub use wavefront_graph::Code;
 pub(crate) use wavefront_graph::check_code;
 
 use crate::types::{Invariant, holds};
-use layout::Index;
+use layout::SignalIndex;
 use plan::{CellId, Cut};
 use std::fmt;
 use std::sync::{Arc, OnceLock};
@@ -43,8 +43,8 @@ pub struct Program {
     /// The names that the program before it had, and it has not.
     pub(crate) removed: Vec<String>,
     pub(crate) cells: Vec<Part>,
-    pub(crate) routes: Vec<Route>,
-    index: Index,
+    pub(crate) routes: Vec<SourceRoute>,
+    index: SignalIndex,
     /// The cells that run a user's kind, rising.
     pub(crate) own_cells: Vec<CellId>,
     regions: OnceLock<regions::RegionMap>,

@@ -5,7 +5,7 @@
 
 use super::change::Bridge;
 use super::plan::CellId;
-use super::starts::Start;
+use super::starts::ReactorStart;
 use super::{Program, cell_state};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -306,7 +306,7 @@ impl Bridge {
                 fresh.filter(|&id| graph.part(id).is_none_or(|part| !part.is_partial)).map(|id| graph.visible(id));
             let fresh = Vec::from_iter(BTreeSet::from_iter(shown));
             let added = fresh.iter().filter(|&&id| self.predecessors[id.index()].is_none() && is_plain(graph, id));
-            let starts = added.filter_map(|&id| Start::of(&engine, id)).collect();
+            let starts = added.filter_map(|&id| ReactorStart::of(&engine, id)).collect();
             Ok(Patch { saved: cell_state::patch(&states, &fresh, starts), transfers })
         };
         (0..).zip(&self.moves.lacking).map(patch).collect()

@@ -2,7 +2,7 @@
 
 use super::cell_state::Sizes;
 use super::change::Bridge;
-use super::plan::{self, CellId, Kept};
+use super::plan::{self, CellId, KeptCut};
 use super::{Apply, Program};
 use crate::program::change_log::{ChangeLog, LoggedChange};
 use crate::types::Version;
@@ -19,7 +19,7 @@ const NAMES_SHOWN_MAX: usize = 10;
 
 pub struct Prepare {
     pub old: Arc<Program>,
-    pub goal: Goal,
+    pub goal: Intent,
     pub nodes: usize,
     /// Whether the state is so small that all of it may move.
     pub may_cut_anew: bool,
@@ -28,7 +28,7 @@ pub struct Prepare {
     pub leader: String,
 }
 
-pub enum Goal {
+pub enum Intent {
     Edit {
         apply: Apply,
         holder: Option<String>,
@@ -56,8 +56,8 @@ impl Prepare {
         let (old, mut graph, mut relinked) = (&self.old, self.old.graph.clone(), vec![]);
         let namesakes = || Vec::from_iter(old.graph.ids().map(Some));
         let (kept, nodes) = match &self.goal {
-            Goal::Edit { apply, holder, log } => return logged(self.edit(apply)?, apply, holder.clone(), log),
-            &Goal::NewestRules { stopped_ms, edited_ms, ref recollections } => {
+            Intent::Edit { apply, holder, log } => return logged(self.edit(apply)?, apply, holder.clone(), log),
+            &Intent::NewestRules { stopped_ms, edited_ms, ref recollections } => {
                 if !recollections.is_empty() || graph.to_recollect().is_empty() {
                     let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
                     graph =
@@ -65,7 +65,7 @@ impl Prepare {
                 }
                 (Some(self.present_cut()), old.nodes)
             }
-            Goal::NewestVersion(recollections) => {
+            Intent::NewestVersion(recollections) => {
                 relinked.extend(recollections.is_empty().then(|| graph.to_relink()).into_iter().flatten());
                 if relinked.is_empty() {
                     let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
@@ -73,14 +73,14 @@ impl Prepare {
                 }
                 (Some(self.present_cut()), old.nodes)
             }
-            Goal::Resize if self.may_cut_anew => (None, self.nodes),
-            Goal::Resize => {
+            Intent::Resize if self.may_cut_anew => (None, self.nodes),
+            Intent::Resize => {
                 let mut kept = self.present_cut();
                 kept.split_by_cost(&graph, self.nodes, 0..kept.cut.cells);
                 kept.spread_keys(&graph, self.nodes);
                 (Some(kept), self.nodes)
             }
-            Goal::Split(cells, part_bytes) => {
+            Intent::Split(cells, part_bytes) => {
                 let (mut kept, even) = (self.present_cut(), |cell: CellId, sizes: &Sizes| {
                     let unlisted = sizes.total - sizes.largest.iter().map(|(_, bytes)| bytes).sum::<u64>();
                     unlisted.div_ceil(old.cells[cell as usize].owned().len().max(1) as u64)
@@ -112,8 +112,8 @@ impl Prepare {
         (u64::from(self.old.generation()) + 1) << 32 | u64::from(self.entropy)
     }
 
-    fn present_cut(&self) -> Kept {
-        Kept::present(&self.old.graph, self.old.cells.len() as u32, |id| self.old.cell_of(id))
+    fn present_cut(&self) -> KeptCut {
+        KeptCut::present(&self.old.graph, self.old.cells.len() as u32, |id| self.old.cell_of(id))
     }
 
     fn edit(&self, apply: &Apply) -> Result<Bridge, String> {

@@ -11,13 +11,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// What the leader got from a reactor's start.
 #[derive(Serialize, Deserialize)]
-pub struct Start {
+pub struct ReactorStart {
     pub reactor: SignalId,
     inputs: BTreeMap<SignalId, Value>,
     outcome: u64,
 }
 
-impl Start {
+impl ReactorStart {
     /// `None` if the reactor needs no comparison. The engine has just started it.
     pub(super) fn of(engine: &Engine, reactor: SignalId) -> Option<Self> {
         let graph = engine.graph();

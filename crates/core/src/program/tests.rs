@@ -1,6 +1,6 @@
 use super::cell_state::Sizes;
 use super::change::Bridge;
-use super::prepare::{Goal, Prepare};
+use super::prepare::{Intent, Prepare};
 use super::{Apply, Genesis, PackedProgram, Program, batch, plan};
 use std::sync::Arc;
 use wavefront_graph::{Graph, GraphSpec, Kinds, RuleSet, SignalId, Update, Value};
@@ -14,8 +14,8 @@ fn update(source: SignalId) -> Update {
     Update::new(source, 0, Value::Int(source.0.into()))
 }
 
-pub fn edit_goal(apply: Apply) -> Goal {
-    Goal::Edit { apply, holder: None, log: Default::default() }
+pub fn edit_goal(apply: Apply) -> Intent {
+    Intent::Edit { apply, holder: None, log: Default::default() }
 }
 
 #[test]
@@ -85,7 +85,7 @@ fn a_program_from_another_time_zone_database_opens_and_gets_rules() {
     assert_eq!(reopened.graph.outdated_zones().len(), 1);
 }
 
-fn prepare(old: &Arc<Program>, goal: Goal) -> Bridge {
+fn prepare(old: &Arc<Program>, goal: Intent) -> Bridge {
     Prepare { old: old.clone(), goal, nodes: 30, may_cut_anew: true, entropy: 0, leader: String::new() }
         .bridge()
         .unwrap()
@@ -97,9 +97,9 @@ fn a_stored_program_keeps_its_rules_until_a_change_raises_them() {
     let old = postcard::from_bytes::<PackedProgram>(stored).unwrap().unpack(&kinds).unwrap();
     let edit = serde_json::from_str(r#"{"sources": [{"name": "added"}]}"#).unwrap();
     let edited = prepare(&old, edit_goal(Apply::new(old.graph_id(), &edit, &old.graph.edited(&edit).unwrap(), vec![])));
-    let raised = prepare(&edited.new, Goal::NewestRules { recollections: [].into(), stopped_ms: 0, edited_ms: None });
+    let raised = prepare(&edited.new, Intent::NewestRules { recollections: [].into(), stopped_ms: 0, edited_ms: None });
     assert_eq!(raised.new.graph.rule_set(), RuleSet::Three, "it takes one step at a time");
-    let raised = prepare(&raised.new, Goal::NewestRules { recollections: [].into(), stopped_ms: 0, edited_ms: None });
+    let raised = prepare(&raised.new, Intent::NewestRules { recollections: [].into(), stopped_ms: 0, edited_ms: None });
     let lineage = |bridge: &Bridge| bridge.packed.unpack(&kinds).map(|it| (it.graph.rule_set(), it.graph.edits()));
     assert_eq!((lineage(&edited), lineage(&raised)), (Ok((RuleSet::Two, 1)), Ok((RuleSet::NEWEST, 1))));
     assert!(raised.new.graph_id() == edited.new.graph_id() && raised.new.has_the_cut_of(&edited.new));
@@ -123,7 +123,7 @@ fn of_two_edits_that_differ_only_in_their_dates_one_is_in_force() {
 #[test]
 fn a_cell_is_split_by_state_unless_one_signal_has_most_of_it() {
     let old = Genesis::new(generated(Shape::Halvard, 1.0), 2).unwrap().program;
-    let split = |largest| prepare(&old, Goal::Split([(0, Sizes { total: 3 << 30, largest })].into(), 1 << 30));
+    let split = |largest| prepare(&old, Intent::Split([(0, Sizes { total: 3 << 30, largest })].into(), 1 << 30));
     let bridge = split(vec![]);
     let parts = bridge.origins.iter().filter(|&&origin| origin == Some(0)).count();
     assert!((3..=5).contains(&parts) && bridge.moves.transfers.is_empty(), "{:?}", bridge.origins);

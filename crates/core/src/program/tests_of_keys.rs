@@ -3,7 +3,7 @@
 use super::cell_state::Sizes;
 use super::change::Bridge;
 use super::moves::Purpose;
-use super::prepare::{Goal, Prepare};
+use super::prepare::{Intent, Prepare};
 use super::{Apply, Program, batch, plan};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -65,13 +65,13 @@ pub fn program(spec: &GraphSpec, nodes: usize) -> Arc<Program> {
     Arc::new(Program::new(0, graph.clone(), &plan::cut(&graph, nodes), nodes, vec![]))
 }
 
-pub fn change(old: &Arc<Program>, goal: Goal, nodes: usize, may_cut_anew: bool) -> Bridge {
+pub fn change(old: &Arc<Program>, goal: Intent, nodes: usize, may_cut_anew: bool) -> Bridge {
     let bridge = Prepare { old: old.clone(), goal, nodes, may_cut_anew, entropy: 0, leader: String::new() }.bridge();
     bridge.inspect(|bridge| check(&bridge.packed.unpack(old.graph.kinds()).unwrap())).unwrap()
 }
 
 /// `None` if the edit is refused.
-pub fn editing(old: &Program, edit: Json, from_ms: Option<u64>) -> Option<Goal> {
+pub fn editing(old: &Program, edit: Json, from_ms: Option<u64>) -> Option<Intent> {
     let edit: Edit = serde_json::from_value(edit).unwrap();
     let edited = old.graph.edited_from(&edit, from_ms).ok().filter(|edited| !edited.plan.is_empty())?;
     Some(super::tests::edit_goal(Apply::new(old.graph_id(), &edit, &edited, vec!["*".into()])))
@@ -200,12 +200,12 @@ fn no_state_moves_for_an_edit_a_larger_cluster_or_a_split() {
         "retune": [{"name": "plan/1", "params": {"weights": [3]}}],
     });
     let edited = change(&old, editing(&old, edit, None).unwrap(), 3, false);
-    let grown = change(&edited.new, Goal::Resize, 12, false);
+    let grown = change(&edited.new, Intent::Resize, 12, false);
     let heavy = [(cells_of(&grown.new, "dial")[5], Sizes { total: 3 << 30, largest: vec![] })].into();
-    let split = change(&grown.new, Goal::Split(heavy, 1 << 30), 12, false);
+    let split = change(&grown.new, Intent::Split(heavy, 1 << 30), 12, false);
     let counts = [&old, &edited.new, &grown.new, &split.new].map(|program| cells_of(program, "dial").len());
     assert_eq!((counts, [&edited, &grown, &split].map(moved)), ([12, 12, 24, 26], [0; 3]));
-    assert!(change(&split.new, Goal::Resize, 3, false).new.has_the_cut_of(&split.new));
+    assert!(change(&split.new, Intent::Resize, 3, false).new.has_the_cut_of(&split.new));
 }
 
 #[test]
@@ -228,7 +228,7 @@ fn any_keyed_graph_has_a_sound_cut_through_any_changes() {
             let name = if random.random_ratio(1, 4) { name } else { program.graph.len().to_string() };
             let edit = json!({"reactors": [{"name": name, "kind": kind, "per": per, "inputs": inputs}]});
             let Some(goal) = editing(&program, edit, None) else { continue };
-            let goal = if random.random_ratio(1, 8) { Goal::Resize } else { goal };
+            let goal = if random.random_ratio(1, 8) { Intent::Resize } else { goal };
             program = change(&program, goal, random.random_range(1..5), random.random_ratio(1, 5)).new;
             edits += 1;
         }

@@ -33,7 +33,7 @@ pub struct Taker {
 
 /// The start of a stretch. It is empty if the first wave could not be read.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Cut {
+pub struct StretchStart {
     pub waves: Wave,
     /// What had to be read for it.
     pub bytes: usize,

@@ -3,6 +3,7 @@
 use super::blob::BlobRef;
 use super::bookmark::Bookmark;
 use super::fingerprints::Fingerprints;
+use super::interim::InterimEntry;
 use super::loans::Handover;
 use super::quarantine::Quarantine;
 use super::sharding::Shard;
@@ -49,6 +50,15 @@ pub struct Block {
 impl Block {
     pub fn handovers(&self) -> impl Iterator<Item = &Handover> {
         self.log_commands.iter().filter_map(|it| if let LogCommand::Handover(it) = it { Some(&**it) } else { None })
+    }
+
+    pub fn interim_entries(&self) -> impl Iterator<Item = &InterimEntry> {
+        self.log_commands.iter().filter_map(|it| if let LogCommand::Interim(it) = it { Some(&**it) } else { None })
+    }
+
+    pub fn interim_bytes(&self) -> usize {
+        let bytes = |entry: &InterimEntry| if let InterimEntry::State(it) = entry { it.head.len() } else { 0 };
+        self.interim_entries().map(bytes).sum()
     }
 
     pub fn time(&self) -> WaveTime {
@@ -114,6 +124,8 @@ pub enum LogCommand {
     Feeds(Shard, CellSet),
     /// From version 6 on.
     Handover(Box<Handover>),
+    /// From version 6 on.
+    Interim(Box<InterimEntry>),
 }
 
 /// A named sink, as one reader follows it.

@@ -1,6 +1,6 @@
 //! How a new program's first checkpoint leads to the old cells' states, which stay as they were stored.
 
-use super::state::{CellState, Entry, Found};
+use super::state::{CellState, ChunkEntry, Found};
 use crate::program::cell_state::{self, Opened};
 use crate::program::change::Renumbering;
 use serde::{Deserialize, Serialize};
@@ -30,7 +30,7 @@ pub struct StoredCell {
 pub struct Basis {
     pub saved: SavedState,
     pub state: CellState,
-    pub entries: Vec<Entry>,
+    pub entries: Vec<ChunkEntry>,
 }
 
 impl StoredCell {

@@ -1,6 +1,6 @@
 //! The stripes that a checkpoint needs, for itself and for the history that it offers.
 
-use super::stripe::{Coding, StripeId, StripeSet, Verdict};
+use super::stripe::{Coding, StripeId, StripeSet, StripeVerdict};
 use crate::types::Wave;
 use serde::{Deserialize, Serialize};
 
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 const ROW_BYTES: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(into = "Stored", try_from = "Stored")]
+#[serde(into = "StoredCatalog", try_from = "StoredCatalog")]
 pub struct Catalog {
     /// In order of id.
     pub stripes: Vec<Stripe>,
@@ -26,7 +26,7 @@ pub struct Stripe {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Stored {
+struct StoredCatalog {
     ids: StripeSet,
     /// With the coding's name, unless that is the id.
     rows: Vec<(Option<StripeId>, u16, u32, Option<Wave>)>,
@@ -44,8 +44,8 @@ impl Catalog {
     }
 
     /// Only for the catalog of a checkpoint that is saved.
-    pub fn verdict(&self, wave: Wave) -> Verdict {
-        Verdict { wave, listed: self.codings().map(|coding| coding.name).collect(), horizon: self.horizon }
+    pub fn verdict(&self, wave: Wave) -> StripeVerdict {
+        StripeVerdict { wave, listed: self.codings().map(|coding| coding.name).collect(), horizon: self.horizon }
     }
 
     pub fn log_bytes(&self) -> usize {
@@ -53,7 +53,7 @@ impl Catalog {
     }
 }
 
-impl From<Catalog> for Stored {
+impl From<Catalog> for StoredCatalog {
     fn from(Catalog { stripes, horizon, oldest }: Catalog) -> Self {
         let row = |&Stripe { coding: Coding { name, id, k, len }, retired }: &Stripe| {
             (Some(name).filter(|&name| name != id), k, len, retired)
@@ -63,10 +63,10 @@ impl From<Catalog> for Stored {
     }
 }
 
-impl TryFrom<Stored> for Catalog {
+impl TryFrom<StoredCatalog> for Catalog {
     type Error = &'static str;
 
-    fn try_from(Stored { ids, rows, horizon, oldest }: Stored) -> Result<Self, Self::Error> {
+    fn try_from(StoredCatalog { ids, rows, horizon, oldest }: StoredCatalog) -> Result<Self, Self::Error> {
         let (mut ids, mut stripes) = (ids.iter(), Vec::with_capacity(rows.len()));
         for (name, k, len, retired) in rows {
             let id = ids.next().filter(|_| k > 0).ok_or("a stripe has no id or no code")?;

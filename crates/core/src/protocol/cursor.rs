@@ -2,7 +2,7 @@
 
 use super::block::Block;
 use super::bookmark::Bookmark;
-use super::state::{CellState, Entry, Hash};
+use super::state::{CellState, ChunkEntry, Hash};
 use crate::types::{Version, Wave};
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
@@ -31,9 +31,9 @@ pub struct Cursor {
     /// Of those checkpoints, as far as their chunks are not known yet.
     pub(crate) states: VecDeque<CellState>,
     /// The chunks to give now, from `next` on, and after all pages.
-    pub(crate) due: Arc<[Entry]>,
+    pub(crate) due: Arc<[ChunkEntry]>,
     pub(crate) next: usize,
-    pub(crate) later: Arc<Vec<Entry>>,
+    pub(crate) later: Arc<Vec<ChunkEntry>>,
     /// Those, and all that the reader has.
     pub(crate) known: Arc<FxHashSet<Hash>>,
     races: usize,
@@ -67,12 +67,12 @@ impl Cursor {
         Self { is_backup: true, known, ..Self::of_export(version, checkpoint, checkpoint) }
     }
 
-    pub(crate) fn due(&self) -> &[Entry] {
+    pub(crate) fn due(&self) -> &[ChunkEntry] {
         &self.due[self.next..]
     }
 
-    pub(crate) fn set_due(&mut self, mut entries: Vec<Entry>) {
-        entries.sort_by_key(Entry::container);
+    pub(crate) fn set_due(&mut self, mut entries: Vec<ChunkEntry>) {
+        entries.sort_by_key(ChunkEntry::container);
         (self.due, self.next) = (entries.into(), 0);
     }
 
@@ -83,7 +83,7 @@ impl Cursor {
 
     /// Most chunks recur in a later checkpoint, and are not given again.
     pub(crate) fn moved_on(mut self, checkpoint: Bookmark) -> Self {
-        let unsent = self.due[self.next..].iter().chain(&*self.later).filter_map(Entry::hash);
+        let unsent = self.due[self.next..].iter().chain(&*self.later).filter_map(ChunkEntry::hash);
         let known = Arc::make_mut(&mut self.known);
         unsent.for_each(|hash| _ = known.remove(&hash));
         let has_gained = self.next > 0 && self.due[0].is_page();

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// Fragments of one wave and one cut fit together, and so do those of its blobs. The default is the cut for the
 /// members that the wave was made among.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Cut {
+pub struct CutId {
     ballot: Term,
     /// For a fragment that was cut for a slot, the largest wave less that slot. `k` is then 0 if it adds to the first cut.
     positions_since: Wave,
@@ -29,10 +29,10 @@ pub struct Cuts {
     /// Some of the waves that fit any cut, as whole copies do.
     pub any: Runs,
     /// Each with all such waves.
-    pub coded: BTreeMap<Cut, Runs>,
+    pub coded: BTreeMap<CutId, Runs>,
 }
 
-impl Cut {
+impl CutId {
     pub const FIRST: Self = Self { ballot: Term::NONE, positions_since: 0, k: 0 };
     /// Of the first cut, for a wave that was sent in more than one code. No node knows which of them was saved.
     pub const CONTESTED: Self = Self { k: 1, ..Self::FIRST };
@@ -125,7 +125,7 @@ mod tests {
                 (0..8).filter(|wave| bits >> wave & 1 == 1).for_each(|wave| hold(&mut runs, wave, wave));
                 runs
             };
-            let coded = |bits: &[u8; 3]| (0..).map(|k| Cut { k, ..Cut::default() }).zip(bits.map(runs)).collect();
+            let coded = |bits: &[u8; 3]| (0..).map(|k| CutId { k, ..CutId::default() }).zip(bits.map(runs)).collect();
             let nodes = Vec::from_iter(bits.iter().map(|bits| Cuts { any: Runs::new(), coded: coded(bits) }));
             let is_split = |wave: &Wave| (0..3).all(|cut| bits.iter().filter(|it| it[cut] >> wave & 1 == 1).count() < needed);
             let expected = (0..7).find(is_split).zip((0..7).rfind(is_split));

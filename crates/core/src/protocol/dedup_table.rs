@@ -6,10 +6,10 @@ use super::loans::{ByWriter, Handover, Loan, Step};
 use super::message::Answer;
 use super::quarantine::Quarantine;
 use super::sharding::Sharding;
-use super::writers::{Busy, Kept, Row, Writers, has_ended};
+use super::writers::{Busy, KeptReceipt, Row, Writers, has_ended};
 use crate::program::batch::{self, Entry};
 use crate::program::change::Bridge;
-use crate::types::{Micros, Receipt, Refusal, Wave};
+use crate::types::{Micros, Receipt, Refusal, Version, Wave};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use wavefront_graph::{SavedState, WaveTime, scoped};
@@ -22,6 +22,8 @@ const LEADER_TIMES: usize = 16;
 const WRITER_BYTES_MIN: usize = 16;
 /// About what it takes to put a writer to rest, and to wake it again.
 const REST_US: Micros = 15;
+/// And to find a busy one among more than fit in a processor's cache.
+const CROWDED_BATCH_US: Micros = 1;
 pub const SINKS_MAX: usize = 10_000;
 
 #[derive(Clone, Default)]
@@ -36,11 +38,13 @@ pub struct DedupTable {
     pub quarantines: Vec<Quarantine>,
     /// Whether the wave in hand is of format 1, and must let in what it did then.
     has_old_rules: bool,
+    /// Whether it is of version 6 or later. Who rests decides which ended names are still known.
+    spares_active: bool,
     /// What replaying the batches would cost that were let in since this was last taken. It is not stored.
     pub work_us: Micros,
 }
 
-pub enum Verdict {
+pub enum DedupVerdict {
     New,
     Repeat(Receipt),
     Refused(Refusal),
@@ -51,16 +55,16 @@ impl DedupTable {
         Self { writers: Writers::new(busy_writers), ..Self::default() }
     }
 
-    /// Comes before the batches of a wave that may be old.
-    pub fn begin(&mut self, time: WaveTime) {
-        self.has_old_rules = time.clocks.is_none();
+    /// Comes before a wave's batches.
+    pub fn begin(&mut self, time: WaveTime, version: Version) {
+        (self.has_old_rules, self.spares_active) = (time.clocks.is_none(), version >= Version::SIX);
     }
 
     /// Gives the batch this receipt if it is its writer's next and there is room.
-    pub fn admit(&mut self, entry: &Entry, receipt: Receipt, has_room: bool) -> Verdict {
+    pub fn admit(&mut self, entry: &Entry, receipt: Receipt, has_room: bool) -> DedupVerdict {
         let known = self.writers.get(entry.writer);
         if known.is_none() && has_ended(entry.writer, receipt.time_ms) {
-            return Verdict::Refused(Refusal::Invalid(format!(
+            return DedupVerdict::Refused(Refusal::Invalid(format!(
                 "this writer's name has ended, as the cluster's time is {} ms: nothing is saved under it any more, \
                  and what was is no longer known",
                 receipt.time_ms
@@ -70,12 +74,12 @@ impl DedupTable {
         if entry.seq == u64::MAX
             && let Some(note) = self.writers.note(entry.writer)
         {
-            return Verdict::Refused(Refusal::Noted { expected: seq + 1, note });
+            return DedupVerdict::Refused(Refusal::Noted { expected: seq + 1, note });
         }
         if entry.seq == 0 || entry.seq > seq + 1 {
             // Behind a batch that was turned away, a gap is no fault of the writer's.
             let is_gap = has_room || entry.seq == 0;
-            return Verdict::Refused(if is_gap {
+            return DedupVerdict::Refused(if is_gap {
                 Refusal::SequenceGap { expected: seq + 1 }
             } else {
                 Refusal::Overloaded
@@ -83,13 +87,13 @@ impl DedupTable {
         }
         if let Some((_, writer)) = known.as_ref().filter(|_| entry.seq <= seq) {
             return match writer.receipts.iter().rev().nth((seq - entry.seq) as usize) {
-                Some(kept) if entry.repeats(kept.digest) => Verdict::Repeat(kept.receipt),
-                Some(_) => Verdict::Refused(Refusal::SequenceReused),
-                None => Verdict::Refused(Refusal::AlreadySaved),
+                Some(kept) if entry.repeats(kept.digest) => DedupVerdict::Repeat(kept.receipt),
+                Some(_) => DedupVerdict::Refused(Refusal::SequenceReused),
+                None => DedupVerdict::Refused(Refusal::AlreadySaved),
             };
         }
         if !has_room {
-            return Verdict::Refused(Refusal::Overloaded);
+            return DedupVerdict::Refused(Refusal::Overloaded);
         }
         let place = known.map(|(place, _)| place);
         if place.is_none() {
@@ -97,17 +101,20 @@ impl DedupTable {
             let before = self.writers.len();
             self.writers.sweep_busy(entry.writer, receipt.time_ms);
             if self.has_old_rules && self.writers.len() >= WRITERS_MAX.max(before) {
-                return Verdict::Refused(Refusal::Overloaded);
+                return DedupVerdict::Refused(Refusal::Overloaded);
             }
         }
-        self.writers.push(entry.writer, place.flatten(), Kept { receipt, digest: entry.digest });
+        self.writers.push(entry.writer, place.flatten(), KeptReceipt { receipt, digest: entry.digest });
         if !entry.note.is_empty() {
             self.writers.set_note(entry.writer, entry.note);
         }
-        if !self.has_old_rules {
-            self.work_us += REST_US * self.writers.thin_out(entry.writer, receipt.time_ms);
+        if self.spares_active && place.flatten().is_some() {
+            // The busy have not become more, and to look for one that has paused would cost more than the batch.
+            self.work_us += if self.writers.busy.len() > self.writers.busy_max() { CROWDED_BATCH_US } else { 0 };
+        } else if !self.has_old_rules {
+            self.work_us += REST_US * self.writers.thin_out(entry.writer, receipt.time_ms, self.spares_active);
         }
-        Verdict::New
+        DedupVerdict::New
     }
 
     /// Whether the writers are too many for the leader, given the bytes that it and the shards last saved of them.
@@ -129,9 +136,9 @@ impl DedupTable {
     /// Answers a batch that cannot be let in. It may have been saved when it could.
     pub fn recall(&mut self, entry: &Entry, refusal: Refusal) -> Answer {
         match self.admit(entry, Receipt { wave: 0, time_ms: 0, index: 0 }, false) {
-            Verdict::Repeat(receipt) => Answer::Saved(receipt),
-            Verdict::Refused(Refusal::AlreadySaved) => Answer::Refused(Refusal::AlreadySaved),
-            Verdict::Refused(Refusal::SequenceReused) if entry.is_incomparable() => {
+            DedupVerdict::Repeat(receipt) => Answer::Saved(receipt),
+            DedupVerdict::Refused(Refusal::AlreadySaved) => Answer::Refused(Refusal::AlreadySaved),
+            DedupVerdict::Refused(Refusal::SequenceReused) if entry.is_incomparable() => {
                 Answer::Refused(Refusal::AlreadySaved)
             }
             _ => Answer::Refused(refusal),
@@ -186,7 +193,7 @@ impl DedupTable {
             if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest).map_err(unreadable)? };
         let loans = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose().map_err(unreadable)?;
         let writers = Writers { busy, resting, notes };
-        Ok(Self { writers, loans, sinks, quiet_sinks, quarantines, has_old_rules: false, work_us: 0 })
+        Ok(Self { writers, loans, sinks, quiet_sinks, quarantines, ..Self::default() })
     }
 
     /// As a deduplicator's state, with the resting writers in chunks.
@@ -253,13 +260,13 @@ impl DedupTable {
             LogCommand::Expire(_) | LogCommand::Forsake(_) | LogCommand::SetBack(_) => {}
             LogCommand::DropSink { sink } => _ = (self.sinks.remove(sink), self.quiet_sinks.remove(sink)),
             LogCommand::Quarantine(quarantine) => self.quarantines.push(quarantine.clone()),
-            LogCommand::Enrol(_) | LogCommand::Outputs(_) | LogCommand::Feeds(..) => {}
+            LogCommand::Enrol(_) | LogCommand::Outputs(_) | LogCommand::Feeds(..) | LogCommand::Interim(_) => {}
         }
     }
 
     /// Catches up with a block that an earlier leader made.
-    pub fn replay(&mut self, block: &Block) {
-        self.begin(block.time());
+    pub fn replay(&mut self, block: &Block, version: Version) {
+        self.begin(block.time(), version);
         for (index, entry) in (0..).zip(batch::entries(&block.batches)) {
             self.admit(&entry, Receipt { wave: block.wave, time_ms: block.time_ms, index }, true);
         }
@@ -297,9 +304,9 @@ mod tests {
     fn admit(dedup_table: &mut DedupTable, seq: u64, digest: u64) -> Result<Wave, Refusal> {
         let entry = Entry { writer: b"gateway", seq, digest, note: &[], runs: &[], whole: &[] };
         match dedup_table.admit(&entry, Receipt { wave: 1000 + seq, time_ms: 0, index: 0 }, true) {
-            Verdict::New => Ok(0),
-            Verdict::Repeat(receipt) => Ok(receipt.wave),
-            Verdict::Refused(refusal) => Err(refusal),
+            DedupVerdict::New => Ok(0),
+            DedupVerdict::Repeat(receipt) => Ok(receipt.wave),
+            DedupVerdict::Refused(refusal) => Err(refusal),
         }
     }
 
@@ -371,14 +378,14 @@ mod tests {
             let mut table = DedupTable::decode(&table.encode()).unwrap();
             assert_eq!(table.writers.notes.len(), 2);
             (0..50).for_each(|number| _ = send(&mut table, &number.to_string(), 1, "", 10));
-            let Verdict::Refused(answer) = send(&mut table, "import", u64::MAX, "", 10) else {
+            let DedupVerdict::Refused(answer) = send(&mut table, "import", u64::MAX, "", 10) else {
                 panic!("it was let in")
             };
             assert_eq!((answer, table.writers.notes.len()), (Refusal::Noted { expected: 4, note: "last".into() }, 1));
         }
     }
 
-    fn first_batch(dedup_table: &mut DedupTable, writer: &str, time_ms: u64) -> Verdict {
+    fn first_batch(dedup_table: &mut DedupTable, writer: &str, time_ms: u64) -> DedupVerdict {
         let entry = Entry { writer: writer.as_bytes(), seq: 1, digest: 0, note: &[], runs: &[], whole: &[] };
         dedup_table.admit(&entry, Receipt { wave: time_ms, time_ms, index: 0 }, true)
     }
@@ -386,7 +393,7 @@ mod tests {
     #[test]
     fn more_than_a_million_names_are_taken_and_each_applies_once() {
         let (mut dedup_table, name) = (DedupTable::default(), |number: u64| format!("job-{number}"));
-        let is_new = |table: &mut DedupTable, n| matches!(first_batch(table, &name(n), n), Verdict::New);
+        let is_new = |table: &mut DedupTable, n| matches!(first_batch(table, &name(n), n), DedupVerdict::New);
         assert!((0..1_050_000).all(|number| is_new(&mut dedup_table, number)));
         assert!(dedup_table.needs_a_shard(0, 0));
 
@@ -394,7 +401,7 @@ mod tests {
         dedup_table.absorb(&shards).unwrap();
         for number in (0..1_050_000).step_by(997) {
             let verdict = first_batch(&mut dedup_table, &name(number), 2_000_000);
-            assert!(matches!(verdict, Verdict::Repeat(receipt) if receipt.time_ms == number));
+            assert!(matches!(verdict, DedupVerdict::Repeat(receipt) if receipt.time_ms == number));
         }
     }
 
@@ -409,6 +416,27 @@ mod tests {
             let needs_a_shard = dedup_table.needs_a_shard(dedup_table.encode().len(), 0);
             assert_eq!((dedup_table.work_us > 100_000, needs_a_shard), (is_crowd, is_crowd));
         }
+    }
+
+    #[test]
+    fn from_version_6_on_writers_rest_only_once_they_pause_or_are_far_too_many() {
+        // The work of ten rounds that are so far apart, counted in writers that are put to rest.
+        let rests = |version, writers: u64, round_ms: u64| {
+            let mut table = DedupTable { spares_active: version >= Version::SIX, ..DedupTable::new(100) };
+            for turn in 0..10 * writers {
+                let (name, seq, time_ms) =
+                    ((turn % writers).to_string(), 1 + turn / writers, turn * round_ms / writers);
+                let entry = Entry { writer: name.as_bytes(), seq, digest: seq, note: &[], runs: &[], whole: &[] };
+                assert!(matches!(
+                    table.admit(&entry, Receipt { wave: seq, time_ms, index: 0 }, true),
+                    DedupVerdict::New
+                ));
+            }
+            table.work_us / REST_US
+        };
+        assert_eq!(rests(Version::SIX, 1000, 100), 9000 * CROWDED_BATCH_US / REST_US);
+        let others = [rests(Version(5), 1000, 100), rests(Version::SIX, 1000, 60_000), rests(Version::SIX, 4000, 100)];
+        assert!(others.iter().all(|&rests| rests > 9000), "{others:?}");
     }
 
     #[test]
@@ -455,16 +483,17 @@ mod tests {
 
     fn check_ending_names(mut dedup_table: DedupTable, kept_max: usize) {
         let name = |born_ms: u64| format!("cron@until-{}", born_ms + 1000);
-        assert!(matches!(first_batch(&mut dedup_table, "gateway", 0), Verdict::New));
-        (0..20_000)
-            .for_each(|now_ms| assert!(matches!(first_batch(&mut dedup_table, &name(now_ms), now_ms), Verdict::New)));
+        assert!(matches!(first_batch(&mut dedup_table, "gateway", 0), DedupVerdict::New));
+        (0..20_000).for_each(|now_ms| {
+            assert!(matches!(first_batch(&mut dedup_table, &name(now_ms), now_ms), DedupVerdict::New))
+        });
         assert!(dedup_table.writers.len() < kept_max, "{}", dedup_table.writers.len());
 
-        assert!(matches!(first_batch(&mut dedup_table, "gateway", 20_000), Verdict::Repeat(_)));
+        assert!(matches!(first_batch(&mut dedup_table, "gateway", 20_000), DedupVerdict::Repeat(_)));
         for born_ms in 0..20_000 {
             match first_batch(&mut dedup_table, &name(born_ms), 20_000) {
-                Verdict::Repeat(receipt) => assert_eq!(receipt.time_ms, born_ms),
-                Verdict::Refused(Refusal::Invalid(_)) => assert!(born_ms < 19_000),
+                DedupVerdict::Repeat(receipt) => assert_eq!(receipt.time_ms, born_ms),
+                DedupVerdict::Refused(Refusal::Invalid(_)) => assert!(born_ms < 19_000),
                 _ => panic!("the writer of {born_ms} ms got another verdict"),
             }
         }

@@ -35,7 +35,7 @@ impl Message {
             | Self::Fetched { .. }
             | Self::Padding(_)
             | Self::Repair(RepairMessage::Burst(..))
-            | Self::ToLeader(_, FollowerMessage::Cut(..))
+            | Self::ToLeader(_, FollowerMessage::Cut(..) | FollowerMessage::Interim(..))
             | Self::Flow(_, Flow::Frames { more: true, .. } | Flow::Part { .. }) => Class::Bulk,
             Self::Scanned(.., ScanReply::Page(page)) if page.bytes.len() > LIVE_PAGE_BYTES_MAX => Class::Bulk,
             Self::FromLeader(

@@ -83,10 +83,10 @@ impl Code {
 }
 
 /// A code, and which of its shards a node has. `None` is the whole.
-pub type Coding = (Code, Option<u16>);
+pub type HeldCode = (Code, Option<u16>);
 
 /// Whether a node that has got both knows that the others' shards may not fit together.
-pub fn are_rivals((code, index): Coding, (other, other_index): Coding) -> bool {
+pub fn are_rivals((code, index): HeldCode, (other, other_index): HeldCode) -> bool {
     code.k.min(other.k) > 1 && (code != other || index.zip(other_index).is_some_and(|(own, other)| own != other))
 }
 

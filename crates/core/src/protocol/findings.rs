@@ -79,11 +79,11 @@ impl Cost {
 }
 
 /// What a scan seeks in each cell of a program.
-type Orders<'a> = (&'a Arc<Program>, Vec<(CellId, Sought)>);
+type ScanOrders<'a> = (&'a Arc<Program>, Vec<(CellId, Sought)>);
 
 impl Inquiry {
     /// `None` unless it opens a scan of the cells' present state.
-    pub(crate) fn orders(&self) -> Option<Orders<'_>> {
+    pub(crate) fn orders(&self) -> Option<ScanOrders<'_>> {
         let of =
             |cells: ByCell, sought: fn(_) -> Sought| cells.into_iter().map(|(cell, own)| (cell, sought(own))).collect();
         Some(match self {

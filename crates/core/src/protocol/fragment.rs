@@ -28,7 +28,7 @@ pub struct Fragment {
 }
 
 /// The fields of a [`Block`] before its batches.
-type Head = (Wave, Term, Term, Wave, u64, bool);
+type BlockHead = (Wave, Term, Term, Wave, u64, bool);
 
 impl Fragment {
     pub fn whole(block: &Block, ballot: Term) -> Self {
@@ -38,7 +38,7 @@ impl Fragment {
     /// The whole of a block that has these parts, joined, for its batches. They are copied once.
     pub fn with_batches(block: &Block, parts: &[Bytes], ballot: Term) -> Self {
         let bare = crate::types::encode(&Block { batches: Bytes::new(), ..block.clone() });
-        let ((_, _), tail) = postcard::take_from_bytes::<(Head, &[u8])>(&bare).expect("a block starts like this");
+        let ((_, _), tail) = postcard::take_from_bytes::<(BlockHead, &[u8])>(&bare).expect("a block starts like this");
         let (head, len) = (&bare[..bare.len() - tail.len() - 1], parts.iter().map(Bytes::len).sum::<usize>());
         let mut bytes = Vec::with_capacity(bare.len() + len + 8);
         bytes.extend_from_slice(head);
@@ -53,13 +53,13 @@ impl Fragment {
     /// The batches in a whole fragment, without a copy.
     pub fn batches(&self) -> Bytes {
         let ((_, batches), _) =
-            postcard::take_from_bytes::<(Head, &[u8])>(&self.bytes).expect("a block starts like this");
+            postcard::take_from_bytes::<(BlockHead, &[u8])>(&self.bytes).expect("a block starts like this");
         self.bytes.slice_ref(batches)
     }
 
     /// The last wave that the block in a whole fragment calls saved.
     pub fn saved(&self) -> Wave {
-        postcard::take_from_bytes::<Head>(&self.bytes).map_or(0, |((_, _, _, saved, ..), _)| saved)
+        postcard::take_from_bytes::<BlockHead>(&self.bytes).map_or(0, |((_, _, _, saved, ..), _)| saved)
     }
 
     /// The block in a whole fragment.
@@ -107,7 +107,7 @@ impl Pile {
 
 /// Without a copy of the batches or the chunk.
 fn decode(bytes: &Bytes) -> Option<Block> {
-    let (head, batches, log_commands, chunk, blobs): (Head, &[u8], _, Option<(_, _, _, &[u8])>, _) =
+    let (head, batches, log_commands, chunk, blobs): (BlockHead, &[u8], _, Option<(_, _, _, &[u8])>, _) =
         postcard::from_bytes(bytes).ok()?;
     let (wave, origin, parent, saved, time_ms, checkpoint) = head;
     let chunk = chunk.map(|(checkpoint, is_last, is_change, part)| CheckpointChunk {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use wavefront_graph::{KeyDelta, SignalId, Value};
 
 /// A value's place in a frame, and a place among its keys.
-type Place = (usize, usize);
+type FramePlace = (usize, usize);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Frame {
@@ -39,7 +39,11 @@ impl Frame {
 
     /// Its values from a place on, as far as about so many [`key_bytes`](Self::key_bytes) reach, and the place of the
     /// rest. A signal with `per` may be split. The first place is the default.
-    pub fn part(&self, (mut nth, mut from): Place, mut bytes: usize) -> (Vec<(SignalId, Value)>, Option<Place>) {
+    pub fn part(
+        &self,
+        (mut nth, mut from): FramePlace,
+        mut bytes: usize,
+    ) -> (Vec<(SignalId, Value)>, Option<FramePlace>) {
         let mut values = vec![];
         while let Some((signal, value)) = self.values.get(nth).filter(|_| bytes > 0) {
             let (own, rest) = match value {

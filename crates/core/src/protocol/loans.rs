@@ -61,9 +61,9 @@ pub struct Traffic {
 
 /// Counts what each writer sends.
 #[derive(Default)]
-pub struct Tally(ByWriter<(u64, u64)>);
+pub struct WriterTally(ByWriter<(u64, u64)>);
 
-impl Tally {
+impl WriterTally {
     /// Gives the mean size of the writer's batches so far.
     pub fn count(&mut self, writer: &[u8], batch_bytes: usize) -> usize {
         let place = self.0.get_index_of(writer);

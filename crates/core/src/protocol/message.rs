@@ -1,7 +1,7 @@
 //! Everything that nodes say to each other.
 
 use super::Command;
-use super::backfill::{Cut, CutOrder};
+use super::backfill::{CutOrder, StretchStart};
 use super::blob::{BlobFragment, BlobMessage, BlobRef};
 use super::block::{NamedReader, Quiet};
 use super::bookmark::{Bookmark, Bracket};
@@ -10,13 +10,14 @@ use super::erasure;
 use super::fingerprints::{Fingerprints, Recorded};
 use super::fragment::Fragment;
 use super::holdings::Holdings;
+use super::interim::InterimState;
 use super::loans::{LoanNews, Owner};
 use super::repair::{RepairMessage, RepairOrder, RepairOutcome, Stock};
 use super::scan::{ScanId, ScanReply, ScanRequest};
 use super::sharding::{Shard, Stamp};
 use super::state::CellState;
 use super::stream::{Course, Flow, Pull, Stream};
-use super::stripe::{Audited, CodeOrder, Digest, Listing, Sealing, Verdict};
+use super::stripe::{Audited, CodeOrder, Digest, Listing, Sealing, StripeVerdict};
 use super::stripe_fragment::StripeMessage;
 use super::view::{DiskGrant, Footing, Marks, View};
 use crate::health::{MemoryUse, Symptoms};
@@ -33,7 +34,7 @@ use crate::types::{Micros, NodeId, Now, Profile, Receipt, Refusal, Release, Term
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use wavefront_graph::SignalId;
+use wavefront_graph::{SignalId, Stoppage};
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum Message {
@@ -174,7 +175,7 @@ pub enum LeaderMessage {
         ticket: u64,
     },
     /// The serial of the listing that the leader has of the receiver's run, and a verdict that this may lack.
-    Heard(Option<u64>, Option<Verdict>),
+    Heard(Option<u64>, Option<StripeVerdict>),
     Code(CodeOrder),
     Resign {
         /// The node that it has asked to take over, unless that has had its time.
@@ -234,7 +235,7 @@ pub enum FollowerMessage {
     },
     Audited(Audited),
     /// With the order's token. Since version 5.
-    Cut(u64, Cut),
+    Cut(u64, StretchStart),
     /// Since version 5.
     MemoryUse(MemoryUse),
     /// Since version 5.
@@ -251,7 +252,9 @@ pub enum FollowerMessage {
     Loans(LoanNews),
     /// The hash of the program's file, and what has lately differed. It goes with each report while the graph has a
     /// user's kind. Since version 6.
-    Build(Incarnation, u64, Option<Difference>),
+    Build(Incarnation, u64, Option<TwinDifference>),
+    /// With the program's generation. Since version 6.
+    Interim(u32, InterimState),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -330,11 +333,24 @@ pub struct WriteOrder {
 }
 
 /// What is to be written again though it is stored: all from before `floor`, and so many of the oldest bytes from before `before`.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Renewal {
     pub floor: Wave,
     pub before: Wave,
     pub bytes: usize,
+}
+
+impl Default for Renewal {
+    fn default() -> Self {
+        Self { floor: 0, before: Wave::MAX, bytes: 0 }
+    }
+}
+
+impl Renewal {
+    /// Whether something waits for the checkpoint, which therefore leaves even the blobs that are mostly dead.
+    pub fn is_put_off(self) -> bool {
+        self.before == 0
+    }
 }
 
 /// Batches that were packed for `epoch`.
@@ -679,7 +695,7 @@ impl Stuck {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum Failure {
     /// The reactor did not return, so no twin has this runner's outputs either.
-    Unfinished { cause: String, was_patient: bool, key: Option<u64> },
+    Unfinished { cause: Stoppage, was_patient: bool, key: Option<u64> },
     /// The jury gave it another value, or none that two agree on.
     Disagreed,
     /// Its outputs are not those that the log has, and no ballot tells in which reactor.
@@ -713,9 +729,20 @@ pub enum Question {
     ApplyBy(Apply, String),
     /// Since version 6.
     ChangeLog,
+    /// As `Owner`, from a gateway that has its share of the leader's lane under way, and is offered so much for that lane.
+    OwnerInCrowd {
+        writer: Bytes,
+        batch_bytes: usize,
+        offered_bytes_per_s: u64,
+    },
 }
 
 impl Question {
+    /// The writer whose owner it asks for.
+    pub fn writer(&self) -> Option<&Bytes> {
+        if let Self::Owner(writer, _) | Self::OwnerInCrowd { writer, .. } = self { Some(writer) } else { None }
+    }
+
     /// Its batches, if it has any.
     pub fn entries(&self) -> &[u8] {
         if let Self::Writes { entries, .. } = self { entries } else { &[] }
@@ -723,7 +750,7 @@ impl Question {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Difference {
+pub struct TwinDifference {
     pub epoch: u64,
     pub cell: CellId,
     pub stuck: Stuck,

@@ -18,6 +18,7 @@ pub mod fingerprints;
 pub mod fragment;
 mod frame;
 pub mod holdings;
+pub mod interim;
 pub mod jury;
 pub mod loans;
 pub mod message;

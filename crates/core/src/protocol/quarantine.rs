@@ -7,7 +7,7 @@ use crate::types::Wave;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use wavefront_graph::{BarMark, Engine, Graph, PriceBar, SignalId};
+use wavefront_graph::{BarMark, Engine, Graph, PriceBar, SignalId, Stoppage};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quarantine {
@@ -15,8 +15,8 @@ pub struct Quarantine {
     /// The first wave in which the reactor is an error. For one that could not finish a wave, it lies before `logged`.
     pub from: Wave,
     pub logged: Wave,
-    pub cause: String,
-    marks: Marks,
+    pub cause: Stoppage,
+    marks: QuarantineMarks,
 }
 
 /// What a quarantine does to some plain reactors or parts in one wave.
@@ -24,17 +24,17 @@ pub struct Blow {
     /// Rising.
     pub struck: Vec<SignalId>,
     pub key: Option<u64>,
-    pub cause: String,
+    pub cause: Stoppage,
 }
 
 impl Quarantine {
-    pub fn new(reactor: String, from: Wave, logged: Wave, cause: String, is_withheld: bool) -> Self {
-        Self { reactor, from, logged, cause, marks: Marks { is_withheld, ..StoredMarks::None.into() } }
+    pub fn new(reactor: String, from: Wave, logged: Wave, cause: Stoppage, is_withheld: bool) -> Self {
+        Self { reactor, from, logged, cause, marks: QuarantineMarks { is_withheld, ..StoredMarks::None.into() } }
     }
 
     /// One that stops no reactor, and only has waves run again.
-    pub fn of_nobody(from: Wave, logged: Wave, cause: String, is_withheld: bool) -> Self {
-        let mut quarantine = Self::new(String::new(), from, logged, cause, is_withheld);
+    pub fn of_nobody(from: Wave, logged: Wave, is_withheld: bool) -> Self {
+        let mut quarantine = Self::new(String::new(), from, logged, Stoppage::default(), is_withheld);
         quarantine.lift();
         quarantine
     }
@@ -145,8 +145,8 @@ impl Quarantine {
     }
 
     /// The price that it blames in place of the reactor, which then keeps its state.
-    pub fn faulty_price(&self) -> Option<PriceBar> {
-        PriceBar::blamed_by(&self.cause)
+    pub fn faulty_price(&self) -> Option<&PriceBar> {
+        self.cause.price()
     }
 
     /// Its bars on prices that go on in this graph, and only do not run for earlier times.
@@ -156,7 +156,7 @@ impl Quarantine {
             // Version 4 names only a kind, and its reader gives up all of that.
             Some(PriceBar { price: None, kind, .. }) => {
                 let reader = graph.find(&self.reactor).filter(|_| !self.is_lifted());
-                reader.into_iter().flat_map(|it| graph.prices_run_by(it)).filter(|bar| bar.kind == kind).collect()
+                reader.into_iter().flat_map(|it| graph.prices_run_by(it)).filter(|bar| bar.kind == *kind).collect()
             }
             Some(_) => self.bars().cloned().collect(),
         };
@@ -194,7 +194,7 @@ impl Quarantine {
                 }
                 _ => bar.mark,
             };
-            blows.push(Blow { struck, key: None, cause: PriceBar { mark, ..bar.clone() }.to_string() });
+            blows.push(Blow { struck, key: None, cause: Stoppage::of_price(PriceBar { mark, ..bar.clone() }, "") });
         }
         blows.iter_mut().for_each(|blow| blow.struck.sort_unstable());
         blows
@@ -208,7 +208,7 @@ impl Quarantine {
                 let is_due = |&id: &SignalId| {
                     wave == self.logged || own.iter().any(|&it| program.cell_of(it) == program.cell_of(id))
                 };
-                let fellows = graph.fellow_readers(reactor, &kind);
+                let fellows = graph.fellow_readers(reactor, kind);
                 fellows.into_iter().flat_map(|it| graph.units_of(it)).filter(is_due).collect()
             }
             price if price.is_some() || wave != self.from => vec![],
@@ -320,7 +320,7 @@ impl Extent {
 }
 
 /// Stops a plain reactor or a part, or only one key of that.
-pub fn strike(engine: &mut Engine, id: SignalId, key: Option<u64>, cause: &str) {
+pub fn strike(engine: &mut Engine, id: SignalId, key: Option<u64>, cause: Stoppage) {
     match key {
         Some(key) => engine.quarantine_key(engine.graph().visible(id), key, cause),
         None => engine.quarantine(id, cause),
@@ -329,7 +329,7 @@ pub fn strike(engine: &mut Engine, id: SignalId, key: Option<u64>, cause: &str) 
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredMarks", into = "StoredMarks")]
-struct Marks {
+struct QuarantineMarks {
     is_lifted: bool,
     is_withheld: bool,
     extent: Extent,
@@ -351,8 +351,8 @@ enum StoredMarks {
     Barring(bool, bool, Extent, Vec<(PriceBar, Wave)>, Wave, Vec<(CellId, Wave)>),
 }
 
-impl From<Marks> for StoredMarks {
-    fn from(Marks { is_lifted, is_withheld, extent, bars, stood_through, reruns }: Marks) -> Self {
+impl From<QuarantineMarks> for StoredMarks {
+    fn from(QuarantineMarks { is_lifted, is_withheld, extent, bars, stood_through, reruns }: QuarantineMarks) -> Self {
         match (is_lifted, is_withheld) {
             _ if bars.len() + reruns.len() > 0 => {
                 Self::Barring(is_lifted, is_withheld, extent, bars, stood_through, reruns)
@@ -366,7 +366,7 @@ impl From<Marks> for StoredMarks {
     }
 }
 
-impl From<StoredMarks> for Marks {
+impl From<StoredMarks> for QuarantineMarks {
     fn from(stored: StoredMarks) -> Self {
         let (is_lifted, is_withheld, extent) = match stored {
             StoredMarks::None => (false, false, Extent::Whole),

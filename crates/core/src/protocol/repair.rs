@@ -1,7 +1,7 @@
 //! What the members hold of the history, and how they repair it for each other. Since version 6.
 
 use super::backfill::Portion;
-use super::cuts::{Cut, Runs, has};
+use super::cuts::{CutId, Runs, has};
 use super::view::Footing;
 use crate::types::roster::{Incarnation, RosterVersion, Slot};
 use crate::types::{NodeId, Term, Wave};
@@ -29,13 +29,13 @@ pub struct Stock {
     /// Whole copies, which fit any cut.
     pub whole: Runs,
     /// Each with the largest `k` among those waves.
-    pub coded: BTreeMap<Cut, (u16, Runs)>,
+    pub coded: BTreeMap<CutId, (u16, Runs)>,
     /// The waves that it knows to have been sent in more than one code.
     pub contested: Runs,
 }
 
 impl Stock {
-    pub fn holds(&self, cut: Cut, wave: Wave) -> bool {
+    pub fn holds(&self, cut: CutId, wave: Wave) -> bool {
         has(&self.whole, wave) || self.coded.get(&cut).is_some_and(|(_, runs)| has(runs, wave))
     }
 }

@@ -37,7 +37,7 @@ pub struct ScanId {
 
 /// Of a page among those of one cell. The first has the default.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
+pub struct ScanPlace {
     /// The pages of all cells reach the client in rising rank. That keeps the keys of each signal together.
     pub rank: u32,
     pub page: PagePlace,
@@ -50,7 +50,7 @@ pub enum ScanRequest {
     Page {
         cell: CellId,
         wave: Wave,
-        place: Place,
+        place: ScanPlace,
     },
     /// Its client is still reading.
     Keep,
@@ -81,7 +81,7 @@ pub enum ScanReply {
 pub struct ScanPage {
     pub wave: Wave,
     pub time_ms: u64,
-    pub place: Place,
-    pub next: Option<Place>,
+    pub place: ScanPlace,
+    pub next: Option<ScanPlace>,
     pub bytes: Bytes,
 }

@@ -43,12 +43,12 @@ pub enum Top {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Head {
     pub root: Bytes,
-    pub chunks: Vec<Entry>,
+    pub chunks: Vec<ChunkEntry>,
 }
 
 /// Where one chunk is.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Entry {
+pub enum ChunkEntry {
     Inline(Bytes),
     Whole(Place),
     /// With the hash of the whole.
@@ -107,8 +107,7 @@ impl Default for CellState {
 impl CellState {
     /// All of it in the top. It has no pages.
     pub fn inline(saved: &SavedState) -> Self {
-        let chunks = saved.chunks.iter().map(|chunk| Entry::Inline(chunk.bytes())).collect();
-        Self::of_head(&Head { root: saved.root.clone(), chunks })
+        Self::of_head(&Head::inline(saved))
     }
 
     pub fn of_head(head: &Head) -> Self {
@@ -118,10 +117,10 @@ impl CellState {
     /// The top leads to the head through these places.
     pub fn new(top: Top, head: &Head, passed: &[Place]) -> Self {
         let floor = head.places().chain(passed).map(|place| place.blob.checkpoint()).min().unwrap_or(Wave::MAX);
-        let cold = || head.chunks.iter().filter_map(Entry::cold);
+        let cold = || head.chunks.iter().filter_map(ChunkEntry::cold);
         let (stripes, cold_bytes) =
             (cold().map(|it| it.stripe).collect(), cold().map(|it| u64::from(it.len)).sum::<u64>());
-        let bytes = head.root.len() + head.chunks.iter().map(Entry::len).sum::<usize>() - cold_bytes as usize;
+        let bytes = head.root.len() + head.chunks.iter().map(ChunkEntry::len).sum::<usize>() - cold_bytes as usize;
         Self { top, floor, bytes, stripes, cold_bytes }
     }
 
@@ -158,7 +157,7 @@ impl CellState {
             _ if !self.has_blobs() => vec![],
             Err(Unread::Missing(blob_refs)) => blob_refs,
             Ok(head) if reach == Reach::Chunks => {
-                let hot = head.chunks.iter().filter(|entry| !found.has(entry)).flat_map(Entry::places);
+                let hot = head.chunks.iter().filter(|entry| !found.has(entry)).flat_map(ChunkEntry::places);
                 found.lacks(hot.chain(found.newest_pages(&head)))
             }
             Ok(_) | Err(Unread::Damaged) => vec![],
@@ -167,8 +166,9 @@ impl CellState {
 
     /// Whether it can be opened.
     pub fn is_whole(&self, found: &Found) -> bool {
-        let is_found =
-            |entry: &Entry| found.has(entry) || (!entry.places().is_empty() && found.lacks(entry.places()).is_empty());
+        let is_found = |entry: &ChunkEntry| {
+            found.has(entry) || (!entry.places().is_empty() && found.lacks(entry.places()).is_empty())
+        };
         self.head(found).is_ok_and(|head| head.chunks.iter().all(is_found))
     }
 
@@ -177,11 +177,11 @@ impl CellState {
     }
 
     /// All that it has in blobs, the pieces of its head too.
-    pub fn entries(&self, found: &Found) -> Result<Vec<Entry>, String> {
+    pub fn entries(&self, found: &Found) -> Result<Vec<ChunkEntry>, String> {
         let mut passed = vec![];
         let head = self.unfold(found, &mut passed)?;
         let stored = head.chunks.into_iter().filter(|entry| entry.hash().is_some());
-        Ok(stored.chain(passed.into_iter().map(Entry::Whole)).collect())
+        Ok(stored.chain(passed.into_iter().map(ChunkEntry::Whole)).collect())
     }
 
     /// Its chunks are copied, so that they keep no blob in memory.
@@ -217,12 +217,17 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unread> {
 }
 
 impl Head {
+    pub fn inline(saved: &SavedState) -> Self {
+        let chunks = saved.chunks.iter().map(|chunk| ChunkEntry::Inline(chunk.bytes())).collect();
+        Self { root: saved.root.clone(), chunks }
+    }
+
     fn places(&self) -> impl Iterator<Item = &Place> {
-        self.chunks.iter().flat_map(Entry::places)
+        self.chunks.iter().flat_map(ChunkEntry::places)
     }
 }
 
-impl Entry {
+impl ChunkEntry {
     pub fn places(&self) -> &[Place] {
         match self {
             Self::Inline(_) | Self::Cold(_) => &[],
@@ -289,12 +294,12 @@ impl Found {
     }
 
     /// Whether it needs no blob for that.
-    fn has(&self, entry: &Entry) -> bool {
+    fn has(&self, entry: &ChunkEntry) -> bool {
         entry.hash().is_none_or(|hash| self.chunks.contains_key(&hash)) || (entry.is_page() && self.home.is_some())
     }
 
     fn newest_pages<'a>(&self, head: &'a Head) -> impl Iterator<Item = &'a Place> {
-        let pages = head.chunks.iter().filter(|entry| entry.is_page()).flat_map(Entry::places);
+        let pages = head.chunks.iter().filter(|entry| entry.is_page()).flat_map(ChunkEntry::places);
         let lacking = pages.filter(|place| !self.chunks.contains_key(&place.hash));
         let mut room = Some(self.page_bytes);
         let blobs = BTreeMap::from_iter(lacking.map(|place| (place.blob, place))).into_values().rev();
@@ -304,7 +309,7 @@ impl Found {
         })
     }
 
-    fn open(&self, entry: &Entry) -> Result<Chunk, Unread> {
+    fn open(&self, entry: &ChunkEntry) -> Result<Chunk, Unread> {
         let new = if entry.is_page() { Chunk::pageable } else { Chunk::new };
         let Some(hash) = entry.hash() else {
             return self.bytes(entry).map(new).ok_or(Unread::Damaged);
@@ -325,8 +330,8 @@ impl Found {
     }
 
     /// A copy out of its blobs.
-    pub fn bytes(&self, entry: &Entry) -> Option<Bytes> {
-        if let Entry::Inline(bytes) = entry { Some(bytes.clone()) } else { self.join(entry.places()).ok() }
+    pub fn bytes(&self, entry: &ChunkEntry) -> Option<Bytes> {
+        if let ChunkEntry::Inline(bytes) = entry { Some(bytes.clone()) } else { self.join(entry.places()).ok() }
     }
 
     pub fn lacks<'a>(&self, places: impl IntoIterator<Item = &'a Place>) -> Vec<BlobRef> {

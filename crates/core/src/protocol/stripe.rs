@@ -68,7 +68,7 @@ pub struct Listing {
     pub held: StripeSet,
     /// For any slot, unless a read has shown it to be of no use.
     pub present: StripeSet,
-    /// The wave of the last [`Verdict`] that it has had.
+    /// The wave of the last [`StripeVerdict`] that it has had.
     pub swept: Wave,
 }
 
@@ -86,7 +86,7 @@ pub struct Audited {
 
 /// What a saved checkpoint's catalog lets nodes delete. It stays true, whichever leader tells it and however late.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Verdict {
+pub struct StripeVerdict {
     /// A wave that was saved by then, which tells it from other verdicts.
     pub wave: Wave,
     pub listed: StripeSet,
@@ -161,7 +161,7 @@ impl ColdPlace {
     }
 }
 
-impl Verdict {
+impl StripeVerdict {
     pub fn condemns(&self, name: StripeId) -> bool {
         crate::types::rules::is_garbage(name, self.listed.contains(name), self.horizon)
     }

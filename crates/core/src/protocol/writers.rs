@@ -23,6 +23,10 @@ const UNUSED_DAYS: u64 = 35;
 const SWEEP_DRAWS: u64 = 8;
 /// How many writers one batch may put to rest, and how many resting ones each of those looks at.
 const STEPS: usize = 4;
+/// Writers that take turns would each be woken for every batch, at fifty times its cost. So from version 6 on, up to this
+/// many times the busy ones stay at hand while they have written within this time.
+const ACTIVE_TIMES: usize = 16;
+const ACTIVE_MS: u64 = 5_000;
 
 /// The first half decides the shard.
 type NameHash = (u64, u64);
@@ -59,11 +63,11 @@ pub struct Row {
 pub struct Writer {
     pub seq: u64,
     /// Of the latest batches, ending with `seq`.
-    pub receipts: VecDeque<Kept>,
+    pub receipts: VecDeque<KeptReceipt>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Kept {
+pub struct KeptReceipt {
     pub receipt: Receipt,
     #[serde(with = "postcard::fixint::le")]
     pub digest: u64,
@@ -105,7 +109,7 @@ impl Writers {
 
     /// Notes a writer's next batch. `place` is what [`Self::get`] gave.
     #[inline]
-    pub fn push(&mut self, name: &[u8], place: Option<usize>, kept: Kept) {
+    pub fn push(&mut self, name: &[u8], place: Option<usize>, kept: KeptReceipt) {
         let place = place.unwrap_or_else(|| {
             use_default_chunks();
             let writer = self.resting.table.remove(hash(name)).unwrap_or_default().1;
@@ -165,11 +169,15 @@ impl Writers {
 
     /// Puts some to rest while too many are busy: each time the one of two that wrote less lately. Gives their number.
     #[inline]
-    pub fn thin_out(&mut self, latest: &[u8], time_ms: u64) -> u64 {
+    pub fn thin_out(&mut self, latest: &[u8], time_ms: u64, spares_active: bool) -> u64 {
+        let spares_active = spares_active && self.busy.len() <= self.resting.busy_max.saturating_mul(ACTIVE_TIMES);
         let steps = self.busy.len().saturating_sub(self.resting.busy_max).min(STEPS) as u64;
         for step in 0..steps {
             let drawn = [0, 1].map(|which| self.draw(latest, time_ms << 8 | step << 1 | which));
             let place = drawn.into_iter().min_by_key(|&place| self.busy[place].last_ms()).expect("there are two");
+            if spares_active && self.busy[place].last_ms() + ACTIVE_MS > time_ms {
+                return step;
+            }
             let (name, writer) = self.busy.swap_remove_index(place).expect("it was drawn from them");
             use_default_chunks();
             self.resting.table.insert(hash(&name), (end_ms(&name), Arc::unwrap_or_clone(writer)));

@@ -9,10 +9,10 @@ use crate::history::doubts::{Doubts, may_doubt};
 use crate::history::explain::Explainer;
 use crate::history::export::Pager;
 use crate::history::playback::{Playback, Scope};
-use crate::history::replay::{Replay, Replayed, Subject, Yield};
+use crate::history::replay::{Replay, ReplaySubject, Replayed, Yield};
 use crate::history::series::Tabulator;
 use crate::history::withheld::{self, Withheld};
-use crate::ingest::gateway::Asker;
+use crate::ingest::gateway::Askers;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::bookmark::{Bookmark, Bracket};
@@ -20,7 +20,7 @@ use crate::protocol::cursor::Cursor;
 use crate::protocol::findings::{Cost, Explanation, Finding, Inquiry, Scanned};
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{Answer, Message, Question};
-use crate::protocol::scan::{Order, Place, ScanId, ScanPage, ScanReply, ScanRequest, Sought};
+use crate::protocol::scan::{Order, ScanId, ScanPage, ScanPlace, ScanReply, ScanRequest, Sought};
 use crate::protocol::state::Hash;
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Reply, RequestId, Selection};
@@ -52,7 +52,7 @@ struct Case {
     opened_us: Micros,
     /// It has given a part of a series, and last heard then of the client who is to ask for the rest.
     paused_us: Option<Micros>,
-    goal: Goal,
+    goal: InquiryGoal,
     replay: Option<Replay>,
     /// When to ask again for the checkpoint that ends an export.
     seal_us: Option<Micros>,
@@ -65,19 +65,19 @@ enum Backup {
     Begun(Box<Cursor>),
 }
 
-enum Goal {
+enum InquiryGoal {
     /// Waits to hear which wave is the present.
     Present {
         signal: String,
         key: Option<u64>,
         wave: Option<Wave>,
-        round: Round,
+        round: InquiryRound,
     },
     Explain {
         signal: String,
         key: Option<u64>,
         wave: Wave,
-        round: Round,
+        round: InquiryRound,
     },
     WaveAt(u64),
     /// Refines an answer of the leader, and hands it on to the watch or case of this token.
@@ -114,7 +114,7 @@ enum Since {
 
 /// One answer takes up to three explanations. Each holds what to answer if its own wave cannot be had.
 #[derive(Clone)]
-enum Round {
+enum InquiryRound {
     /// Of the wave that was asked for.
     Only,
     /// The same, to learn of the last change before it.
@@ -132,18 +132,22 @@ enum Outcome {
 }
 
 /// `Ok(None)` leaves the case open.
-type Step = Result<Option<Outcome>, Refusal>;
+type InquiryStep = Result<Option<Outcome>, Refusal>;
 
-fn found(finding: Finding) -> Step {
+fn found(finding: Finding) -> InquiryStep {
     Ok(Some(Outcome::Found(finding)))
 }
 
 /// A scan that hears nothing asks again, and may do without this node.
 fn scan_reply(reply: Reply) -> Option<ScanReply> {
     match reply {
-        Reply::Found(Finding::Scanned(Scanned { wave, time_ms, mut pages, .. })) => {
-            Some(ScanReply::Page(ScanPage { wave, time_ms, place: Place::default(), next: None, bytes: pages.pop()? }))
-        }
+        Reply::Found(Finding::Scanned(Scanned { wave, time_ms, mut pages, .. })) => Some(ScanReply::Page(ScanPage {
+            wave,
+            time_ms,
+            place: ScanPlace::default(),
+            next: None,
+            bytes: pages.pop()?,
+        })),
         Reply::Refused(Refusal::Invalid(cause)) => Some(ScanReply::Failed(cause)),
         Reply::Refused(Refusal::HistoryGone { oldest }) => Some(ScanReply::Passed(oldest)),
         _ => None,
@@ -180,7 +184,7 @@ impl Inquiries {
         if self.is_full() {
             return around.cx.reply(request, Reply::Refused(Refusal::TooManyReaders));
         }
-        let token = self.add(around.cx, Some(request), Goal::Page);
+        let token = self.add(around.cx, Some(request), InquiryGoal::Page);
         self.advance(around, token, |case, around| case.begin(around, inquiry));
     }
 
@@ -209,8 +213,9 @@ impl Inquiries {
                     && matches!(query.holders(program.graph()), Holders::Upstream) =>
             {
                 if !self.is_full() && !self.open.values().any(is_its) {
-                    let goal = Goal::Series { program: program.clone(), query: query.clone(), wave: Some(*wave) };
-                    let token = self.add(around.cx, None, Goal::Page);
+                    let goal =
+                        InquiryGoal::Series { program: program.clone(), query: query.clone(), wave: Some(*wave) };
+                    let token = self.add(around.cx, None, InquiryGoal::Page);
                     self.advance(around, token, |case, around| {
                         case.scan = Some((from, id, *cell));
                         case.pursue(around, goal)
@@ -224,7 +229,7 @@ impl Inquiries {
         Some(request)
     }
 
-    fn add(&mut self, cx: &mut Context, request: Option<RequestId>, goal: Goal) -> u64 {
+    fn add(&mut self, cx: &mut Context, request: Option<RequestId>, goal: InquiryGoal) -> u64 {
         let (token, opened_us) = (cx.rng.random(), cx.mono_us());
         self.open.insert(
             token,
@@ -259,7 +264,7 @@ impl Inquiries {
         requests.for_each(|request| cx.reply(request, Reply::Refused(refusal.clone())));
     }
 
-    fn settle(&mut self, around: &mut Surroundings, token: u64, step: Step) {
+    fn settle(&mut self, around: &mut Surroundings, token: u64, step: InquiryStep) {
         let Some(outcome) = step.transpose() else { return };
         let reply = match outcome {
             Ok(Outcome::Refined(asker, answer)) => {
@@ -282,7 +287,7 @@ impl Inquiries {
         &mut self,
         around: &mut Surroundings,
         token: u64,
-        act: impl FnOnce(&mut Case, &mut Surroundings) -> Step,
+        act: impl FnOnce(&mut Case, &mut Surroundings) -> InquiryStep,
     ) {
         let Some(case) = self.open.get_mut(&token) else { return };
         let step = act(case, around).or_else(|refusal| case.on_refusal(around, refusal));
@@ -298,7 +303,7 @@ impl Inquiries {
         };
         around.cx.debug("log_searched", String::new());
         let has_room = self.open.len() < OPEN_MAX + SEEKS_MAX;
-        let token = self.add(around.cx, None, Goal::Seek(token, *bracket));
+        let token = self.add(around.cx, None, InquiryGoal::Seek(token, *bracket));
         self.advance(around, token, |case, _| if has_room { case.seek() } else { Err(Refusal::TooManyReaders) });
     }
 
@@ -337,7 +342,7 @@ impl Inquiries {
     }
 }
 
-impl Goal {
+impl InquiryGoal {
     /// The wave after which it needs the history, if it is about one.
     fn after(&self) -> Option<Wave> {
         match *self {
@@ -351,7 +356,7 @@ impl Goal {
 }
 
 impl Case {
-    fn begin(&mut self, around: &mut Surroundings, inquiry: Inquiry) -> Step {
+    fn begin(&mut self, around: &mut Surroundings, inquiry: Inquiry) -> InquiryStep {
         match inquiry {
             Inquiry::ExplainLast { signal, through: None, .. }
                 if around.cluster_state.program.graph().find(&signal).is_none() =>
@@ -362,26 +367,26 @@ impl Case {
                 Err(Refusal::Invalid("the first wave is 1, not 0".into()))
             }
             Inquiry::Explain { signal, key, wave } => {
-                self.pursue(around, Goal::Present { signal, key, wave: Some(wave), round: Round::Only })
+                self.pursue(around, InquiryGoal::Present { signal, key, wave: Some(wave), round: InquiryRound::Only })
             }
             Inquiry::ExplainLast { signal, key, through } => {
-                self.pursue(around, Goal::Present { signal, key, wave: through, round: Round::First })
+                self.pursue(around, InquiryGoal::Present { signal, key, wave: through, round: InquiryRound::First })
             }
-            Inquiry::WaveAt(time_ms) => self.pursue(around, Goal::WaveAt(time_ms)),
+            Inquiry::WaveAt(time_ms) => self.pursue(around, InquiryGoal::WaveAt(time_ms)),
             Inquiry::Export { after: Some(after), to: Some(to) } if after > to => {
                 Err(Refusal::Invalid(format!("an export cannot begin after wave {after} and end at wave {to}")))
             }
             Inquiry::Export { after, to } => {
-                self.pursue(around, Goal::Seal { from: after.map_or(Since::Oldest, Since::Wave), to })
+                self.pursue(around, InquiryGoal::Seal { from: after.map_or(Since::Oldest, Since::Wave), to })
             }
-            Inquiry::SetAside(selection) => self.pursue(around, Goal::SetAside { selection, wave: None }),
-            Inquiry::Series(program, query) => self.pursue(around, Goal::Series { program, query, wave: None }),
+            Inquiry::SetAside(selection) => self.pursue(around, InquiryGoal::SetAside { selection, wave: None }),
+            Inquiry::Series(program, query) => self.pursue(around, InquiryGoal::Series { program, query, wave: None }),
             Inquiry::Values(_) | Inquiry::GoOn(_) | Inquiry::GiveUp(_) | Inquiry::Keep(_) => {
                 unreachable!("they are for scans")
             }
             Inquiry::Backup(known) => {
                 self.backup = Some(Backup::Known(known));
-                self.pursue(around, Goal::Seal { from: Since::TheEnd, to: None })
+                self.pursue(around, InquiryGoal::Seal { from: Since::TheEnd, to: None })
             }
             Inquiry::NextPage(cursor) => {
                 self.backup = cursor.may_move_on().then(|| Backup::Begun(cursor.clone()));
@@ -391,31 +396,31 @@ impl Case {
     }
 
     /// Asks the leader what this goal needs.
-    fn pursue(&mut self, around: &mut Surroundings, goal: Goal) -> Step {
+    fn pursue(&mut self, around: &mut Surroundings, goal: InquiryGoal) -> InquiryStep {
         (self.goal, self.replay) = (goal, None);
         let question = match self.goal {
-            Goal::Present { .. } | Goal::SetAside { wave: None, .. } | Goal::Series { wave: None, .. } => {
-                Question::Fresh { sink: None }
-            }
-            Goal::Explain { wave, .. }
-            | Goal::SetAside { wave: Some(wave), .. }
-            | Goal::Series { wave: Some(wave), .. } => Question::Locate(wave - 1),
-            Goal::WaveAt(time_ms) => Question::Date(time_ms),
-            Goal::Seal { to, .. } => Question::Seal(to),
-            Goal::Export { from: Since::Wave(wave), .. } => Question::Locate(wave),
-            Goal::Export { last, .. } => Question::Locate(around.cluster_state.marks.history.min(last.wave)),
-            Goal::Page | Goal::Seek(..) => return Ok(None),
+            InquiryGoal::Present { .. }
+            | InquiryGoal::SetAside { wave: None, .. }
+            | InquiryGoal::Series { wave: None, .. } => Question::Fresh { sink: None },
+            InquiryGoal::Explain { wave, .. }
+            | InquiryGoal::SetAside { wave: Some(wave), .. }
+            | InquiryGoal::Series { wave: Some(wave), .. } => Question::Locate(wave - 1),
+            InquiryGoal::WaveAt(time_ms) => Question::Date(time_ms),
+            InquiryGoal::Seal { to, .. } => Question::Seal(to),
+            InquiryGoal::Export { from: Since::Wave(wave), .. } => Question::Locate(wave),
+            InquiryGoal::Export { last, .. } => Question::Locate(around.cluster_state.marks.history.min(last.wave)),
+            InquiryGoal::Page | InquiryGoal::Seek(..) => return Ok(None),
         };
-        around.gateway.ask(around.cx, Asker::Watch(self.token), question);
+        around.gateway.ask(around.cx, Askers::Watch(self.token), question);
         Ok(None)
     }
 
-    fn replay(&mut self, subject: Subject, after: Wave, last: Wave) -> Step {
+    fn replay(&mut self, subject: ReplaySubject, after: Wave, last: Wave) -> InquiryStep {
         self.replay = Some(Replay::new(subject, after, last));
         Ok(None)
     }
 
-    fn export(&mut self, around: &Surroundings, first: Bookmark, last: Bookmark) -> Step {
+    fn export(&mut self, around: &Surroundings, first: Bookmark, last: Bookmark) -> InquiryStep {
         if first.wave > last.wave {
             return Err(Refusal::Invalid("an export cannot begin after its end".into()));
         }
@@ -430,143 +435,153 @@ impl Case {
         )
     }
 
-    fn page(&mut self, around: &Surroundings, cursor: Cursor) -> Step {
+    fn page(&mut self, around: &Surroundings, cursor: Cursor) -> InquiryStep {
         let (after, last) = (cursor.after, cursor.last.end);
-        self.replay(Subject::Export(Pager::new(cursor, around.cx.bus.cluster()).into()), after, last)
+        self.replay(ReplaySubject::Export(Pager::new(cursor, around.cx.bus.cluster()).into()), after, last)
     }
 
-    fn seek(&mut self) -> Step {
-        let Goal::Seek(asker, bracket) = &self.goal else { return Ok(None) };
+    fn seek(&mut self) -> InquiryStep {
+        let InquiryGoal::Seek(asker, bracket) = &self.goal else { return Ok(None) };
         match bracket.next() {
-            Ok(wave) => self.replay(Subject::Probe, wave - 1, wave),
+            Ok(wave) => self.replay(ReplaySubject::Probe, wave - 1, wave),
             Err(answer) => Ok(Some(Outcome::Refined(*asker, answer))),
         }
     }
 
     /// Each explanation tells which wave the next must be of, so however old a change is, nothing is searched.
-    fn on_explained(&mut self, around: &mut Surroundings, subject: &mut Subject, explanation: Explanation) -> Step {
-        let Goal::Explain { signal, key, wave, round } = &mut self.goal else { return Ok(None) };
+    fn on_explained(
+        &mut self,
+        around: &mut Surroundings,
+        subject: &mut ReplaySubject,
+        explanation: Explanation,
+    ) -> InquiryStep {
+        let InquiryGoal::Explain { signal, key, wave, round } = &mut self.goal else { return Ok(None) };
         let mut withheld = Withheld::default();
         subject.playback().into_iter().for_each(|playback| withheld.learn_from(playback));
         withheld.check(around.cluster_state, *wave, false)?;
         let crossed = explanation.alarm.as_ref().and_then(|alarm| Some(alarm.crossed.as_ref()?.wave));
         let (signal, key) = (signal.clone(), *key);
-        let (wave, round) = match (std::mem::replace(round, Round::Only), explanation.last_change, crossed) {
-            (Round::Crossing(mut change), ..) => {
+        let (wave, round) = match (std::mem::replace(round, InquiryRound::Only), explanation.last_change, crossed) {
+            (InquiryRound::Crossing(mut change), ..) => {
                 let crossed = change.alarm.as_mut().and_then(|alarm| alarm.crossed.as_mut());
                 crossed.expect("this round was for it").why = Some(Explanation { alarm: None, ..explanation });
                 return found(Finding::Explanation(change.into()));
             }
-            (Round::First, Some(wave), _) if !explanation.changed => (wave, Round::Change(Box::new(explanation))),
-            (Round::First, None, _) if let Some(wave) = explanation.unsearched => {
-                (wave, Round::Search(explanation.into(), 1))
+            (InquiryRound::First, Some(wave), _) if !explanation.changed => {
+                (wave, InquiryRound::Change(Box::new(explanation)))
             }
-            (Round::Search(mut first, _), Some(wave), _) if !explanation.changed => {
+            (InquiryRound::First, None, _) if let Some(wave) = explanation.unsearched => {
+                (wave, InquiryRound::Search(explanation.into(), 1))
+            }
+            (InquiryRound::Search(mut first, _), Some(wave), _) if !explanation.changed => {
                 (first.last_change, first.unsearched) = (Some(wave), None);
-                (wave, Round::Change(first))
+                (wave, InquiryRound::Change(first))
             }
-            (Round::Search(mut first, searched), None, _) => {
+            (InquiryRound::Search(mut first, searched), None, _) => {
                 first.unsearched = explanation.unsearched;
                 match explanation.unsearched.filter(|_| searched < SEARCHES_MAX) {
-                    Some(wave) => (wave, Round::Search(first, searched + 1)),
+                    Some(wave) => (wave, InquiryRound::Search(first, searched + 1)),
                     None => return found(Finding::Explanation(first.into())),
                 }
             }
             (.., Some(wave)) if explanation.changed && wave < explanation.wave => {
-                (wave, Round::Crossing(Box::new(explanation)))
+                (wave, InquiryRound::Crossing(Box::new(explanation)))
             }
             _ => return found(Finding::Explanation(explanation.into())),
         };
-        self.pursue(around, Goal::Explain { signal, key, wave, round })
+        self.pursue(around, InquiryGoal::Explain { signal, key, wave, round })
     }
 
-    fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> Step {
+    fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> InquiryStep {
         let playback = |bookmark, scope| {
             Playback::new(bookmark, around.cx.kinds.clone(), scope, Some(around.cluster_state.program.clone()))
         };
         match (answer, &mut self.goal) {
             (Answer::Refused(refusal), _) => Err(refusal),
             (Answer::Dated(wave), _) => found(Finding::Wave(wave)),
-            (Answer::Fresh { wave: present, .. }, Goal::Present { signal, key, wave, round }) => {
+            (Answer::Fresh { wave: present, .. }, InquiryGoal::Present { signal, key, wave, round }) => {
                 let (signal, key, wave, round) = (signal.clone(), *key, wave.unwrap_or(present), round.clone());
                 match wave > present {
                     true => Err(Refusal::yet_to_come(wave, present)),
-                    false => self.pursue(around, Goal::Explain { signal, key, wave, round }),
+                    false => self.pursue(around, InquiryGoal::Explain { signal, key, wave, round }),
                 }
             }
-            (Answer::Located(bookmark), Goal::Explain { signal, key, wave, .. }) => {
+            (Answer::Located(bookmark), InquiryGoal::Explain { signal, key, wave, .. }) => {
                 let (playback, wave) = (playback(bookmark, Scope::Upstream(signal.clone(), *key)), *wave);
                 let may_doubt = may_doubt(around.cluster_state, bookmark);
                 let doubts = Doubts::after(bookmark.wave, may_doubt);
                 let explainer = Explainer::new(playback, doubts, signal.clone(), *key, wave);
                 let last = if may_doubt { Wave::MAX } else { wave.max(bookmark.end) };
-                self.replay(Subject::Explain(explainer), bookmark.wave, last)
+                self.replay(ReplaySubject::Explain(explainer), bookmark.wave, last)
             }
-            (Answer::Fresh { wave, .. }, Goal::SetAside { selection, .. }) => {
-                let goal = Goal::SetAside { selection: selection.clone(), wave: Some(wave.max(1)) };
+            (Answer::Fresh { wave, .. }, InquiryGoal::SetAside { selection, .. }) => {
+                let goal = InquiryGoal::SetAside { selection: selection.clone(), wave: Some(wave.max(1)) };
                 self.pursue(around, goal)
             }
-            (Answer::Located(bookmark), &mut Goal::SetAside { ref selection, wave: Some(wave) }) => {
+            (Answer::Located(bookmark), &mut InquiryGoal::SetAside { ref selection, wave: Some(wave) }) => {
                 let selection = selection.clone();
                 let lister =
                     Lister { playback: playback(bookmark, Scope::Selected(selection.clone())), selection, wave };
-                self.replay(Subject::SetAside(lister), bookmark.wave, wave.max(bookmark.end))
+                self.replay(ReplaySubject::SetAside(lister), bookmark.wave, wave.max(bookmark.end))
             }
-            (Answer::Fresh { wave, .. }, Goal::Series { program, query, .. }) => {
+            (Answer::Fresh { wave, .. }, InquiryGoal::Series { program, query, .. }) => {
                 let wave = wave.max(around.cluster_state.view.since + 1).max(withheld::end(around.cluster_state));
-                let goal = Goal::Series { program: program.clone(), query: query.clone(), wave: Some(wave) };
+                let goal = InquiryGoal::Series { program: program.clone(), query: query.clone(), wave: Some(wave) };
                 self.pursue(around, goal)
             }
-            (Answer::Located(bookmark), &mut Goal::Series { ref program, ref query, wave: Some(wave) }) => {
+            (Answer::Located(bookmark), &mut InquiryGoal::Series { ref program, ref query, wave: Some(wave) }) => {
                 let tabulator = Tabulator::new(program, query.clone(), wave, |scope| playback(bookmark, scope));
-                self.replay(Subject::Series(tabulator), bookmark.wave, wave.max(bookmark.end))
+                self.replay(ReplaySubject::Series(tabulator), bookmark.wave, wave.max(bookmark.end))
             }
-            (Answer::Fresh { wave, .. }, Goal::Seal { to, .. }) => {
+            (Answer::Fresh { wave, .. }, InquiryGoal::Seal { to, .. }) => {
                 (*to, self.seal_us) = (Some(wave), Some(around.cx.mono_us() + 2 * TICK_US));
                 Ok(None)
             }
-            (Answer::Located(last), Goal::Seal { from: Since::TheEnd, .. }) => self.export(around, last, last),
-            (Answer::Located(last), &mut Goal::Seal { from, .. }) => self.pursue(around, Goal::Export { from, last }),
-            (Answer::Located(first), &mut Goal::Export { last, .. }) => self.export(around, first, last),
+            (Answer::Located(last), InquiryGoal::Seal { from: Since::TheEnd, .. }) => self.export(around, last, last),
+            (Answer::Located(last), &mut InquiryGoal::Seal { from, .. }) => {
+                self.pursue(around, InquiryGoal::Export { from, last })
+            }
+            (Answer::Located(first), &mut InquiryGoal::Export { last, .. }) => self.export(around, first, last),
             _ => Ok(None),
         }
     }
 
     /// History may shrink under a goal that wanted only as much as there is.
-    fn on_refusal(&mut self, around: &mut Surroundings, refusal: Refusal) -> Step {
+    fn on_refusal(&mut self, around: &mut Surroundings, refusal: Refusal) -> InquiryStep {
         match (&refusal, &self.goal) {
-            (_, Goal::Seek(asker, bracket)) => Ok(Some(Outcome::Refined(*asker, bracket.give_up(refusal)))),
+            (_, InquiryGoal::Seek(asker, bracket)) => Ok(Some(Outcome::Refined(*asker, bracket.give_up(refusal)))),
             (
                 _,
-                Goal::Explain {
-                    round: Round::Search(known, _) | Round::Change(known) | Round::Crossing(known), ..
+                InquiryGoal::Explain {
+                    round: InquiryRound::Search(known, _) | InquiryRound::Change(known) | InquiryRound::Crossing(known),
+                    ..
                 },
             ) => found(Finding::Explanation(known.clone().into())),
-            (&Refusal::HistoryGone { oldest }, &Goal::Export { from: from @ Since::Oldest, last })
+            (&Refusal::HistoryGone { oldest }, &InquiryGoal::Export { from: from @ Since::Oldest, last })
                 if oldest <= last.wave =>
             {
-                self.pursue(around, Goal::Export { from, last })
+                self.pursue(around, InquiryGoal::Export { from, last })
             }
             // Any later checkpoint will do for a backup.
-            (&Refusal::HistoryGone { oldest }, &Goal::Seal { from: from @ Since::TheEnd, to: Some(wave) })
+            (&Refusal::HistoryGone { oldest }, &InquiryGoal::Seal { from: from @ Since::TheEnd, to: Some(wave) })
                 if oldest > wave =>
             {
-                self.pursue(around, Goal::Seal { from, to: Some(oldest) })
+                self.pursue(around, InquiryGoal::Seal { from, to: Some(oldest) })
             }
             (Refusal::HistoryGone { .. }, _) if self.backup.is_some() && self.replay.is_some() => {
                 around.cx.debug("backup_moved_on", String::new());
-                self.pursue(around, Goal::Seal { from: Since::TheEnd, to: None })
+                self.pursue(around, InquiryGoal::Seal { from: Since::TheEnd, to: None })
             }
             // Its checkpoint has expired, and a later one still comes before the wave that is wanted.
             (&Refusal::HistoryGone { oldest }, goal) if self.replay.is_some() && goal.after() >= Some(oldest) => {
-                let goal = std::mem::replace(&mut self.goal, Goal::Page);
+                let goal = std::mem::replace(&mut self.goal, InquiryGoal::Page);
                 self.pursue(around, goal)
             }
             _ => Err(refusal),
         }
     }
 
-    fn on_replayed(&mut self, around: &mut Surroundings, replayed: Replayed) -> Step {
+    fn on_replayed(&mut self, around: &mut Surroundings, replayed: Replayed) -> InquiryStep {
         match (replayed?, &mut self.goal) {
             ((mut subject, Yield::Explanation(explanation)), _) => self.on_explained(around, &mut subject, explanation),
             ((_, Yield::SetAside(report)), _) => found(Finding::SetAside(report)),
@@ -579,7 +594,7 @@ impl Case {
             }
             ((_, Yield::Series(scanned)), _) => found(Finding::Scanned(scanned)),
             ((_, Yield::Page(page)), _) => found(Finding::Page(page)),
-            ((_, Yield::Probed(probed)), Goal::Seek(_, bracket)) => {
+            ((_, Yield::Probed(probed)), InquiryGoal::Seek(_, bracket)) => {
                 bracket.narrow(&probed);
                 self.seek()
             }
@@ -590,18 +605,18 @@ impl Case {
         }
     }
 
-    fn flush(&mut self, around: &mut Surroundings) -> Step {
+    fn flush(&mut self, around: &mut Surroundings) -> InquiryStep {
         if let Some(paused_us) = self.paused_us {
             let is_left = around.cx.since(paused_us) > OPERATION_US;
             return if is_left { Err(Refusal::Unavailable("the read was given up".into())) } else { Ok(None) };
         }
-        if let Goal::Seal { from, to } = self.goal
+        if let InquiryGoal::Seal { from, to } = self.goal
             && self.seal_us.take_if(|due_us| *due_us <= around.cx.mono_us()).is_some()
         {
             if around.cx.since(self.opened_us) > 2 * OPERATION_US {
                 return Err(Refusal::Unavailable("the cluster has not finished a checkpoint in two minutes".into()));
             }
-            return self.pursue(around, Goal::Seal { from, to });
+            return self.pursue(around, InquiryGoal::Seal { from, to });
         }
         let Some(replay) = &mut self.replay else { return Ok(None) };
         around.hasten(replay)?;

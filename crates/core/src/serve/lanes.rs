@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::context::job::JobId;
 use crate::history::frames::FrameReplay;
 use crate::history::passes::Passes;
-use crate::history::replay::{Replay, Subject};
+use crate::history::replay::{Replay, ReplaySubject};
 use crate::protocol::bookmark::Bookmark;
 use crate::protocol::feeds::Goal;
 use crate::protocol::view::ClusterState;
@@ -27,7 +27,7 @@ const RESTORE_BYTES_PER_SIGNAL: usize = 64;
 pub struct Lanes {
     selection: Selection,
     /// Never empty. Each ends where the next begins.
-    lanes: VecDeque<Lane>,
+    lanes: VecDeque<ReplayLane>,
     stretch: Wave,
     /// How many waves have been made, and the bytes of their frames.
     made: (Wave, usize),
@@ -40,7 +40,7 @@ pub struct Lanes {
     is_by_cell: bool,
 }
 
-struct Lane {
+struct ReplayLane {
     replay: Replay,
     /// It has made the frames in `after + 1..=reached`.
     after: Wave,
@@ -73,12 +73,12 @@ impl Lanes {
         let replay = if self.is_by_cell {
             let passes =
                 Passes::new(self.selection.clone(), (after, cluster_state.marks.checkpoint), bookmark, &cx.kinds);
-            Replay::new(Subject::Passes(passes.into()), bookmark.wave, Wave::MAX)
+            Replay::new(ReplaySubject::Passes(passes.into()), bookmark.wave, Wave::MAX)
         } else {
             let (frames, last) = FrameReplay::new(cluster_state, self.selection.clone(), goal, bookmark, &cx.kinds);
-            Replay::new(Subject::Frames(frames), bookmark.wave, last)
+            Replay::new(ReplaySubject::Frames(frames), bookmark.wave, last)
         };
-        self.lanes.push_back(Lane { replay, after, reached: after, waiting: VecDeque::new(), waiting_bytes: 0 });
+        self.lanes.push_back(ReplayLane { replay, after, reached: after, waiting: VecDeque::new(), waiting_bytes: 0 });
     }
 
     /// The wave whose checkpoint is to be located, if there is room for another lane.
@@ -129,7 +129,7 @@ impl Lanes {
         self.lanes.get(place + 1).map_or(Wave::MAX, |next| next.after)
     }
 
-    pub fn on_replayed(&mut self, job: JobId, subject: Box<Subject>, frames: Vec<Frame>) {
+    pub fn on_replayed(&mut self, job: JobId, subject: Box<ReplaySubject>, frames: Vec<Frame>) {
         let Some(place) = self.replays().position(|replay| replay.job() == Some(job)) else { return };
         let (end, lane) = (self.end(place), &mut self.lanes[place]);
         lane.replay.resume(subject);

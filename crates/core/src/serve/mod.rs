@@ -13,7 +13,7 @@ mod watch;
 use crate::context::job::JobId;
 use crate::context::{Context, Output};
 use crate::history::replay::{Replay, Replayed};
-use crate::ingest::gateway::{Asker, Gateway};
+use crate::ingest::gateway::{Askers, Gateway};
 use crate::protocol::feeds::{End, FeedId, FeedReply, FeedRequest, FromHub, Notice, ToHub};
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{Answer, FollowerMessage, Message, Question};
@@ -30,11 +30,11 @@ use watch::Watch;
 #[derive(Default)]
 pub struct Feeds {
     /// By token. Other nodes see it, so it is random and fits no feed of an earlier run.
-    open: BTreeMap<u64, (FeedId, Source)>,
+    open: BTreeMap<u64, (FeedId, FeedSource)>,
     tokens: BTreeMap<FeedId, u64>,
 }
 
-enum Source {
+enum FeedSource {
     Watch(Box<Watch>),
     Rerun(Box<Rerun>),
     /// Waits for the leader to tell a named sink's position.
@@ -51,11 +51,11 @@ pub struct Surroundings<'a> {
 }
 
 /// An error ends the feed, and tells the hub why unless it has had its last answer.
-type Step = Result<(), Option<End>>;
+type ServeStep = Result<(), Option<End>>;
 
 impl Surroundings<'_> {
     fn ask(&mut self, token: u64, question: Question) {
-        self.gateway.ask(self.cx, Asker::Watch(token), question);
+        self.gateway.ask(self.cx, Askers::Watch(token), question);
     }
 
     /// Has the leader take the checkpoint that a replay waits for. That finds it in the log, so the answer is for nobody.
@@ -72,7 +72,7 @@ impl Surroundings<'_> {
     }
 
     /// A feed that gets nowhere ends, so that its sinks try another node. Its own fetches and questions fail first.
-    fn check_progress(&mut self, moved_us: Micros) -> Step {
+    fn check_progress(&mut self, moved_us: Micros) -> ServeStep {
         if self.cx.since(moved_us) <= GIVE_UP_US + BEHIND.base_us {
             return Ok(());
         }
@@ -97,8 +97,8 @@ impl Feeds {
             (FeedRequest::Cancel, _) => return drop(self.tokens.remove(&id).and_then(|it| self.open.remove(&it))),
             (FeedRequest::More, _) => {
                 match known.get(&id).and_then(|token| self.open.get_mut(token)) {
-                    Some((_, Source::Rerun(rerun))) => rerun.on_more(),
-                    Some((_, Source::Watch(watch))) => watch.on_more(),
+                    Some((_, FeedSource::Rerun(rerun))) => rerun.on_more(),
+                    Some((_, FeedSource::Watch(watch))) => watch.on_more(),
                     _ => {}
                 }
                 return;
@@ -120,16 +120,16 @@ impl Feeds {
         let source = match request {
             FeedRequest::Watch { selection, cells, wish } => {
                 match Watch::new(around, (token, id), selection, cells, wish) {
-                    Ok(watch) => Source::Watch(watch.into()),
+                    Ok(watch) => FeedSource::Watch(watch.into()),
                     Err(end) => return tell(around.cx, id, FeedReply::Ended(end)),
                 }
             }
             FeedRequest::Replay { selection, goal, lanes } => {
-                Source::Rerun(Rerun::new(around, (token, id), selection, goal, lanes).into())
+                FeedSource::Rerun(Rerun::new(around, (token, id), selection, goal, lanes).into())
             }
             FeedRequest::Position(sink) => {
                 around.ask(token, Question::Fresh { sink: Some(sink) });
-                Source::Position
+                FeedSource::Position
             }
             FeedRequest::More | FeedRequest::Cancel | FeedRequest::Quiet(..) => unreachable!("they open nothing"),
         };
@@ -146,7 +146,7 @@ impl Feeds {
         std::mem::take(&mut self.tokens).into_keys().for_each(|id| refuse(cx, id, refusal.clone()));
     }
 
-    fn settle(&mut self, cx: &mut Context, token: u64, step: Step) {
+    fn settle(&mut self, cx: &mut Context, token: u64, step: ServeStep) {
         if let Err(end) = step
             && let Some((id, _)) = self.open.remove(&token)
         {
@@ -155,7 +155,11 @@ impl Feeds {
         }
     }
 
-    fn step_all(&mut self, around: &mut Surroundings, mut act: impl FnMut(&mut Source, &mut Surroundings) -> Step) {
+    fn step_all(
+        &mut self,
+        around: &mut Surroundings,
+        mut act: impl FnMut(&mut FeedSource, &mut Surroundings) -> ServeStep,
+    ) {
         let steps = self.open.iter_mut().map(|(&token, (_, source))| (token, act(source, around)));
         for (token, step) in steps.filter(|(_, step)| step.is_err()).collect::<Vec<_>>() {
             self.settle(around.cx, token, step);
@@ -165,13 +169,13 @@ impl Feeds {
     fn watches(&mut self) -> impl Iterator<Item = &mut Watch> {
         self.open
             .values_mut()
-            .filter_map(|(_, it)| if let Source::Watch(watch) = it { Some(&mut **watch) } else { None })
+            .filter_map(|(_, it)| if let FeedSource::Watch(watch) = it { Some(&mut **watch) } else { None })
     }
 
     fn reruns(&mut self) -> impl Iterator<Item = &mut Rerun> {
         self.open
             .values_mut()
-            .filter_map(|(_, it)| if let Source::Rerun(rerun) = it { Some(&mut **rerun) } else { None })
+            .filter_map(|(_, it)| if let FeedSource::Rerun(rerun) = it { Some(&mut **rerun) } else { None })
     }
 
     pub fn on_cluster_state(&mut self, cx: &mut Context, old: Option<&ClusterState>, new: &ClusterState) {
@@ -184,17 +188,17 @@ impl Feeds {
 
     pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, token: u64, stream: Stream, flow: Flow) {
         match self.open.get_mut(&token) {
-            Some((_, Source::Watch(watch))) => watch.on_flow(cx, from, stream, flow),
+            Some((_, FeedSource::Watch(watch))) => watch.on_flow(cx, from, stream, flow),
             _ => cx.send(from, Message::Stop(stream)),
         }
     }
 
     pub fn on_answer(&mut self, around: &mut Surroundings, token: u64, answer: Answer) {
         let step = match (self.open.get_mut(&token), answer) {
-            (Some((_, Source::Rerun(rerun))), answer) => rerun.on_answer(around, answer),
+            (Some((_, FeedSource::Rerun(rerun))), answer) => rerun.on_answer(around, answer),
             (_, Answer::Refused(refusal)) => Err(around.refuse(refusal)),
-            (Some((_, Source::Watch(watch))), Answer::Fresh { wave, .. }) => return watch.fresh = Some(wave),
-            (Some((id, Source::Position)), Answer::Fresh { position, .. }) => {
+            (Some((_, FeedSource::Watch(watch))), Answer::Fresh { wave, .. }) => return watch.fresh = Some(wave),
+            (Some((id, FeedSource::Position)), Answer::Fresh { position, .. }) => {
                 tell(around.cx, *id, FeedReply::Position(position));
                 Err(None)
             }
@@ -217,26 +221,26 @@ impl Feeds {
 
     pub fn tick(&mut self, around: &mut Surroundings) {
         self.step_all(around, |source, around| match source {
-            Source::Watch(watch) => watch.tick(around),
-            Source::Rerun(rerun) => rerun.tick(around),
-            Source::Position => Ok(()),
+            FeedSource::Watch(watch) => watch.tick(around),
+            FeedSource::Rerun(rerun) => rerun.tick(around),
+            FeedSource::Position => Ok(()),
         });
     }
 
     pub fn flush(&mut self, around: &mut Surroundings) {
         let inlets = self.watches().map(|watch| watch.inlets()).sum();
         self.step_all(around, |source, around| match source {
-            Source::Watch(watch) => watch.flush(around, inlets),
-            Source::Rerun(rerun) => rerun.flush(around),
-            Source::Position => Ok(()),
+            FeedSource::Watch(watch) => watch.flush(around, inlets),
+            FeedSource::Rerun(rerun) => rerun.flush(around),
+            FeedSource::Position => Ok(()),
         });
     }
 
     pub fn queued_bytes(&self) -> usize {
-        let bytes = |(_, source): &(FeedId, Source)| match source {
-            Source::Watch(watch) => watch.queued_bytes(),
-            Source::Rerun(rerun) => rerun.queued_bytes(),
-            Source::Position => 0,
+        let bytes = |(_, source): &(FeedId, FeedSource)| match source {
+            FeedSource::Watch(watch) => watch.queued_bytes(),
+            FeedSource::Rerun(rerun) => rerun.queued_bytes(),
+            FeedSource::Position => 0,
         };
         self.open.values().map(bytes).sum()
     }
@@ -245,7 +249,7 @@ impl Feeds {
         holds!(self.tokens.len() == self.open.len());
         for (token, (id, source)) in &self.open {
             holds!(self.tokens.get(id) == Some(token));
-            if let Source::Rerun(rerun) = source {
+            if let FeedSource::Rerun(rerun) = source {
                 rerun.invariant()?;
             }
         }

@@ -1,9 +1,9 @@
 //! A feed of old waves, which are computed again. It goes only as fast as the hub takes its frames.
 
 use super::lanes::Lanes;
-use super::{Step, Surroundings, tell};
+use super::{ServeStep, Surroundings, tell};
 use crate::context::job::JobId;
-use crate::history::replay::{Replay, Replayed, Subject, Yield};
+use crate::history::replay::{Replay, ReplaySubject, Replayed, Yield};
 use crate::history::withheld::Withheld;
 use crate::protocol::Selection;
 use crate::protocol::feeds::{End, FeedId, FeedReply, Goal, HANDFUL_BYTES};
@@ -54,7 +54,7 @@ impl Rerun {
         }
     }
 
-    pub fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> Step {
+    pub fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> ServeStep {
         let (cx, cluster_state) = (&mut *around.cx, around.cluster_state);
         match (answer, &mut self.lanes, self.goal) {
             // It is for a further lane, which the replay can do without.
@@ -94,9 +94,9 @@ impl Rerun {
         self.jobs().any(|job| job == id)
     }
 
-    pub fn on_replayed(&mut self, around: &mut Surroundings, job: JobId, replayed: Replayed) -> Step {
+    pub fn on_replayed(&mut self, around: &mut Surroundings, job: JobId, replayed: Replayed) -> ServeStep {
         let (mut subject, found) = replayed.map_err(|refusal| around.refuse(refusal))?;
-        if matches!(&*subject, Subject::Passes(passes) if passes.is_done()) {
+        if matches!(&*subject, ReplaySubject::Passes(passes) if passes.is_done()) {
             around.cx.debug("replayed_by_cell", format!("after wave {}", self.goal.wave()));
         }
         subject.playback().into_iter().for_each(|playback| self.withheld.learn_from(playback));
@@ -107,14 +107,14 @@ impl Rerun {
         Ok(())
     }
 
-    pub fn tick(&mut self, around: &mut Surroundings) -> Step {
+    pub fn tick(&mut self, around: &mut Surroundings) -> ServeStep {
         if !self.may_send || self.jobs().next().is_some() {
             self.moved_us = around.cx.mono_us();
         }
         around.check_progress(self.moved_us)
     }
 
-    pub fn flush(&mut self, around: &mut Surroundings) -> Step {
+    pub fn flush(&mut self, around: &mut Surroundings) -> ServeStep {
         self.send(around)?;
         let Some(lanes) = &mut self.lanes else { return Ok(()) };
         // From an earlier wave it only needs to reach the frames that the runners keep.
@@ -142,25 +142,25 @@ impl Rerun {
     }
 
     /// Its checkpoint may have expired, and a later one still come before the wave that is wanted.
-    fn on_failed(&mut self, around: &mut Surroundings, refusal: Refusal) -> Step {
+    fn on_failed(&mut self, around: &mut Surroundings, refusal: Refusal) -> ServeStep {
         if !matches!(refusal, Refusal::HistoryGone { oldest } if oldest <= self.goal.wave()) {
             return Err(around.refuse(refusal));
         }
         self.locate_again(around)
     }
 
-    fn locate_again(&mut self, around: &mut Surroundings) -> Step {
+    fn locate_again(&mut self, around: &mut Surroundings) -> ServeStep {
         around.cx.debug("replay_located_again", String::new());
         around.ask(self.token, Question::Locate(self.goal.wave()));
         self.lanes = None;
         Ok(())
     }
 
-    fn send(&mut self, around: &mut Surroundings) -> Step {
+    fn send(&mut self, around: &mut Surroundings) -> ServeStep {
         if self.may_send { self.send_up_to(around, HANDFUL_BYTES) } else { Ok(()) }
     }
 
-    fn send_up_to(&mut self, around: &mut Surroundings, bytes: usize) -> Step {
+    fn send_up_to(&mut self, around: &mut Surroundings, bytes: usize) -> ServeStep {
         let (cluster_state, mut refusal) = (around.cluster_state, None);
         let mut frames = self.lanes.as_mut().map_or(vec![], |lanes| lanes.take(bytes));
         let allowed = frames.iter().take_while(|frame| {

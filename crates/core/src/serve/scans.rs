@@ -8,7 +8,7 @@ use crate::program::plan::CellId;
 use crate::protocol::findings::{Cost, Finding, Scanned};
 use crate::protocol::fingerprints::recorded_upstream;
 use crate::protocol::message::{Answer, Message, Question};
-use crate::protocol::scan::{Order, Place, ScanId, ScanPage, ScanReply, ScanRequest, Sought};
+use crate::protocol::scan::{Order, ScanId, ScanPage, ScanPlace, ScanReply, ScanRequest, Sought};
 use crate::protocol::stream::{Course, Producer};
 use crate::protocol::{Reply, RequestId};
 use crate::types::timeout::{GIVE_UP_US, OPERATION_US, RETRY, Retry};
@@ -39,12 +39,12 @@ struct Scan {
     has_shares: bool,
     /// All runners must take the same wave: those of several cells, and twins of which one may take over later pages.
     is_exact: bool,
-    sources: Vec<Source>,
+    sources: Vec<ScannedCell>,
     /// The cells whose fingerprints it waits for.
     recorded: Vec<CellId>,
 }
 
-struct Source {
+struct ScannedCell {
     cell: CellId,
     sought: Sought,
     /// The runners that may have its share. The first has sent the last page.
@@ -52,24 +52,24 @@ struct Source {
     /// With its rank.
     page: Option<(u32, Bytes)>,
     /// Of the page after that.
-    next: Option<Place>,
+    next: Option<ScanPlace>,
     asked: Option<Retry>,
     /// Whether a page counts only once two runners have made it, and each one's copy of the next.
     is_compared: bool,
-    copies: BTreeMap<NodeId, (Bytes, Option<Place>)>,
+    copies: BTreeMap<NodeId, (Bytes, Option<ScanPlace>)>,
     /// Whether its first page waits until a second runner has released that wave, and the one that does.
     needs_second: bool,
     unseconded: Option<(NodeId, ScanPage)>,
 }
 
-impl Source {
+impl ScannedCell {
     fn new(cell: CellId, sought: Sought) -> Self {
         Self {
             cell,
             sought,
             nodes: vec![],
             page: None,
-            next: Some(Place::default()),
+            next: Some(ScanPlace::default()),
             asked: None,
             is_compared: false,
             copies: BTreeMap::new(),
@@ -79,7 +79,7 @@ impl Source {
     }
 
     /// Takes a runner's copy of the next page, and tells whether that may leave.
-    fn bears_out(&mut self, from: NodeId, copy: (Bytes, Option<Place>)) -> bool {
+    fn bears_out(&mut self, from: NodeId, copy: (Bytes, Option<ScanPlace>)) -> bool {
         let is_agreed = !self.is_compared || self.copies.iter().any(|(&node, other)| node != from && *other == copy);
         match is_agreed {
             true => self.copies.clear(),
@@ -103,7 +103,7 @@ impl Source {
     }
 
     fn has_begun(&self) -> bool {
-        self.next != Some(Place::default())
+        self.next != Some(ScanPlace::default())
     }
 
     /// Of the first page that the client has yet to get.
@@ -149,7 +149,7 @@ impl Scans {
             is_settled: false,
             has_shares: false,
             is_exact: cells.len() > 1,
-            sources: cells.into_iter().map(|(cell, sought)| Source::new(cell, sought)).collect(),
+            sources: cells.into_iter().map(|(cell, sought)| ScannedCell::new(cell, sought)).collect(),
         };
         self.0.insert(id.token, scan);
     }
@@ -226,7 +226,7 @@ impl Scan {
     fn start_anew(&mut self, cx: &mut Context, wave: Wave) {
         self.tell_runners(cx, ScanRequest::End);
         (self.id.attempt, self.wave) = (self.id.attempt + 1, Some(wave));
-        self.sources.iter_mut().for_each(|source| *source = Source::new(source.cell, source.sought.clone()));
+        self.sources.iter_mut().for_each(|source| *source = ScannedCell::new(source.cell, source.sought.clone()));
     }
 
     fn on_reply(&mut self, cx: &mut Context, from: NodeId, cell: CellId, reply: ScanReply) -> Result<(), Refusal> {
@@ -271,8 +271,8 @@ impl Scan {
             if self.course.replace(cluster_state.view.course()) != self.course {
                 self.start_anew(cx, wave.max(cluster_state.view.since + 1).max(withheld::end(cluster_state)));
             }
-            self.is_settled =
-                self.sources.iter().all(Source::has_begun) && self.wave <= Some(cluster_state.shown(&self.recorded));
+            self.is_settled = self.sources.iter().all(ScannedCell::has_begun)
+                && self.wave <= Some(cluster_state.shown(&self.recorded));
         }
         if self.is_settled {
             self.answer(cx)?;
@@ -289,7 +289,7 @@ impl Scan {
 
     fn answer(&mut self, cx: &mut Context) -> Result<(), Option<Refusal>> {
         let Some(request) = self.request else { return Ok(()) };
-        let rank = self.sources.iter().filter_map(Source::rank).min();
+        let rank = self.sources.iter().filter_map(ScannedCell::rank).min();
         let due = self.sources.iter_mut().filter_map(|source| source.page.take_if(|(own, _)| Some(*own) == rank));
         let pages = Vec::from_iter(due.map(|(_, bytes)| bytes));
         if pages.is_empty() {

@@ -1,6 +1,6 @@
 //! A feed from the runners: a cell without outputs. It lines up the cells' slices by wave, and leaves the hub to unpack them.
 
-use super::{Step, Surroundings, tell};
+use super::{ServeStep, Surroundings, tell};
 use crate::context::Context;
 use crate::dataflow::inlet::Inlet;
 use crate::history::withheld::{self, Withheld};
@@ -113,7 +113,7 @@ impl Watch {
     }
 
     /// Asks the runners anew, unless their program is another.
-    fn reconnect(&mut self, cluster_state: &ClusterState) -> Step {
+    fn reconnect(&mut self, cluster_state: &ClusterState) -> ServeStep {
         if cluster_state.program != self.selection.program {
             return Err(Some(End::Done));
         }
@@ -121,7 +121,7 @@ impl Watch {
         Ok(())
     }
 
-    pub fn follow(&mut self, cluster_state: &ClusterState) -> Step {
+    pub fn follow(&mut self, cluster_state: &ClusterState) -> ServeStep {
         let (own, view) = (self.inlets[0].stream.course, &cluster_state.view);
         let is_next = view.course() == self.began_in.unwrap_or(Course { generation: own.generation + 1, ..own });
         if own == view.course() {
@@ -155,7 +155,7 @@ impl Watch {
         }
     }
 
-    pub fn tick(&mut self, around: &mut Surroundings) -> Step {
+    pub fn tick(&mut self, around: &mut Surroundings) -> ServeStep {
         if self.until.is_none() {
             self.inlets.iter_mut().for_each(|inlet| inlet.tick(around.cx, false));
             self.report_late_cells(around.cx);
@@ -177,7 +177,7 @@ impl Watch {
     }
 
     /// `all_inlets` counts those of the node's other watches too.
-    pub fn flush(&mut self, around: &mut Surroundings, all_inlets: usize) -> Step {
+    pub fn flush(&mut self, around: &mut Surroundings, all_inlets: usize) -> ServeStep {
         let cluster_state = around.cluster_state;
         let saved = match self.until {
             _ if planted!(around.cx, UnsavedWaveEmitted) => Wave::MAX,

@@ -23,46 +23,46 @@ const READS_MAX: usize = 256;
 pub struct BlobIndex {
     queue: Vec<BlobFragment>,
     /// For the fragments in the queue, and for those that are being written.
-    queued: Vec<Owed>,
-    appending: Vec<Owed>,
+    queued: Vec<OwedKept>,
+    appending: Vec<OwedKept>,
     /// Blobs of batches are too many to list.
-    extents: Vec<Extent>,
+    extents: Vec<BlobExtent>,
     /// A checkpoint may have gigabytes under one wave, so the blobs of states are listed one by one.
-    states: BTreeMap<(Key, DiskRange), Label>,
+    states: BTreeMap<(Key, DiskRange), BlobLabel>,
     /// What those take, by checkpoint and segment.
     state_bytes: BTreeMap<(Wave, u64), u64>,
-    reads: BTreeMap<u64, Reading>,
+    reads: BTreeMap<u64, BlobRead>,
     was_read: bool,
 }
 
 /// What it takes to serve a fragment without reading its record.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Label {
+struct BlobLabel {
     code: Code,
     index: Option<u16>,
     checksum: u32,
 }
 
 /// The ranges are those of the listed fragments, and then some extents.
-struct Reading {
+struct BlobRead {
     asker: NodeId,
     keys: Vec<Key>,
-    listed: Vec<(Key, Label)>,
+    listed: Vec<(Key, BlobLabel)>,
 }
 
 /// One segment's part of the index. It is stored.
 #[derive(Serialize, Deserialize)]
-pub struct BlobsOfSegment(Vec<Extent>, Vec<((Key, DiskRange), Label)>);
+pub struct BlobsOfSegment(Vec<BlobExtent>, Vec<((Key, DiskRange), BlobLabel)>);
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Extent {
+struct BlobExtent {
     at: DiskRange,
     /// They cover each fragment's `until`. New batches and refills lie side by side but are far apart in
     /// waves, so with one span a fetch would read most of the disk.
     spans: Vec<(Wave, Wave)>,
 }
 
-impl Extent {
+impl BlobExtent {
     fn cover(&mut self, until: Wave) {
         let is_near = |(first, last): &&mut (Wave, Wave)| until.clamp(*first, *last).abs_diff(until) <= NEAR_WAVES;
         match self.spans.iter_mut().rfind(is_near) {
@@ -73,7 +73,7 @@ impl Extent {
 }
 
 /// An acknowledgement.
-struct Owed {
+struct OwedKept {
     to: NodeId,
     key: Key,
     code: Code,
@@ -88,7 +88,7 @@ impl BlobIndex {
 
     pub fn accept(&mut self, to: NodeId, blob_fragment: BlobFragment, lane: usize) {
         let BlobFragment { key, code, index, .. } = blob_fragment;
-        self.queued.push(Owed { to, key, code, index, lane });
+        self.queued.push(OwedKept { to, key, code, index, lane });
         self.queue.push(blob_fragment);
     }
 
@@ -121,7 +121,7 @@ impl BlobIndex {
     }
 
     pub fn on_synced(&mut self, cx: &mut Context) {
-        for Owed { to, key, code, index, lane } in take(&mut self.appending) {
+        for OwedKept { to, key, code, index, lane } in take(&mut self.appending) {
             let kept = BlobMessage::Kept(Kept { key, code, index, incarnation: cx.incarnation });
             cx.bus.send_by(Route::FanIn(lane), to, Message::Blob(kept));
         }
@@ -132,14 +132,14 @@ impl BlobIndex {
         for (&BlobFragment { key, code, index, ref bytes }, before_end) in record.blob_fragments_from_end() {
             if key.is_of_state() {
                 let at = DiskRange { offset: at.offset + at.len - before_end, len: bytes.len() as u64, ..at };
-                self.note_state(key, at, Label { code, index, checksum: crc32c::crc32c(bytes) });
+                self.note_state(key, at, BlobLabel { code, index, checksum: crc32c::crc32c(bytes) });
             }
         }
         self.note_batches(at, record.blob_fragments.iter().map(|it| it.key).filter(|key| !key.is_of_state()));
         record.blob_fragments.iter().map(|it| it.key.until).max().unwrap_or(0)
     }
 
-    fn note_state(&mut self, key: Key, at: DiskRange, label: Label) {
+    fn note_state(&mut self, key: Key, at: DiskRange, label: BlobLabel) {
         if self.states.insert((key, at), label).is_none() && at.len > 0 {
             *self.state_bytes.entry((key.checkpoint(), at.segment)).or_default() += at.len;
         }
@@ -150,15 +150,15 @@ impl BlobIndex {
     }
 
     /// For the newest record.
-    fn extent_for(&mut self, at: DiskRange) -> &mut Extent {
+    fn extent_for(&mut self, at: DiskRange) -> &mut BlobExtent {
         let len_from = |start: DiskRange| at.offset + at.len - start.offset;
         match self.extents.last_mut() {
-            Some(Extent { at: last, .. })
+            Some(BlobExtent { at: last, .. })
                 if last.segment == at.segment && len_from(*last) <= EXTENT_BYTES.max(last.len) =>
             {
                 last.len = len_from(*last)
             }
-            _ => self.extents.push(Extent { at, spans: vec![] }),
+            _ => self.extents.push(BlobExtent { at, spans: vec![] }),
         }
         self.extents.last_mut().expect("it was found or pushed")
     }
@@ -219,7 +219,7 @@ impl BlobIndex {
         if ranges.is_empty() {
             cx.send(asker, Message::Blob(BlobMessage::Fetched { keys, blob_fragments: vec![] }));
         } else if self.reads.len() < READS_MAX {
-            self.reads.insert(token, Reading { asker, keys, listed });
+            self.reads.insert(token, BlobRead { asker, keys, listed });
             self.was_read = true;
             cx.output(Output::Disk(DiskOp::Read { token, ranges }));
         }
@@ -233,14 +233,14 @@ impl BlobIndex {
         contents: Option<Vec<(DiskRange, Bytes)>>,
         secret: Option<Secret>,
     ) -> Vec<u64> {
-        let Some((Reading { asker, mut keys, listed }, contents)) = self.reads.remove(&token).zip(contents) else {
+        let Some((BlobRead { asker, mut keys, listed }, contents)) = self.reads.remove(&token).zip(contents) else {
             return vec![];
         };
         keys.sort_unstable();
         let (mut listed, mut blob_fragments, mut damaged) = (listed.into_iter(), vec![], vec![]);
         for (at, bytes) in contents {
             let is_whole = match listed.next() {
-                Some((key, Label { code, index, checksum })) => {
+                Some((key, BlobLabel { code, index, checksum })) => {
                     let is_whole = crc32c::crc32c(&bytes) == checksum;
                     blob_fragments.extend(is_whole.then_some(BlobFragment { key, code, index, bytes }));
                     is_whole

@@ -10,7 +10,7 @@ use super::GIVEN_UP_US;
 use crate::context::bus::Route;
 use crate::context::{Context, DiskFault, DiskOp, FileOp, Filed, Output};
 use crate::protocol::message::{FollowerMessage, Message};
-use crate::protocol::stripe::{Coding, Listing, StripeId, Verdict, Wanted};
+use crate::protocol::stripe::{Coding, Listing, StripeId, StripeVerdict, Wanted};
 use crate::protocol::stripe_fragment::{Columns, FileName, Header, StripeFragment, StripeMessage};
 use crate::types::roster::{Roster, Slot};
 use crate::types::timeout::{LASTING_US, RETRY, REVIEW_US};
@@ -51,15 +51,15 @@ pub struct ColdStore {
     warned_us: Option<Micros>,
     seat: Option<Seat>,
     founder: Option<Founder>,
-    verdict: Verdict,
+    verdict: StripeVerdict,
     is_listed: bool,
     list_us: Micros,
     op: Option<Op>,
     to_put: VecDeque<(FileName, Bytes)>,
     queued_bytes: usize,
-    to_read: VecDeque<Asked>,
+    to_read: VecDeque<ColdAsk>,
     /// By token: the files, and whom they are for unless that is the scrub.
-    reads: BTreeMap<u64, (Vec<FileName>, Option<Asked>)>,
+    reads: BTreeMap<u64, (Vec<FileName>, Option<ColdAsk>)>,
     to_delete: BTreeSet<FileName>,
     /// The last file that the scrub has read, and when it goes on.
     scrubbed: FileName,
@@ -70,7 +70,7 @@ pub struct ColdStore {
     told: Option<(u64, Micros)>,
 }
 
-type Asked = (NodeId, Wanted);
+type ColdAsk = (NodeId, Wanted);
 /// This node's cluster and slot.
 type Seat = (u64, Slot);
 
@@ -171,7 +171,7 @@ impl ColdStore {
     }
 
     /// The leader says which of this run's listings it has.
-    pub fn on_heard(&mut self, term: Term, serial: Option<u64>, verdict: Option<Verdict>) {
+    pub fn on_heard(&mut self, term: Term, serial: Option<u64>, verdict: Option<StripeVerdict>) {
         self.heard = Some((term, serial));
         if let Some(verdict) = verdict.filter(|verdict| verdict.wave != self.verdict.wave) {
             self.verdict = verdict;
@@ -367,7 +367,7 @@ impl ColdStore {
         }
     }
 
-    fn read(&mut self, cx: &mut Context, files: Vec<(FileName, Option<Vec<Range<u64>>>)>, asker: Option<Asked>) {
+    fn read(&mut self, cx: &mut Context, files: Vec<(FileName, Option<Vec<Range<u64>>>)>, asker: Option<ColdAsk>) {
         let token = cx.token();
         self.reads.insert(token, (files.iter().map(|&(file, _)| file).collect(), asker));
         cx.output(Output::Disk(DiskOp::ReadFiles { token, files }));

@@ -3,14 +3,14 @@
 use crate::context::Context;
 use crate::context::blob_cache::{BlobFetch, Lost};
 use crate::protocol::blob::Key;
-use crate::protocol::state::{Entry, Found};
+use crate::protocol::state::{ChunkEntry, Found};
 use crate::protocol::stripe::Wanted;
 use bytes::Bytes;
 use std::collections::BTreeMap;
 
-/// All that share a [container](Entry::container) cost one fetch together.
+/// All that share a [container](ChunkEntry::container) cost one fetch together.
 pub struct EntryFetch {
-    entries: Vec<Entry>,
+    entries: Vec<ChunkEntry>,
     keys: Vec<Key>,
     blob_fetch: BlobFetch,
     /// Each with its bytes, once it is here.
@@ -18,9 +18,10 @@ pub struct EntryFetch {
 }
 
 impl EntryFetch {
-    pub fn new(entries: Vec<Entry>) -> Self {
-        let blob_refs = Found::default().lacks(entries.iter().flat_map(Entry::places));
-        let stripes = entries.iter().filter_map(Entry::cold).map(|place| (place.with_its_stripe(), None)).collect();
+    pub fn new(entries: Vec<ChunkEntry>) -> Self {
+        let blob_refs = Found::default().lacks(entries.iter().flat_map(ChunkEntry::places));
+        let stripes =
+            entries.iter().filter_map(ChunkEntry::cold).map(|place| (place.with_its_stripe(), None)).collect();
         Self {
             entries,
             keys: blob_refs.iter().map(|it| it.key).collect(),
@@ -30,7 +31,7 @@ impl EntryFetch {
     }
 
     /// Of a stripe it then reads only this page. That is quicker, and may fail where the whole stripe can be had.
-    pub fn alone(entry: Entry) -> Self {
+    pub fn alone(entry: ChunkEntry) -> Self {
         let stripes = entry.cold().map(|place| (place.alone(), None)).into_iter().collect();
         Self { stripes, ..Self::new(vec![entry]) }
     }
@@ -54,12 +55,12 @@ impl EntryFetch {
         }
         let Some(contents) = self.blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us)? else { return Ok(None) };
         let found = Found { blobs: self.keys.iter().copied().zip(contents).collect(), ..Found::default() };
-        let bytes = |entry: &Entry| match entry.cold() {
+        let bytes = |entry: &ChunkEntry| match entry.cold() {
             Some(place) if let Some(page) = self.stripes.get(&place.alone()) => page.clone(),
             Some(place) => place.page(self.stripes[&place.with_its_stripe()].as_ref()?),
             None => found.bytes(entry),
         };
-        let read = |entry: &Entry| Some((u128::from_le_bytes(entry.hash()?), bytes(entry)?));
+        let read = |entry: &ChunkEntry| Some((u128::from_le_bytes(entry.hash()?), bytes(entry)?));
         self.entries.iter().map(read).collect::<Option<_>>().map(Some).ok_or(Lost { for_good: true })
     }
 }

@@ -1,7 +1,7 @@
 //! Notices the blobs that a block names and that this node missed, so that the block counts as a gap in its history.
 
 use crate::protocol::blob::{BlobFragment, Key};
-use crate::protocol::erasure::{Code, Coding, are_rivals};
+use crate::protocol::erasure::{Code, HeldCode, are_rivals};
 use crate::types::Wave;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +13,7 @@ const OVERTAKING_MAX: usize = 64;
 #[derive(Default)]
 pub struct Inventory {
     /// The newer map first.
-    recent: [BTreeMap<Key, Held>; 2],
+    recent: [BTreeMap<Key, HeldStripe>; 2],
     /// Those of old history in the last record. They come with their blocks, and would crowd out the recent ones.
     old: BTreeMap<Key, usize>,
     pub missing: BTreeMap<Wave, Vec<Key>>,
@@ -22,11 +22,11 @@ pub struct Inventory {
 }
 
 #[derive(Clone, Copy)]
-struct Held {
+struct HeldStripe {
     /// How many such fragments rebuild it.
     k: usize,
     /// Of the last fragment.
-    coding: Coding,
+    coding: HeldCode,
     is_contested: bool,
     /// Those of its first fragment and of its last.
     segments: [u64; 2],
@@ -66,10 +66,10 @@ impl Inventory {
         late
     }
 
-    fn on_new(&mut self, key: Key, coding: Coding, (k, segment): (usize, u64), late: &mut Vec<(Wave, usize)>) {
+    fn on_new(&mut self, key: Key, coding: HeldCode, (k, segment): (usize, u64), late: &mut Vec<(Wave, usize)>) {
         let is_contested = self.held(&key).is_some_and(|held| held.is_contested || are_rivals(held.coding, coding));
         let segments = [self.held(&key).map_or(segment, |held| held.segments[0]), segment];
-        self.recent[0].insert(key, Held { k, coding, is_contested, segments });
+        self.recent[0].insert(key, HeldStripe { k, coding, is_contested, segments });
         // It may have been overtaken by its block.
         let named = self.missing.iter_mut().rev().take(OVERTAKING_MAX).filter(|(_, keys)| keys.contains(&key));
         for (&wave, keys) in named {
@@ -98,7 +98,7 @@ impl Inventory {
         self.missing.get(&wave).is_some_and(|keys| !keys.is_empty())
     }
 
-    fn held(&self, key: &Key) -> Option<&Held> {
+    fn held(&self, key: &Key) -> Option<&HeldStripe> {
         self.recent.iter().find_map(|recent| recent.get(key))
     }
 

@@ -3,7 +3,7 @@
 use crate::context::job::Task;
 use crate::protocol::blob::{BlobRef, Key};
 use crate::protocol::message::Renewal;
-use crate::protocol::state::{CellState, Entry, Hash, Head, Place, Top, hash_of};
+use crate::protocol::state::{CellState, ChunkEntry, Hash, Head, Place, Top, hash_of};
 use crate::protocol::stripe::ColdPlace;
 use crate::types::{Progress, Settings};
 use bytes::Bytes;
@@ -50,7 +50,7 @@ impl Limits {
 pub struct PackState {
     pub saved: SavedState,
     /// Of the latest checkpoint, and then of any new stripes.
-    pub stored: Vec<Entry>,
+    pub stored: Vec<ChunkEntry>,
     pub renewal: Renewal,
     pub limits: Limits,
     /// That of the first new blob.
@@ -60,7 +60,7 @@ pub struct PackState {
 pub struct Packed {
     pub state: CellState,
     /// All that it has in blobs.
-    pub entries: Vec<Entry>,
+    pub entries: Vec<ChunkEntry>,
     /// The new ones, each in parts that it shares with the state.
     pub blobs: Vec<(BlobRef, Vec<Chunk>)>,
 }
@@ -76,21 +76,24 @@ impl Task for PackState {
         let top = packer.put_head(crate::types::encode(&head).into());
         let Packer { head_places, blobs, cut_bytes, .. } = packer;
         let state = CellState::new(top, &head, &head_places);
-        let entries: Vec<Entry> = head.chunks.into_iter().chain(head_places.into_iter().map(Entry::Whole)).collect();
+        let entries: Vec<ChunkEntry> =
+            head.chunks.into_iter().chain(head_places.into_iter().map(ChunkEntry::Whole)).collect();
         *work_ns += (cut_bytes + size_of_val(&entries[..])) as u64;
         Packed { state, entries, blobs }
     }
 }
 
 /// The places that are not due to be written again.
-fn reusable(stored: &[Entry], renewal: Renewal, limits: Limits) -> FxHashMap<Hash, Place> {
+fn reusable(stored: &[ChunkEntry], renewal: Renewal, limits: Limits) -> FxHashMap<Hash, Place> {
     let mut known: FxHashMap<Hash, Place> =
-        stored.iter().flat_map(Entry::places).map(|&place| (place.hash, place)).collect();
+        stored.iter().flat_map(ChunkEntry::places).map(|&place| (place.hash, place)).collect();
     let mut blobs = BTreeMap::<Key, (usize, usize)>::new();
     for place in known.values() {
         blobs.entry(place.blob).or_insert((0, place.blob_len as usize)).0 += place.len as usize;
     }
-    blobs.retain(|key, &mut (live, len)| key.checkpoint() >= renewal.floor && live * LIVE_PART_MIN >= len);
+    blobs.retain(|key, &mut (live, len)| {
+        key.checkpoint() >= renewal.floor && (live * LIVE_PART_MIN >= len || renewal.is_put_off())
+    });
     let mut renewed = 0;
     // Rounding up would count as new writes, and so call for more renewal.
     while let Some(oldest) = blobs.first_entry().filter(|oldest| oldest.key().until <= renewal.before)
@@ -117,11 +120,12 @@ struct Packer {
 
 impl Packer {
     /// A chunk that is stored keeps its cuts, so that only new bytes are looked at.
-    fn put_chunks(&mut self, chunks: &[Chunk], stored: &[Entry]) -> Vec<Entry> {
-        let cold: FxHashMap<Hash, ColdPlace> = stored.iter().filter_map(Entry::cold).map(|&it| (it.hash, it)).collect();
+    fn put_chunks(&mut self, chunks: &[Chunk], stored: &[ChunkEntry]) -> Vec<ChunkEntry> {
+        let cold: FxHashMap<Hash, ColdPlace> =
+            stored.iter().filter_map(ChunkEntry::cold).map(|&it| (it.hash, it)).collect();
         let cold = |chunk: &Chunk| cold.get(&hash_of(chunk)).copied().filter(|_| chunk.is_pageable());
         let stored = stored.iter().filter(|entry| entry.cold().is_none());
-        let stored: FxHashMap<Hash, &Entry> = stored.filter_map(|entry| Some((entry.hash()?, entry))).collect();
+        let stored: FxHashMap<Hash, &ChunkEntry> = stored.filter_map(|entry| Some((entry.hash()?, entry))).collect();
         let (uncut_bytes, mut new) = (self.limits.blob_bytes / UNCUT_PART, vec![]);
         let mut parts_of = |chunk: &Chunk| -> Vec<Hash> {
             let places = stored.get(&hash_of(chunk)).map(|entry| entry.places());
@@ -143,10 +147,10 @@ impl Packer {
         self.put(&pages);
         self.put(&others);
         let entry = |(chunk, parts): (&Chunk, Vec<Hash>)| match parts[..] {
-            _ if let Some(place) = cold(chunk) => Entry::Cold(place),
-            [whole] if chunk.is_pageable() => Entry::Page(self.known[&whole]),
-            [whole] => Entry::Whole(self.known[&whole]),
-            _ => Entry::Pieces(hash_of(chunk), parts.iter().map(|part| self.known[part]).collect()),
+            _ if let Some(place) = cold(chunk) => ChunkEntry::Cold(place),
+            [whole] if chunk.is_pageable() => ChunkEntry::Page(self.known[&whole]),
+            [whole] => ChunkEntry::Whole(self.known[&whole]),
+            _ => ChunkEntry::Pieces(hash_of(chunk), parts.iter().map(|part| self.known[part]).collect()),
         };
         chunks.iter().zip(parts).map(entry).collect()
     }
@@ -224,7 +228,7 @@ mod tests {
     struct Shelf {
         blobs: BTreeMap<Key, Bytes>,
         state: CellState,
-        entries: Vec<Entry>,
+        entries: Vec<ChunkEntry>,
         wave: Wave,
         limits: Limits,
     }
@@ -305,6 +309,18 @@ mod tests {
         let (_, found) = shelf.restore();
         assert!(found.blobs.values().map(Bytes::len).sum::<usize>() <= LIVE_PART_MIN * whole);
         assert!(found.blobs.len() < 2 * SMALL_BLOBS_MAX, "{} blobs", found.blobs.len());
+    }
+
+    #[test]
+    fn a_checkpoint_that_is_awaited_leaves_the_blobs_that_are_mostly_dead() {
+        let (mut random, mut shelf) = (Xoshiro256PlusPlus::seed_from_u64(1), Shelf::new(20_000));
+        let chunks = Vec::from_iter((0..100).map(|_| Chunk::new(noise(&mut random, 2000).into())));
+        shelf.save(&SavedState { root: Bytes::new(), chunks: chunks.clone() }, Renewal::default());
+        let fifth = SavedState { root: Bytes::new(), chunks: chunks.into_iter().step_by(5).collect() };
+        let awaited = Renewal { before: 0, ..Renewal::default() };
+        let [_, spared, routine] = [awaited, awaited, Renewal::default()].map(|renewal| shelf.save(&fifth, renewal));
+        assert!(spared < 2000 && routine >= 40_000, "{spared} and {routine}");
+        assert_eq!(shelf.restore().0, fifth);
     }
 
     #[test]

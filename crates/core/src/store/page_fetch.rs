@@ -12,7 +12,7 @@ use crate::context::blob_cache::Lost;
 use crate::context::pages::{Home, JOB_BYTES_MAX, WantedPage};
 use crate::context::{Context, Output};
 use crate::protocol::message::{FollowerMessage, Seed};
-use crate::protocol::state::{CellState, Entry, Found, Hash, Reach};
+use crate::protocol::state::{CellState, ChunkEntry, Found, Hash, Reach};
 use crate::protocol::stripe::StripeId;
 use crate::protocol::view::ClusterState;
 use crate::types::timeout::{LASTING_US, OPERATION_US, RETRY};
@@ -29,8 +29,8 @@ const TOGETHER_MAX: (usize, usize) = (256 << 10, 64);
 
 #[derive(Default)]
 pub struct PageFetches {
-    searches: Vec<Search>,
-    directories: Vec<Directory>,
+    searches: Vec<PageSearch>,
+    directories: Vec<PageDirectory>,
     /// By the job's token.
     read_aheads: BTreeMap<u64, ReadAhead>,
 }
@@ -52,7 +52,7 @@ impl ReadAhead {
     }
 }
 
-struct Search {
+struct PageSearch {
     token: u64,
     page: WantedPage,
     /// How many bytes of neighbours may come with it,
@@ -66,12 +66,12 @@ struct Search {
 }
 
 /// Where the pages of one home are.
-struct Directory {
+struct PageDirectory {
     home: Arc<Home>,
     /// The states that it is made of, and their checkpoint.
     states: Vec<CellState>,
     wave: Wave,
-    listing: Listing,
+    listing: DirectoryState,
     misses: BTreeMap<StripeId, u32>,
     /// When it asked the leader for the answer that it waits for, first and last, and for the one that it has.
     asking_us: Option<(Micros, Micros)>,
@@ -79,20 +79,20 @@ struct Directory {
     used_us: Micros,
 }
 
-enum Listing {
+enum DirectoryState {
     Unread,
     Reading(Box<StateFetch>),
     /// In order of container.
-    Read(Vec<Entry>, FxHashMap<Hash, u32>),
+    Read(Vec<ChunkEntry>, FxHashMap<Hash, u32>),
 }
 
 /// `Ok(None)` is a wait.
-type Step<T> = Result<Option<T>, &'static str>;
+type PageStep<T> = Result<Option<T>, &'static str>;
 
 impl PageFetches {
     pub fn on_wanted(&mut self, cx: &Context, token: u64, page: WantedPage, has_room: bool) {
         let earned = self.read_aheads.entry(token).or_default().on_miss(cx.mono_us());
-        self.searches.push(Search {
+        self.searches.push(PageSearch {
             token,
             page,
             room: if has_room { usize::MAX } else { earned },
@@ -104,13 +104,13 @@ impl PageFetches {
     }
 
     pub fn on_latest(&mut self, latest: &Seed) {
-        let is_for = |it: &&mut Directory| it.home.cell() == Some((latest.generation, latest.cell));
+        let is_for = |it: &&mut PageDirectory| it.home.cell() == Some((latest.generation, latest.cell));
         for directory in self.directories.iter_mut().filter(is_for) {
             let Some((first_us, _)) = directory.asking_us.take() else { continue };
             directory.asked_us = Some(first_us);
             if directory.wave != latest.wave {
                 (directory.states, directory.wave) = (latest.stored.states().cloned().collect(), latest.wave);
-                directory.listing = Listing::Unread;
+                directory.listing = DirectoryState::Unread;
             }
         }
     }
@@ -120,7 +120,7 @@ impl PageFetches {
         searches.retain_mut(|search| {
             let home = search.page.home.clone();
             let place = directories.iter().position(|it| Arc::ptr_eq(&it.home, &home)).unwrap_or_else(|| {
-                directories.push(Directory::new(home.clone()));
+                directories.push(PageDirectory::new(home.clone()));
                 directories.len() - 1
             });
             directories[place].used_us = cx.mono_us();
@@ -145,13 +145,13 @@ impl PageFetches {
     }
 }
 
-impl Search {
+impl PageSearch {
     fn step(
         &mut self,
         cx: &mut Context,
         cluster_state: &ClusterState,
-        directory: &mut Directory,
-    ) -> Step<Vec<(u128, Bytes)>> {
+        directory: &mut PageDirectory,
+    ) -> PageStep<Vec<(u128, Bytes)>> {
         if self.fetch.is_none() {
             let entries = directory.find(cx, cluster_state, self.page.hash.to_le_bytes(), self.began_us)?;
             self.fetch = entries.map(|entries| (self.begin(entries, directory), directory.wave));
@@ -172,7 +172,7 @@ impl Search {
     }
 
     /// The entries are those of the page's container.
-    fn begin(&mut self, entries: Vec<Entry>, directory: &mut Directory) -> EntryFetch {
+    fn begin(&mut self, entries: Vec<ChunkEntry>, directory: &mut PageDirectory) -> EntryFetch {
         let own = entries.iter().find(|entry| entry.hash() == Some(self.page.hash.to_le_bytes()));
         let own = own.expect("its container has it").clone();
         if !self.was_alone
@@ -194,14 +194,14 @@ impl Search {
     }
 }
 
-impl Directory {
+impl PageDirectory {
     fn new(home: Arc<Home>) -> Self {
         let (states, wave) = (home.states.clone(), home.wave);
         Self {
             home,
             states,
             wave,
-            listing: Listing::Unread,
+            listing: DirectoryState::Unread,
             misses: BTreeMap::new(),
             asking_us: None,
             asked_us: None,
@@ -216,24 +216,24 @@ impl Directory {
         cluster_state: &ClusterState,
         hash: Hash,
         since_us: Micros,
-    ) -> Step<Vec<Entry>> {
+    ) -> PageStep<Vec<ChunkEntry>> {
         let is_fresh = self.asked_us >= Some(since_us) || !self.may_ask(cluster_state);
         let has_expired = self.wave < cluster_state.marks.history;
         if self.may_ask(cluster_state) && (self.asking_us.is_some() || (has_expired && !is_fresh)) {
             return self.ask(cx, cluster_state);
         }
-        if let Listing::Unread = self.listing {
+        if let DirectoryState::Unread = self.listing {
             let fetch = StateFetch::new(cx, self.states.clone(), Reach::Head, Found::default());
-            self.listing = Listing::Reading(fetch.into());
+            self.listing = DirectoryState::Reading(fetch.into());
         }
-        if let Listing::Reading(fetch) = &mut self.listing {
+        if let DirectoryState::Reading(fetch) = &mut self.listing {
             match fetch.poll(cx) {
-                Ok(Some(found)) => self.listing = Listing::of(&self.states, &found),
+                Ok(Some(found)) => self.listing = DirectoryState::of(&self.states, &found),
                 Ok(None) => return Ok(None),
                 Err(lost) => return self.on_lost(cx, cluster_state, self.wave, lost),
             }
         }
-        let Listing::Read(entries, places) = &self.listing else { return Ok(None) };
+        let DirectoryState::Read(entries, places) = &self.listing else { return Ok(None) };
         match places.get(&hash).map(|&place| entries[place as usize].container()) {
             Some(own) => {
                 let rest = &entries[entries.partition_point(|entry| entry.container() < own)..];
@@ -245,8 +245,8 @@ impl Directory {
     }
 
     /// The entries of the stripes, or else of the blobs, that come together with this one's. `None` if that is large.
-    fn small_containers_with(&self, own: &Entry) -> Option<&[Entry]> {
-        let Listing::Read(entries, _) = &self.listing else { return None };
+    fn small_containers_with(&self, own: &ChunkEntry) -> Option<&[ChunkEntry]> {
+        let DirectoryState::Read(entries, _) = &self.listing else { return None };
         let (cold, hot) = entries.split_at(entries.partition_point(|entry| entry.cold().is_some()));
         let entries = if own.cold().is_some() { cold } else { hot };
         let (mut group, mut size, mut has_it) = (0..0, (0, 0), false);
@@ -272,7 +272,7 @@ impl Directory {
         self.may_ask(cluster_state) && wave < cluster_state.marks.checkpoint
     }
 
-    fn on_lost<T>(&mut self, cx: &mut Context, cluster_state: &ClusterState, wave: Wave, lost: Lost) -> Step<T> {
+    fn on_lost<T>(&mut self, cx: &mut Context, cluster_state: &ClusterState, wave: Wave, lost: Lost) -> PageStep<T> {
         match self.is_outdated(cluster_state, wave) {
             true if self.wave > wave => Ok(None),
             true => self.ask(cx, cluster_state),
@@ -282,7 +282,7 @@ impl Directory {
         }
     }
 
-    fn ask<T>(&mut self, cx: &mut Context, cluster_state: &ClusterState) -> Step<T> {
+    fn ask<T>(&mut self, cx: &mut Context, cluster_state: &ClusterState) -> PageStep<T> {
         if let Some((_, cell)) = self.home.cell()
             && self.asking_us.is_none_or(|(_, last_us)| cx.is_past(last_us, RETRY))
         {
@@ -293,11 +293,11 @@ impl Directory {
     }
 }
 
-impl Listing {
+impl DirectoryState {
     fn of(states: &[CellState], found: &Found) -> Self {
         let all = states.iter().flat_map(|state| state.head(found).unwrap_or_default().chunks);
-        let mut entries = Vec::from_iter(all.filter(Entry::is_page));
-        entries.sort_by_key(Entry::container);
+        let mut entries = Vec::from_iter(all.filter(ChunkEntry::is_page));
+        entries.sort_by_key(ChunkEntry::container);
         let places = entries.iter().zip(0..).filter_map(|(entry, place)| Some((entry.hash()?, place))).collect();
         Self::Read(entries, places)
     }

@@ -34,7 +34,7 @@ pub struct Record<R = Arc<Roster>, H = Wave, S = Bytes> {
     pub summary: S,
 }
 
-pub enum Found {
+pub enum ScannedRecord {
     Record(Range<usize>, Record),
     /// Bytes that are no record, with a record after them. A torn write can only be last.
     Damage,
@@ -117,7 +117,7 @@ pub fn secret_of(bytes: &[u8]) -> Option<Secret> {
 
 /// The bytes must start where a record did. What follows unreadable bytes may be the inside of a record, so it must
 /// have the secret of the record before, or else the given one.
-pub fn scan(bytes: &[u8], mut secret: Option<Secret>) -> impl Iterator<Item = Result<Found, StartError>> {
+pub fn scan(bytes: &[u8], mut secret: Option<Secret>) -> impl Iterator<Item = Result<ScannedRecord, StartError>> {
     let mut offset = 0;
     std::iter::from_fn(move || {
         let may_start = |&at: &usize| {
@@ -128,7 +128,7 @@ pub fn scan(bytes: &[u8], mut secret: Option<Secret>) -> impl Iterator<Item = Re
         let mut starts = (offset..bytes.len()).filter(may_start);
         let (start, (version, body)) = starts.find_map(|at| Some((at, unframe(&bytes[at..])?)))?;
         if std::mem::replace(&mut offset, start) != start {
-            return Some(Ok(Found::Damage));
+            return Some(Ok(ScannedRecord::Damage));
         }
         offset += HEADER_BYTES + body.len();
         secret = secret_of(&bytes[start..offset]);
@@ -138,14 +138,14 @@ pub fn scan(bytes: &[u8], mut secret: Option<Secret>) -> impl Iterator<Item = Re
             version => body.get(size_of::<Secret>()..).and_then(|rest| Some(version.take(rest)?.0)),
         };
         let record = record.filter(Record::is_possible);
-        Some(Ok(record.map_or(Found::Damage, |record| Found::Record(start..offset, record))))
+        Some(Ok(record.map_or(ScannedRecord::Damage, |record| ScannedRecord::Record(start..offset, record))))
     })
 }
 
 /// The records of a range that was read, and whether they fill it.
 pub fn intact(bytes: &[u8], len: u64, secret: Option<Secret>) -> (Vec<Record>, bool) {
     let found = scan(bytes, secret).filter_map(|found| match found {
-        Ok(Found::Record(range, record)) => Some((record, range.len() as u64)),
+        Ok(ScannedRecord::Record(range, record)) => Some((record, range.len() as u64)),
         _ => None,
     });
     let (records, lens): (_, Vec<u64>) = found.unzip();
@@ -184,7 +184,7 @@ mod tests {
     }
 
     fn read(bytes: &[u8]) -> Vec<Option<Wave>> {
-        let wave = |found| if let Found::Record(_, record) = found { Some(record.checkpoint) } else { None };
+        let wave = |found| if let ScannedRecord::Record(_, record) = found { Some(record.checkpoint) } else { None };
         scan(bytes, Some(SECRET)).map(|found| wave(found.unwrap())).collect()
     }
 

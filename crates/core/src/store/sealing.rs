@@ -1,7 +1,7 @@
 //! A job: chooses the pages of a state that are to go into new stripes.
 
 use crate::context::job::Task;
-use crate::protocol::state::{Entry, Hash, hash_of};
+use crate::protocol::state::{ChunkEntry, Hash, hash_of};
 use crate::protocol::stripe::{ColdPlace, Digest, StripeId};
 use crate::types::Progress;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -22,7 +22,7 @@ const STRIPE_BYTES_MAX: usize = 1 << 30;
 pub struct PlanStripes {
     pub saved: Arc<SavedState>,
     /// Of the latest checkpoint.
-    pub stored: Vec<Entry>,
+    pub stored: Vec<ChunkEntry>,
     pub lost: Vec<StripeId>,
     pub stripe_bytes: usize,
 }
@@ -41,18 +41,18 @@ impl Planned {
         Self { digest: xxh3_128(&hashes), len: pages.iter().map(Chunk::len).sum::<usize>() as u32, pages }
     }
 
-    pub fn entries(&self, stripe: StripeId) -> impl Iterator<Item = Entry> {
+    pub fn entries(&self, stripe: StripeId) -> impl Iterator<Item = ChunkEntry> {
         self.pages.iter().scan(0, move |end, page| {
             let len = page.len() as u32;
             let offset = std::mem::replace(end, *end + len);
-            Some(Entry::Cold(ColdPlace { hash: hash_of(page), stripe, stripe_len: self.len, offset, len }))
+            Some(ChunkEntry::Cold(ColdPlace { hash: hash_of(page), stripe, stripe_len: self.len, offset, len }))
         })
     }
 }
 
 impl Task for PlanStripes {
     /// With the entries that it was given.
-    type Outcome = (Vec<Planned>, Vec<Entry>);
+    type Outcome = (Vec<Planned>, Vec<ChunkEntry>);
 
     fn run(self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
         *work_ns += size_of_val(&self.stored[..]) as u64;
@@ -63,7 +63,8 @@ impl Task for PlanStripes {
 impl PlanStripes {
     pub fn plan(&self, stripes_max: usize) -> Vec<Planned> {
         let &Self { ref saved, ref stored, ref lost, stripe_bytes } = self;
-        let cold: FxHashMap<Hash, &ColdPlace> = stored.iter().filter_map(Entry::cold).map(|it| (it.hash, it)).collect();
+        let cold: FxHashMap<Hash, &ColdPlace> =
+            stored.iter().filter_map(ChunkEntry::cold).map(|it| (it.hash, it)).collect();
         let (mut seen, mut live) = (FxHashSet::default(), BTreeMap::<StripeId, (u64, u64)>::new());
         let pages = saved.pages().filter(|page| seen.insert(page.hash()));
         let pages = Vec::from_iter(pages.map(|page| (page, cold.get(&hash_of(page)).copied())));

@@ -5,7 +5,7 @@ use super::packing::{Limits, PackState, Packed};
 use crate::context::Context;
 use crate::context::job::Task;
 use crate::protocol::blob::{BlobRef, Key};
-use crate::protocol::state::{CellState, Entry, Found};
+use crate::protocol::state::{CellState, ChunkEntry, Found};
 use crate::types::{Progress, Wave};
 use rand::Rng;
 use wavefront_graph::SavedState;
@@ -18,7 +18,7 @@ const INLINE_PART: usize = 16;
 pub struct StatePacker {
     limits: Limits,
     key: Key,
-    cold: Vec<Entry>,
+    cold: Vec<ChunkEntry>,
 }
 
 /// A state, and the blobs that must be saved before anything may rest on it.

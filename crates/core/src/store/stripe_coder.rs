@@ -19,12 +19,12 @@ const BYTES_MAX: u64 = 64 << 20;
 #[derive(Default)]
 pub struct StripeCoder {
     /// By the coding's name.
-    orders: BTreeMap<StripeId, Errand>,
+    orders: BTreeMap<StripeId, CodingErrand>,
     /// The fragments that may be on their way: when each was queued, and when it was last seen there.
     sent: BTreeMap<(StripeId, NodeId), [Micros; 2]>,
 }
 
-struct Errand {
+struct CodingErrand {
     since_us: Micros,
     bytes: u64,
     /// Until a job has it.
@@ -37,10 +37,10 @@ struct Errand {
 pub struct CutStripe {
     cluster: u64,
     order: CodeOrder,
-    source: Source,
+    source: StripeSource,
 }
 
-enum Source {
+enum StripeSource {
     Pages(Vec<Chunk>),
     Rebuilt(Bytes),
 }
@@ -56,8 +56,8 @@ impl Task for CutStripe {
         let (CodeOrder { coding, to, .. }, cluster) = (self.order, self.cluster);
         *work_ns += 2 * u64::from(coding.len);
         let plain = match self.source {
-            Source::Pages(pages) => Vec::from_iter(pages.iter().map(Chunk::bytes)).concat().into(),
-            Source::Rebuilt(plain) => plain,
+            StripeSource::Pages(pages) => Vec::from_iter(pages.iter().map(Chunk::bytes)).concat().into(),
+            StripeSource::Rebuilt(plain) => plain,
         };
         let (nodes, slots): (Vec<_>, Vec<_>) = to.into_iter().filter(|_| plain.len() == coding.len as usize).unzip();
         (coding.name, nodes.into_iter().zip(StripeFragment::cut(cluster, coding, &plain, &slots)).collect())
@@ -70,7 +70,7 @@ impl StripeCoder {
         if !order.to.is_empty() && self.orders.values().map(|it| it.bytes).sum::<u64>() < BYTES_MAX {
             let (name, bytes) = (order.coding.name, order.coding.len.into());
             let (since_us, is_paid) = (cx.mono_us(), order.pages.is_some());
-            self.orders.entry(name).or_insert(Errand { since_us, bytes, waiting: Some(order), is_paid });
+            self.orders.entry(name).or_insert(CodingErrand { since_us, bytes, waiting: Some(order), is_paid });
         }
     }
 
@@ -84,7 +84,7 @@ impl StripeCoder {
             }
             !cx.is_past(*seen_us, RETRY)
         });
-        self.orders.retain(|_, Errand { since_us, bytes, waiting, is_paid }| {
+        self.orders.retain(|_, CodingErrand { since_us, bytes, waiting, is_paid }| {
             if !*is_paid && (cx.repair.is_open() || waiting.as_ref().is_some_and(|order| order.is_urgent)) {
                 cx.repair.spend(*bytes as usize);
                 *is_paid = true;
@@ -93,14 +93,14 @@ impl StripeCoder {
                 _ if cx.since(*since_us) > LASTING_US + *bytes * US_PER_BYTE_MAX => return false,
                 None => return true,
                 Some(_) if !*is_paid => return true,
-                Some(CodeOrder { pages: Some(digest), .. }) => planned(*digest).map(Source::Pages),
+                Some(CodeOrder { pages: Some(digest), .. }) => planned(*digest).map(StripeSource::Pages),
                 Some(CodeOrder { coding, is_urgent, .. }) => match cx.stripe_cache.poll_as(
                     *is_urgent,
                     Wanted { id: coding.id, len: coding.len, page: None },
                     cx.now.mono_us,
                 ) {
                     Ok(None) => return true,
-                    found => found.ok().flatten().map(Source::Rebuilt),
+                    found => found.ok().flatten().map(StripeSource::Rebuilt),
                 },
             };
             source.zip(waiting.take()).map(|(source, order)| cx.work(CutStripe { cluster, order, source })).is_some()

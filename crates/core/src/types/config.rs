@@ -90,6 +90,9 @@ pub struct Settings {
     /// Above 32 nodes, one large state is written at a time for this many nodes, unless something waits for the checkpoint.
     /// See `journal/checkpoints-all-at-once.md`.
     pub nodes_per_checkpoint_turn: usize,
+    /// Between large checkpoints, a large cluster logs the states of its small plain cells, so that alarms are soon back
+    /// after a restart. This has any cluster do so at a fixed pace instead of by the log's size. See `journal/interim-states.md`.
+    pub fixed_interim_ms: Option<u64>,
     /// The size of the stripes that sealed pages are coded in. A cell's pages wait in blobs until they fill an eighth of one.
     pub stripe_bytes: usize,
     /// State that does not change is written again once for this much other data, as a percentage of its size. More
@@ -155,6 +158,7 @@ impl Default for Settings {
             page_disk_bytes: None,
             blob_bytes: 1 << 20,
             nodes_per_checkpoint_turn: 8,
+            fixed_interim_ms: None,
             stripe_bytes: 8 << 20,
             garbage_percent: 100,
             history_s: u32::MAX.into(),

@@ -1,6 +1,6 @@
 //! A change of a graph that names only what differs.
 
-use crate::model::spec::Text;
+use crate::model::spec::SpecText;
 use crate::{GraphError, KeySpaceSpec, ReactorSpec, SourceSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -57,6 +57,6 @@ pub struct Retune {
 impl Edit {
     /// Reads JSON or TOML, as [`GraphSpec::load`](crate::GraphSpec::load) does.
     pub fn load(path: &Path) -> Result<Self, GraphError> {
-        Text::load(path)?.deserialize()
+        SpecText::load(path)?.deserialize()
     }
 }

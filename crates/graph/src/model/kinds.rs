@@ -2,20 +2,22 @@
 
 mod identity;
 mod migration;
-#[cfg(feature = "rehearsal")]
-mod rehearsal;
+mod port;
+mod recipe;
+mod stored;
 
 pub use identity::{Code, check_code};
 pub(crate) use migration::{Migration, widening};
+pub use port::Port;
+pub(crate) use recipe::{Recipe, Tuning};
+pub(crate) use stored::{StateMigration, Stored};
 
-use crate::model::author::ports::Port;
-use crate::model::runner::{self, Recipe, StateMigration, Tuned};
-use crate::storage::state::{Codec, Coding, Standard};
-use crate::types::guard::{self, Activity, watched};
-use crate::types::zones::{Rules, Zones};
-use crate::{Custom, Data, Error, Ports, Reactor, Result, RuleSet, Traits, Value, ValueType};
+use crate::storage::state::Codec;
+use crate::types::guard::{Activity, watched};
+use crate::types::reflection::misread::{self, KnownTypes};
+use crate::types::zones::{ZoneRules, Zones};
+use crate::{Custom, Data, Error, Result, RuleSet, Traits, Value, ValueType};
 use identity::{kind_entry, type_entry};
-use serde::de::DeserializeOwned;
 use std::any::TypeId;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -64,43 +66,38 @@ pub(crate) struct Kind {
     pub named: fn(&crate::Graph, &str) -> Vec<crate::types::traits::Named>,
 }
 
-type Tune = Arc<dyn Fn(&serde_json::Value, Codec) -> Result<Arc<dyn Recipe>> + Send + Sync>;
+type Tune = Arc<dyn Fn(&serde_json::Value, Codec) -> Result<Recipe> + Send + Sync>;
 
 impl Kinds {
-    /// The kinds in [`standard`](crate::standard), and the types `int`, `float` and `bool`.
-    pub fn standard() -> Self {
-        let types = Self(Arc::default(), RuleSet::NEWEST).value_type::<i64>().value_type::<f64>().value_type::<bool>();
-        let past = crate::past::standard::register(StandardKinds(types.clone())).0.0.kinds.clone();
-        let StandardKinds(mut kinds) = crate::standard::register(StandardKinds(types));
-        let built_in = kinds.names().map(kind_entry).chain(kinds.type_names().map(type_entry)).collect();
-        let registry = kinds.edit();
-        (registry.built_in, registry.past) = (built_in, past);
-        kinds
+    pub(crate) fn empty() -> Self {
+        Self(Arc::default(), RuleSet::NEWEST)
     }
 
-    /// Adds a kind, and the value types of its inputs and output. It replaces any kind of that name.
-    #[must_use]
-    pub fn kind<R: Reactor>(self, name: &str) -> Self {
-        self.without(name).overload::<R>(name)
-    }
-
-    fn without(mut self, name: &str) -> Self {
-        self.edit().kinds.remove(name);
-        self.edit().past.remove(name);
+    /// Marks all that it has as code that came with Wavefront. `past` has the kinds as they were under past rules.
+    pub(crate) fn built_in(mut self, past: &Self) -> Self {
+        let built_in = self.names().map(kind_entry).chain(self.type_names().map(type_entry)).collect();
+        let registry = self.edit();
+        (registry.built_in, registry.past) = (built_in, past.0.kinds.clone());
         self
     }
 
-    /// Has only this kind, whose reactors all get these params.
-    pub(crate) fn of_one<R: Reactor>(name: &str, params: R::Params) -> Result<Self> {
-        let is_standard = R::TRAITS != Traits::NONE || R::tracking(&params).is_some();
-        let mut kinds = Self(Arc::default(), RuleSet::NEWEST).kind::<R>(name);
-        let registry = kinds.edit();
-        registry.built_in.extend(is_standard.then(|| kind_entry(name)));
-        let kind = Arc::make_mut(registry.kinds.values_mut().flatten().next().expect("it has been added"));
-        kind.codec = if is_standard { Codec::STANDARD } else { kind.codec };
-        let recipe: Arc<dyn Recipe> = Arc::new(Tuned::<R, _>::new(params, kind.codec)?);
-        kind.tune = Arc::new(move |_, _| Ok(recipe.clone()));
-        Ok(kinds)
+    /// Marks one kind so, whose states are then saved as a standard kind's.
+    pub(crate) fn with_built_in(mut self, name: &str) -> Self {
+        let registry = self.edit();
+        registry.built_in.insert(kind_entry(name));
+        registry.kinds.get_mut(name).into_iter().flatten().for_each(|kind| Arc::make_mut(kind).codec = Codec::STANDARD);
+        self
+    }
+
+    pub(crate) fn with_migration(mut self, from: TypeId, to: TypeId, state: StateMigration) -> Self {
+        self.edit().migrations.push((from, to, state));
+        self
+    }
+
+    pub(crate) fn without(mut self, name: &str) -> Self {
+        self.edit().kinds.remove(name);
+        self.edit().past.remove(name);
+        self
     }
 
     /// Lets tests meet many chunks with little state. All nodes must have the same.
@@ -108,6 +105,14 @@ impl Kinds {
     #[must_use]
     pub fn with_chunk_bytes(mut self, bytes: usize) -> Self {
         self.edit().chunk_bytes = Some(bytes);
+        self
+    }
+
+    #[cfg(feature = "rehearsal")]
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_rule_sets(mut self, oldest: RuleSet, newest: RuleSet) -> Self {
+        self.edit().rule_sets = Some([oldest, newest]);
         self
     }
 
@@ -123,13 +128,7 @@ impl Kinds {
         self.0.chunk_bytes.unwrap_or(crate::storage::chunk::CHUNK_BYTES)
     }
 
-    /// Adds a further form of a kind. A reactor gets the first form that suits its inputs' types and its params.
-    #[must_use]
-    pub fn overload<R: Reactor>(self, name: &str) -> Self {
-        self.with_form(Kind::coded::<R, _>(name, Codec::of::<R>(), |codec| codec))
-    }
-
-    fn with_form(mut self, kind: Kind) -> Self {
+    pub(crate) fn with_form(mut self, kind: Kind) -> Self {
         let (registry, kind) = (self.edit(), Arc::new(kind));
         registry.built_in.remove(&kind_entry(&kind.name));
         registry.past.get_mut(&kind.name).into_iter().for_each(|forms| forms.push(kind.clone()));
@@ -142,15 +141,6 @@ impl Kinds {
     #[must_use]
     pub fn value_type<T: Data>(mut self) -> Self {
         self.edit().add_type(T::TYPE);
-        self
-    }
-
-    /// Lets a reactor keep its state when a change of the graph gives it the kind `New` in place of `Old`.
-    /// Both are added with [`kind`](Self::kind), under different names. An error or a panic refuses the state.
-    #[must_use]
-    pub fn migration<Old: Reactor, New: Reactor>(mut self, convert: fn(Old) -> Result<New>) -> Self {
-        let migration = (TypeId::of::<Old>(), TypeId::of::<New>(), runner::migration(convert));
-        self.edit().migrations.push(migration);
         self
     }
 
@@ -169,8 +159,14 @@ impl Kinds {
     /// sorts after that of the bundled IANA database, as `2027a` does after `2026c`.
     #[must_use]
     pub fn time_zone(mut self, name: &str, version: &str, tzif: &[u8]) -> Self {
-        self.edit().zones.insert(name.to_ascii_lowercase(), Rules::new(name, version, tzif.to_vec().into()));
+        self.edit().zones.insert(name.to_ascii_lowercase(), ZoneRules::new(name, version, tzif.to_vec().into()));
         self
+    }
+
+    /// Fails if the work misread a value. Whatever it has changed must then be given up.
+    #[doc(hidden)]
+    pub fn reading_whole<T>(&self, work: impl FnOnce() -> T) -> Result<T, String> {
+        misread::reading_whole(self.0.clone(), work)
     }
 
     pub(crate) fn zones(&self) -> &Zones {
@@ -220,23 +216,6 @@ impl Kinds {
     }
 }
 
-/// Takes the kinds that come with Wavefront, as [`Kinds`] takes an author's.
-pub(crate) struct StandardKinds(Kinds);
-
-impl StandardKinds {
-    pub fn kind<R: Reactor>(self, name: &str) -> Self {
-        Self(self.0.without(name)).overload::<R>(name)
-    }
-
-    pub fn overload<R: Reactor>(self, name: &str) -> Self {
-        Self(self.0.with_form(Kind::new::<R>(name)))
-    }
-
-    pub fn migration<Old: Reactor, New: Reactor>(self, convert: fn(Old) -> Result<New>) -> Self {
-        Self(self.0.migration(convert))
-    }
-}
-
 impl Registry {
     fn add_type(&mut self, value_type: ValueType) {
         let Entry::Vacant(entry) = self.types.entry(value_type.name()) else { return };
@@ -249,6 +228,13 @@ impl Registry {
     }
 }
 
+impl KnownTypes for Registry {
+    fn named(&self, name: &str) -> Vec<ValueType> {
+        let of_kinds = self.kinds.values().flatten().flat_map(|kind| kind.types()).map(|it| it.of_keys().unwrap_or(it));
+        self.types.values().copied().chain(of_kinds).filter(|it| it.name() == name).collect()
+    }
+}
+
 fn hash(described: &impl serde::Serialize) -> u64 {
     xxh3_64(&postcard::to_stdvec(described).expect("text and numbers encode"))
 }
@@ -258,12 +244,6 @@ fn unknown<'a>(what: &str, name: &str, known: impl Iterator<Item = &'a str>) -> 
     Error::new(format!("unknown {what} {name:?}; this program has {known}"))
 }
 
-impl Default for Kinds {
-    fn default() -> Self {
-        Self::standard()
-    }
-}
-
 impl fmt::Debug for Kinds {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.debug_list().entries(self.names()).finish()
@@ -271,33 +251,6 @@ impl fmt::Debug for Kinds {
 }
 
 impl Kind {
-    /// A standard one.
-    pub fn new<R: Reactor>(name: &str) -> Self {
-        Self::coded::<R, _>(name, Codec::STANDARD, |_| Standard)
-    }
-
-    fn coded<R: Reactor, C: Coding>(name: &str, codec: Codec, coding: fn(Codec) -> C) -> Self {
-        guard::silence_guarded_panics();
-        let mut ports = Vec::new();
-        R::Inputs::describe(&mut ports);
-        let tune = move |json: &_, codec| {
-            Ok(Arc::new(Tuned::<R, C>::new(parse_params(json)?, coding(codec))?) as Arc<dyn Recipe>)
-        };
-        let (rust_type, version, output) = (TypeId::of::<R>(), R::VERSION, R::Output::TYPE);
-        Self {
-            name: name.to_owned(),
-            rust_type,
-            version,
-            ports,
-            output,
-            has_increments: R::HAS_INCREMENTS,
-            traits: R::TRAITS,
-            codec,
-            tune: Arc::new(tune),
-            named: R::named_inputs,
-        }
-    }
-
     /// Of its inputs and its output.
     pub fn types(&self) -> impl Iterator<Item = ValueType> {
         self.ports.iter().map(|port| port.value_type).chain([self.output])
@@ -311,7 +264,11 @@ impl Kind {
     }
 
     pub fn hash(&self) -> u32 {
-        hash(&self.signature()) as u32
+        Self::hash_of(&self.signature())
+    }
+
+    pub fn hash_of(signature: &str) -> u32 {
+        hash(&signature) as u32
     }
 
     /// The port of each of that many inputs.
@@ -330,20 +287,6 @@ impl Kind {
         };
         Ok((0..inputs).map(move |input| &self.ports[place(input)]))
     }
-}
-
-/// Absent params are both `()` and a struct with all its defaults.
-fn parse_params<P: DeserializeOwned + 'static>(json: &serde_json::Value) -> Result<P> {
-    let empty = serde_json::Value::Object(serde_json::Map::new());
-    let json = if json.is_null() { &empty } else { json };
-    serde_path_to_error::deserialize(json).or_else(|error| match P::deserialize(serde_json::Value::Null) {
-        Ok(params) if *json == empty => Ok(params),
-        _ if TypeId::of::<P>() == TypeId::of::<()>() => Err(Error::new(format!(
-            "this kind takes no params, but has {}",
-            crate::types::error::excerpt(&json.to_string())
-        ))),
-        _ => Err(Error::new(format!("bad params: {error}"))),
-    })
 }
 
 /// Of the forms' complaints about these params, that of the form which has read furthest. It is the one that was meant.

@@ -133,15 +133,15 @@ pub enum Merge {
 impl GraphSpec {
     /// Reads TOML if the file's name ends in `.toml`, and JSON if it has another extension. Without one, the text tells.
     pub fn load(path: &Path) -> Result<Self, GraphError> {
-        Text::load(path)?.parse()
+        SpecText::load(path)?.parse()
     }
 
     pub fn from_json(text: &str) -> Result<Self, GraphError> {
-        Text { file: None, text: text.to_owned(), is_toml: false }.parse()
+        SpecText { file: None, text: text.to_owned(), is_toml: false }.parse()
     }
 
     pub fn from_toml(text: &str) -> Result<Self, GraphError> {
-        Text { file: None, text: text.to_owned(), is_toml: true }.parse()
+        SpecText { file: None, text: text.to_owned(), is_toml: true }.parse()
     }
 }
 
@@ -157,7 +157,7 @@ impl Graph {
             reactors: Vec<&'a RawValue>,
         }
 
-        let text = Text::load(path)?;
+        let text = SpecText::load(path)?;
         let Some(Entries { keys, sources, reactors }) =
             serde_json::from_str(text.body()).ok().filter(|_| !text.is_toml)
         else {
@@ -188,7 +188,7 @@ fn read(path: &Path) -> std::io::Result<String> {
 
 /// The text that a spec was read from, if any, so that errors can point at a line. Comparisons ignore it.
 #[derive(Clone, Default)]
-pub struct Origin(Option<Arc<Text>>);
+pub struct Origin(Option<Arc<SpecText>>);
 
 impl Origin {
     pub fn text(&self) -> Option<&str> {
@@ -214,7 +214,7 @@ impl fmt::Debug for Origin {
     }
 }
 
-pub(crate) struct Text {
+pub(crate) struct SpecText {
     file: Option<String>,
     text: String,
     is_toml: bool,
@@ -225,13 +225,13 @@ pub(crate) struct Text {
 #[serde(bound = "N: Deserialize<'de>")]
 struct Outline<N> {
     #[serde(default)]
-    sources: Vec<Named<N>>,
+    sources: Vec<NamedSpec<N>>,
     #[serde(default)]
-    reactors: Vec<Named<N>>,
+    reactors: Vec<NamedSpec<N>>,
 }
 
 #[derive(Deserialize)]
-struct Named<N> {
+struct NamedSpec<N> {
     name: N,
 }
 
@@ -251,7 +251,7 @@ fn first_non_finite(value: &toml::Spanned<DeValue>) -> Option<usize> {
     }
 }
 
-impl Text {
+impl SpecText {
     pub fn load(path: &Path) -> Result<Self, GraphError> {
         let text = read(path).map_err(|error| GraphError::new(format!("cannot read {}: {error}", path.display())))?;
         // A pipe has no extension. Empty text is good TOML, but is what a program that failed leaves there.

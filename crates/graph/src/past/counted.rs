@@ -2,59 +2,27 @@
 //!
 //! The list has each correction as many times as it has the input now. *Amends* make up the difference.
 
-use crate::past::formula::name_hash;
 use crate::types::change::HANDOVER;
+use crate::types::hashes::name_hash;
+use crate::{Amend, Amending};
 use crate::{Change, Table, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
-
-/// A change that a reactor gets beside its inputs' changes.
-#[derive(Clone, Debug)]
-pub struct Amend {
-    /// The name of the signal that made it.
-    pub input: Arc<str>,
-    pub change: Change<Value>,
-    pub sort: Amending,
-}
-
-/// The numbers tell apart the amends of one change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Amending {
-    /// The reactor counted its reading more often than the list has it.
-    Adds(u32),
-    /// It is the opposite of a change in the list, whose reading the reactor never counted.
-    Undoes(u32),
-    /// Any change of a source that a `register` or an `energy` has lost. Those know by themselves what they counted.
-    Relays,
-    /// It has no change, and tells one of those, when its inputs are new, that it has a tenure of the signal.
-    Names,
-}
-
-impl Amend {
-    pub fn naming(input: &str) -> Self {
-        Self { input: input.into(), change: Change::JUMP, sort: Amending::Names }
-    }
-
-    pub fn is_undoing(&self) -> bool {
-        matches!(self.sort, Amending::Undoes(_))
-    }
-}
 
 /// Inputs are known by the hashes of their names.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Counted {
-    inputs: Table<u64, Spells>,
+    inputs: Table<u64, ListedSpells>,
     /// The increments that are of another spell than their dates suggest. By meter and date, the input and the times.
     strays: Table<(u64, u64), (u64, u32)>,
     /// Of a `register` or an `energy`: the spells of the reactors that have a tenure of it. No reader knows the others'.
-    readers: BTreeMap<u64, Spells>,
+    readers: BTreeMap<u64, ListedSpells>,
 }
 
 /// The stretches for which an input was listed equally often, with the times of each.
 #[derive(Clone, Serialize, Deserialize)]
-struct Spells {
+struct ListedSpells {
     ended: Vec<(End, u32)>,
     times: u32,
 }
@@ -101,7 +69,7 @@ pub(crate) fn forget_final<V: crate::Row>(table: &mut Table<(u64, u64), V>, mete
     }
 }
 
-impl Spells {
+impl ListedSpells {
     fn following(known: Option<Self>, before: u32, times: u32, end: impl FnOnce() -> Option<End>) -> Self {
         let mut spells = known.unwrap_or(Self { ended: Vec::new(), times: before });
         spells.ended.extend((spells.times != times).then(end).flatten().map(|end| (end, spells.times)));
@@ -136,7 +104,7 @@ impl Counted {
         if known.as_ref().is_some_and(|spells| spells.times == times) {
             return false;
         }
-        self.inputs.insert(input, Spells::following(known, before, times, end));
+        self.inputs.insert(input, ListedSpells::following(known, before, times, end));
         true
     }
 
@@ -147,7 +115,7 @@ impl Counted {
         for &(reader, before, times) in readers {
             let known = known.remove(&reader);
             is_news |= known.as_ref().is_none_or(|spells| spells.times != times);
-            self.readers.insert(reader, Spells::following(known, before, times, || Some(end)));
+            self.readers.insert(reader, ListedSpells::following(known, before, times, || Some(end)));
         }
         is_news || !known.is_empty()
     }
@@ -222,7 +190,7 @@ impl Counted {
 impl Counted {
     /// How often the input was listed from each time on.
     pub fn listings(&self, input: u64) -> Option<Vec<(u64, u32)>> {
-        let Spells { ended, times } = self.inputs.get(input)?;
+        let ListedSpells { ended, times } = self.inputs.get(input)?;
         // The clocks may have been set back between two edits.
         let starts = (0..ended.len()).filter_map(|spell| ended[spell..].iter().map(|(end, _)| end.clock_ms).min());
         Some([0].into_iter().chain(starts).zip(ended.iter().map(|&(_, times)| times).chain([times])).collect())

@@ -1,8 +1,9 @@
 //! A signal as a function of time and of sources, so that it can be worked out as of any time.
 
+use crate::engine::live::{Board, Live, Role, SlotNames};
 use crate::engine::metering::prices::{self, run_afresh};
 use crate::model::graph::{Setup, SourceSetup};
-use crate::model::live::{Board, Live, Role, SlotNames};
+use crate::types::hashes::name_hash;
 use crate::types::zones::{Atlas, Zones};
 use crate::{Graph, Kinds, Merge, RuleSet, SignalId, Value};
 use serde::{Deserialize, Serialize};
@@ -11,10 +12,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// A signal and all upstream of it, each after its inputs.
 #[derive(Clone, Default)]
-pub(crate) struct Formula(Vec<(String, Term)>, RuleSet);
+pub(crate) struct OldFormula(Vec<(String, OldTerm)>, RuleSet);
 
 #[derive(Clone)]
-enum Term {
+enum OldTerm {
     Source(SignalId, Leaf),
     /// With the places of its inputs.
     Reactor(Setup, Vec<u32>),
@@ -49,7 +50,7 @@ pub(crate) struct Tuner {
 }
 
 /// Why a formula gives no value.
-pub(crate) enum Unworked {
+pub(crate) enum OldUnworked {
     /// A source's value is not known.
     Forgotten,
     /// An author's kind asked for updates or a previous value, which only the waves had.
@@ -58,11 +59,7 @@ pub(crate) enum Unworked {
     Barred,
 }
 
-pub(crate) fn name_hash(name: &str) -> u64 {
-    xxh3_64(name.as_bytes())
-}
-
-impl Formula {
+impl OldFormula {
     /// `None` unless the signal is a source with readings, or stateless over such sources.
     pub fn of(graph: &Graph, signal: SignalId) -> Option<Self> {
         let mut formula = Self(Vec::new(), graph.rule_set());
@@ -78,10 +75,10 @@ impl Formula {
         }
         let term = if graph.is_source(id) {
             let setup = Some(graph.source_setup(id)).filter(|setup| setup.merge != Merge::Sum)?;
-            Term::Source(id, Leaf::new(graph.name(id), setup))
+            OldTerm::Source(id, Leaf::new(graph.name(id), setup))
         } else {
             let inputs = graph.inputs(id).iter().map(|&input| self.add(graph, input, places)).collect::<Option<_>>()?;
-            Term::Reactor(graph.setup(id).clone(), inputs)
+            OldTerm::Reactor(graph.setup(id).clone(), inputs)
         };
         self.0.push((graph.name(id).to_owned(), term));
         places.insert(id, self.0.len() as u32 - 1);
@@ -89,15 +86,17 @@ impl Formula {
     }
 
     pub fn definition(&self) -> Definition {
-        let saved = |(_, term): &(String, Term)| match term {
-            Term::Source(_, leaf) => SavedTerm::Source(leaf.clone()),
-            Term::Reactor(setup, inputs) => SavedTerm::of_reactor(setup, inputs.clone()),
+        let saved = |(_, term): &(String, OldTerm)| match term {
+            OldTerm::Source(_, leaf) => SavedTerm::Source(leaf.clone()),
+            OldTerm::Reactor(setup, inputs) => SavedTerm::of_reactor(setup, inputs.clone()),
         };
         Definition(self.0.iter().map(saved).collect())
     }
 
     pub fn sources(&self) -> impl Iterator<Item = (SignalId, &Leaf)> {
-        self.0.iter().filter_map(|(_, term)| if let Term::Source(id, leaf) = term { Some((*id, leaf)) } else { None })
+        self.0
+            .iter()
+            .filter_map(|(_, term)| if let OldTerm::Source(id, leaf) = term { Some((*id, leaf)) } else { None })
     }
 
     pub fn leaves(&self) -> impl Iterator<Item = &Leaf> {
@@ -115,35 +114,38 @@ impl Formula {
 
     /// Whether it has only standard kinds. Of those, only a `tariff` goes by the time, and that by the minute.
     pub fn is_standard(&self, kinds: &Kinds) -> bool {
-        self.0.iter().all(|(_, term)| !matches!(term, Term::Reactor(setup, _) if !kinds.is_standard(&setup.kind.name)))
+        self.0
+            .iter()
+            .all(|(_, term)| !matches!(term, OldTerm::Reactor(setup, _) if !kinds.is_standard(&setup.kind.name)))
     }
 
     /// Whether it has a calendar, which has no inputs, or a user's kind.
     pub fn may_go_by_time(&self) -> bool {
         let may = |setup: &Setup, inputs: &[u32]| inputs.is_empty() || setup.kind.codec.is_authors();
-        self.0.iter().any(|(_, term)| matches!(term, Term::Reactor(setup, inputs) if may(setup, inputs)))
+        self.0.iter().any(|(_, term)| matches!(term, OldTerm::Reactor(setup, inputs) if may(setup, inputs)))
     }
 
     /// Whether it may turn out that only the waves can tell its value.
     pub fn may_need_waves(&self) -> bool {
-        let is_authors = |(_, term): &(_, Term)| matches!(term, Term::Reactor(it, _) if it.kind.codec.is_authors());
+        let is_authors =
+            |(_, term): &(_, OldTerm)| matches!(term, OldTerm::Reactor(it, _) if it.kind.codec.is_authors());
         self.1 > RuleSet::Two && self.0.iter().any(is_authors)
     }
 
     /// Runs each reactor afresh, at that time and with no updates.
-    pub fn at(&self, at_ms: u64, value_of: impl Fn(&Leaf) -> Option<Value>) -> Result<Value, Unworked> {
+    pub fn at(&self, at_ms: u64, value_of: impl Fn(&Leaf) -> Option<Value>) -> Result<Value, OldUnworked> {
         let mut board = Board { rule_set: self.1, ..Board::default() };
         for (_, term) in &self.0 {
             board.signals.push(match term {
-                Term::Source(_, leaf) => Live::new(value_of(leaf).ok_or(Unworked::Forgotten)?, Role::Readings),
-                Term::Reactor(setup, slots) => match run_afresh(setup, slots, &board, self, None, at_ms) {
-                    Err(prices::Unworked::LooksBack(_)) if self.1 > RuleSet::Two => return Err(Unworked::LooksBack),
-                    Err(prices::Unworked::Barred) => return Err(Unworked::Barred),
+                OldTerm::Source(_, leaf) => Live::new(value_of(leaf).ok_or(OldUnworked::Forgotten)?, Role::Readings),
+                OldTerm::Reactor(setup, slots) => match run_afresh(setup, slots, &board, self, None, at_ms) {
+                    Err(prices::Unworked::LooksBack(_)) if self.1 > RuleSet::Two => return Err(OldUnworked::LooksBack),
+                    Err(prices::Unworked::Barred) => return Err(OldUnworked::Barred),
                     Ok((value, _)) | Err(prices::Unworked::LooksBack(value)) => Live::new(value, Role::Values),
                 },
             });
         }
-        board.signals.pop().map(|last| last.value).ok_or(Unworked::Forgotten)
+        board.signals.pop().map(|last| last.value).ok_or(OldUnworked::Forgotten)
     }
 }
 
@@ -179,17 +181,17 @@ impl Definition {
     }
 
     /// Its sources have no ids, as they may have left the graph.
-    pub fn formula(&self, Tuner { kinds, zones, rule_set, .. }: &Tuner) -> Option<Formula> {
+    pub fn formula(&self, Tuner { kinds, zones, rule_set, .. }: &Tuner) -> Option<OldFormula> {
         let mut atlas = Atlas::pinned(kinds.zones(), zones.clone());
         let term = |saved: &SavedTerm| match saved {
-            SavedTerm::Source(leaf) => Some((String::new(), Term::Source(SignalId(u32::MAX), leaf.clone()))),
+            SavedTerm::Source(leaf) => Some((String::new(), OldTerm::Source(SignalId(u32::MAX), leaf.clone()))),
             SavedTerm::Reactor { kind, kind_hash, params, inputs } => {
                 let setup = Setup::reopened(kinds, &mut atlas, kind, *kind_hash, params).ok()?;
                 let fits = setup.is_stateless(*rule_set) && setup.kind.ports_for(inputs.len()).is_ok();
-                fits.then(|| (kind.clone(), Term::Reactor(setup, inputs.clone())))
+                fits.then(|| (kind.clone(), OldTerm::Reactor(setup, inputs.clone())))
             }
         };
-        self.0.iter().map(term).collect::<Option<_>>().map(|terms| Formula(terms, *rule_set))
+        self.0.iter().map(term).collect::<Option<_>>().map(|terms| OldFormula(terms, *rule_set))
     }
 }
 
@@ -217,7 +219,7 @@ impl Leaf {
     }
 }
 
-impl SlotNames for Formula {
+impl SlotNames for OldFormula {
     fn name(&self, slot: u32) -> &str {
         &self.0[slot as usize].0
     }

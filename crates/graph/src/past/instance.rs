@@ -1,10 +1,10 @@
 //! Runs one reactor on inputs that the caller supplies, with no engine.
 
-use crate::model::author::reactor::Moment;
+use crate::engine::author::reactor::Moment;
+use crate::engine::live::{Board, Live, Role, SlotNames, Wires};
+use crate::engine::runner::{Call, Outcome, Runner};
 use crate::model::graph::Setup;
-use crate::model::live::{Board, Live, Role, SlotNames, Wires};
-use crate::model::runner::{Call, Outcome, Runner};
-use crate::past::formula::Formula;
+use crate::past::formula::OldFormula;
 use crate::past::graph::uses::Wants;
 use crate::past::graph::{Passing, Wirings};
 use crate::storage::chunk::{CHUNK_BYTES, scoped, set_chunk_bytes};
@@ -36,40 +36,36 @@ pub struct Instance {
     pub(crate) chunk_bytes: usize,
 }
 
-impl Graph {
-    /// # Panics
-    /// If the signal is a source.
-    pub fn instance(&self, reactor: SignalId) -> Instance {
-        let (setup, inputs) = (self.setup(reactor), self.inputs(reactor));
+impl Instance {
+    pub(super) fn of(graph: &Graph, reactor: SignalId) -> Self {
+        let (setup, inputs) = (graph.setup(reactor), graph.inputs(reactor));
         let ports = setup.kind.ports_for(inputs.len()).expect("the graph is checked");
         let inputs = inputs.iter().zip(ports).map(|(&input, port)| {
-            let formula = port.reads_past.then(|| Formula::of(self, input)).flatten();
-            (self.name(input).to_owned(), Role::of(self, input), formula)
+            let formula = port.reads_past.then(|| OldFormula::of(graph, input)).flatten();
+            (graph.name(input).to_owned(), Role::of(graph, input), formula)
         });
-        let mut instance = Instance::new(self.name(reactor), setup.clone(), Wirings::new(self).of(reactor), inputs);
-        (instance.passing, instance.board.room) = (self.passing(reactor), self.room());
-        (instance.board.rule_set, instance.board.dated_room) = (self.rule_set(), self.dated_room());
-        instance.board.followed.extend(self.followed_by(reactor).map(|input| (0, self.followed(input))));
-        instance.wants = self.ported(reactor).map(|(input, port)| self.wants(reactor, input, port)).collect();
-        (instance.board.tuner, instance.chunk_bytes) = (Some(self.tuner()), self.kinds().chunk_bytes());
+        let mut instance = Self::new(graph.name(reactor), setup.clone(), Wirings::new(graph).of(reactor), inputs);
+        (instance.passing, instance.board.room) = (graph.passing(reactor), graph.room());
+        (instance.board.rule_set, instance.board.dated_room) = (graph.rule_set(), graph.dated_room());
+        instance.board.past.followed.extend(graph.followed_by(reactor).map(|input| (0, graph.followed(input))));
+        instance.wants = graph.ported(reactor).map(|(input, port)| graph.wants(reactor, input, port)).collect();
+        (instance.board.past.tuner, instance.chunk_bytes) = (Some(graph.tuner()), graph.kinds().chunk_bytes());
         instance
     }
-}
 
-impl Instance {
     /// Each input is a name, a role, and its formula if it is read over time.
     pub(crate) fn new(
         name: &str,
         setup: Setup,
         wiring: u32,
-        inputs: impl Iterator<Item = (String, Role, Option<Formula>)>,
+        inputs: impl Iterator<Item = (String, Role, Option<OldFormula>)>,
     ) -> Self {
         let room = crate::limits::room(1);
         let mut board = Board { room, needs_former: Some(super::trial::needs), dated_room: room, ..Board::default() };
         let (mut input_names, mut roles, mut slots) = (Vec::new(), Vec::new(), Vec::new());
         for (slot, (name, role, formula)) in (0..).zip(inputs) {
             board.signals.push(Live::new(Value::Int(0), role));
-            board.formulas.extend(formula.map(|formula| (slot, formula)));
+            board.past.formulas.extend(formula.map(|formula| (slot, formula)));
             input_names.push(name);
             roles.push(role);
             slots.push(slot);
@@ -96,7 +92,7 @@ impl Instance {
         self.load(values.into_iter().map(|value| Seen { value, changes: &[] }), false);
         self.board.signals.iter_mut().for_each(Live::end_wave);
         self.run(&[], Moment::START);
-        self.board.recent.clear();
+        self.board.past.recent.clear();
         &self.value
     }
 
@@ -113,42 +109,12 @@ impl Instance {
         self.passed.clear();
         let is_due =
             self.runner.wake_ms().is_some_and(|wake_ms| time.is_due(wake_ms)) || self.runner.is_stale(&self.value);
-        let is_due = is_due || !self.board.former_prices.is_empty();
+        let is_due = is_due || !self.board.past.former_prices.is_empty();
         if is_due || !changed.is_empty() || !self.board.amends.is_empty() {
             self.run(&changed, Moment::wave(wave, time));
         }
         self.end_wave();
         &self.value
-    }
-
-    /// Before the start, or the first step after a change of the graph: the last few updates of each key of an input that is a source.
-    #[doc(hidden)]
-    pub fn offer_recent(&mut self, input: usize, changes: Vec<Change<Value>>) {
-        self.board.recent.insert(input as u32, Box::new(move || changes.clone()));
-    }
-
-    /// What a register tells another, whose list a change of the graph has given so many more places for this input.
-    #[doc(hidden)]
-    pub fn hand_over(&self, input: &str, places: u32) -> Vec<u8> {
-        self.runner.hand_over(&[(crate::past::formula::name_hash(input), places)]).concat()
-    }
-
-    /// Before the first step after that change.
-    #[doc(hidden)]
-    pub fn take_over(&mut self, handed: &[u8]) {
-        self.runner.take_over(handed);
-    }
-
-    /// Before a step: what makes up for the corrections of readings that it counted more or less often than it gets them.
-    #[doc(hidden)]
-    pub fn amend(&mut self, amends: &[crate::Amend]) {
-        self.board.amends.extend_from_slice(amends);
-    }
-
-    /// Before a step: what [`Graph::as_former_price`] gives.
-    #[doc(hidden)]
-    pub fn amend_prices(&mut self, changes: impl Iterator<Item = Change<Value>>) {
-        self.board.former_prices.extend(changes);
     }
 
     /// Gives the inputs that have news.
@@ -191,8 +157,8 @@ impl Instance {
         self.board.signals.iter_mut().for_each(Live::end_wave);
         self.board.log.clear();
         self.board.amends.clear();
-        self.board.recent.clear();
-        self.board.former_prices.clear();
+        self.board.past.recent.clear();
+        self.board.past.former_prices.clear();
     }
 
     /// Whether the reactor has asked what is new in a wave, or what was before it.
@@ -241,7 +207,7 @@ impl Instance {
 
     /// As [`Engine::quarantine`](crate::Engine::quarantine). The next wave must not be left out.
     pub fn quarantine(&mut self, cause: &str) {
-        self.runner.quarantine(cause);
+        self.runner.quarantine(&cause.into());
     }
 }
 

@@ -12,13 +12,13 @@ pub use corrections::Provenance;
 use crate::limits::DUE_LEAD_MS;
 use crate::past::series::{Revised, time_of};
 use crate::{Aside, Cause, Change, Reading, Result, RuleSet, SetAside, Table, Value};
-use readings::Readings;
+use readings::OldReadings;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// A dated update.
 #[derive(Clone)]
-pub(crate) struct Dated {
+pub(crate) struct DatedUpdate {
     pub key: u64,
     pub at_ms: u64,
     pub value: Value,
@@ -27,7 +27,7 @@ pub(crate) struct Dated {
 
 /// What a source's setup says about its readings.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Rules {
+pub(crate) struct OldRules {
     pub remember: u32,
     /// False for a `sum` source, whose updates are events.
     pub has_identity: bool,
@@ -37,7 +37,7 @@ pub(crate) struct Rules {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Memory {
-    readings: Readings,
+    readings: OldReadings,
     /// Readings before this time count as forgotten, whatever their key.
     pub first_ms: u64,
     /// Of the reading that gives a `last` source its value.
@@ -89,7 +89,7 @@ impl Memory {
 
     /// The usual case of [`take`](Self::take): an int that is due, and the newest of a low key. False if it is not that.
     #[inline(always)]
-    pub fn take_newest(&mut self, key: u64, at_ms: u64, int: i64, rules: Rules, clock_ms: u64) -> bool {
+    pub fn take_newest(&mut self, key: u64, at_ms: u64, int: i64, rules: OldRules, clock_ms: u64) -> bool {
         let is_due = at_ms <= clock_ms + DUE_LEAD_MS && self.rare.as_ref().is_none_or(|rare| rare.held.is_empty());
         let is_late = self.latecomers.as_ref().is_some_and(|latecomers| at_ms <= latecomers.newest_ms);
         is_due && !is_late && self.readings.push_int(key, at_ms, int, rules.remember as usize)
@@ -97,9 +97,9 @@ impl Memory {
 
     pub fn take(
         &mut self,
-        mut reading: Dated,
+        mut reading: DatedUpdate,
         provenance: Provenance,
-        rules: Rules,
+        rules: OldRules,
         wave: u64,
         clock_ms: u64,
     ) -> Taken {
@@ -118,7 +118,7 @@ impl Memory {
         if rules.has_identity && self.rare.is_some() {
             self.merge_with_held(&mut reading);
         }
-        let Dated { key, at_ms, revision, .. } = reading;
+        let DatedUpdate { key, at_ms, revision, .. } = reading;
         if lead_ms > DUE_LEAD_MS {
             self.rare().held.entry((at_ms, key)).or_default().push((reading.value, revision));
             return Taken::Held;
@@ -151,7 +151,7 @@ impl Memory {
     }
 
     /// Notes a correction. False if the reading would undo one that it must leave.
-    fn admits(&mut self, reading: &Dated, provenance: Provenance, wave: u64) -> bool {
+    fn admits(&mut self, reading: &DatedUpdate, provenance: Provenance, wave: u64) -> bool {
         match self.standing(reading) {
             Some((value, revision)) if revision == reading.revision && value != reading.value => {
                 let corrections = self.corrections.get_or_insert_default();
@@ -172,7 +172,7 @@ impl Memory {
     }
 
     /// Notes a correction that was made within a file.
-    pub fn note_replaced(&mut self, reading: &Dated, Provenance { file, insists, .. }: Provenance) {
+    pub fn note_replaced(&mut self, reading: &DatedUpdate, Provenance { file, insists, .. }: Provenance) {
         let Some((value, _)) = self.standing(reading).filter(|(_, revision)| *revision == reading.revision) else {
             return;
         };
@@ -186,7 +186,7 @@ impl Memory {
     }
 
     /// The value and revision that this reading has, or will have when it is due.
-    fn standing(&self, &Dated { key, at_ms, .. }: &Dated) -> Option<(Value, u64)> {
+    fn standing(&self, &DatedUpdate { key, at_ms, .. }: &DatedUpdate) -> Option<(Value, u64)> {
         let held = self.rare.as_ref().and_then(|rare| rare.held.get(&(at_ms, key))?.last().cloned());
         self.readings.get(key, at_ms).into_iter().chain(held).max_by_key(|&(_, revision)| revision)
     }
@@ -202,7 +202,7 @@ impl Memory {
     }
 
     #[cold]
-    fn merge_with_held(&mut self, reading: &mut Dated) {
+    fn merge_with_held(&mut self, reading: &mut DatedUpdate) {
         let held = self.rare().held.remove(&(reading.at_ms, reading.key)).into_iter().flatten();
         if let Some(standing) = held.into_iter().find(|&(_, revision)| revision > reading.revision) {
             (reading.value, reading.revision) = standing;
@@ -210,7 +210,13 @@ impl Memory {
     }
 
     #[cold]
-    fn set_aside(&mut self, Dated { key, at_ms, value, .. }: Dated, cause: Cause, rules: Rules, wave: u64) -> Taken {
+    fn set_aside(
+        &mut self,
+        DatedUpdate { key, at_ms, value, .. }: DatedUpdate,
+        cause: Cause,
+        rules: OldRules,
+        wave: u64,
+    ) -> Taken {
         self.rare().aside.push(Aside { wave, key, at_ms, value, cause }, rules.remember as usize);
         Taken::Nothing
     }
@@ -221,12 +227,12 @@ impl Memory {
     }
 
     /// Gives up the held readings whose time has come, for [`take`](Self::take).
-    pub fn release(&mut self, clock_ms: u64) -> Vec<Dated> {
+    pub fn release(&mut self, clock_ms: u64) -> Vec<DatedUpdate> {
         let mut due = Vec::new();
         while self.due_ms().is_some_and(|due_ms| due_ms <= clock_ms)
             && let Some(((at_ms, key), held)) = self.rare().held.pop_first()
         {
-            due.extend(held.into_iter().map(|(value, revision)| Dated { key, at_ms, value, revision }));
+            due.extend(held.into_iter().map(|(value, revision)| DatedUpdate { key, at_ms, value, revision }));
         }
         due
     }

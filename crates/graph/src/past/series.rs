@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 
 impl Value {
     /// Stands in a history for a value that is not known. No real error is without a cause.
-    pub(crate) fn forgotten() -> Self {
+    pub(super) fn forgotten() -> Self {
         Self::Error("".into())
     }
 
-    pub(crate) fn is_forgotten(&self) -> bool {
+    pub(super) fn is_forgotten(&self) -> bool {
         matches!(self, Self::Error(cause) if cause.is_empty())
     }
 }
@@ -46,9 +46,9 @@ impl Revised {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Series(pub TimeSeries<Revised>);
+pub(crate) struct OldSeries(pub TimeSeries<Revised>);
 
-impl Series {
+impl OldSeries {
     /// What was before this time is forgotten.
     pub fn first(&self) -> u64 {
         self.0.forgotten_before()

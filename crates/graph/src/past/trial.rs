@@ -3,22 +3,13 @@
 //! Two copies get that input's readings as a present input's, and one also their corrections. Then both drop what
 //! they keep by input, and rebuild what they derive from that. If they now differ, the kind adds up something beside it.
 
-use crate::model::author::former_inputs::AMENDED;
-use crate::model::author::reactor::Moment;
-use crate::model::live::Wires;
-use crate::model::runner::{Body, Call};
+use crate::engine::author::former_inputs::AMENDED;
+use crate::engine::author::former_inputs::Trial;
+use crate::engine::author::reactor::Moment;
+use crate::engine::live::Wires;
+use crate::engine::runner::{Body, Call};
 use crate::storage::chunk::scoped;
 use crate::{Change, Value};
-
-/// What a copy is shown.
-#[derive(Clone, Default)]
-pub(crate) enum Trial {
-    #[default]
-    None,
-    /// These come from the list's first input.
-    Changes(std::sync::Arc<[Change<Value>]>),
-    Forgetting,
-}
 
 /// Also if that cannot be told.
 #[cold]

@@ -3,7 +3,7 @@
 use crate::engine::keyed::metering::KeyedBill;
 use crate::engine::keyed::{Operators, Site};
 use crate::engine::metering::prices::{Account, Price, Pricing, priced};
-use crate::past::standard::bill::Legacy;
+use crate::past::seam::Legacy;
 use crate::types::piece::Piece;
 use crate::types::traits::{OfCombined, Sort, Traits};
 use crate::{ExactSum, Number, Reactor, Result, Tally, Timeline, View, Wave};

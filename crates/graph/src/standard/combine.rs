@@ -2,6 +2,7 @@
 
 use crate::engine::keyed::metering::KeyedLinear;
 use crate::engine::keyed::{Operators, Site};
+use crate::model::terms::LinearParams;
 use crate::{Error, ExactSum, Levels, Number, Reactor, Result, Sort, Traits, View, Wave};
 use serde::{Deserialize, Serialize};
 
@@ -40,13 +41,13 @@ impl<N: Number> Reactor for Sum<N> {
     #[inline]
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave) -> Result<N> {
         if inputs.follows_an_edit() {
-            rebase(&inputs, &LinearParams::weights(vec![one(); inputs.len()]), wave);
+            rebase(&inputs, &LinearParams::weights(vec![N::from(1); inputs.len()]), wave);
         }
         self.of(&inputs)
     }
 
     fn operators(_: &(), Site { graph, id }: Site) -> Result<Operators> {
-        Ok(Operators::of(KeyedLinear::<N>::new(LinearParams::weights(vec![one(); graph.input_count(id)]))))
+        Ok(Operators::of(KeyedLinear::<N>::new(LinearParams::weights(vec![N::from(1); graph.input_count(id)]))))
     }
 }
 
@@ -114,25 +115,10 @@ impl<N: Number> Reactor for Linear<N> {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, bound = "N: Number")]
-pub struct LinearParams<N = i64> {
-    /// One for each input.
-    pub weights: Vec<N>,
-    #[serde(default)]
-    pub offset: N,
-    #[serde(default = "one")]
-    pub divisor: N,
-}
-
-fn one<N: Number>() -> N {
-    N::from(1)
-}
-
 impl<N: Number> LinearParams<N> {
     /// With offset 0 and divisor 1.
     pub fn weights(weights: impl Into<Vec<N>>) -> Self {
-        Self { weights: weights.into(), offset: N::default(), divisor: one() }
+        Self { weights: weights.into(), offset: N::default(), divisor: N::from(1) }
     }
 
     pub(crate) fn numerator(&self, values: impl IntoIterator<Item = N>) -> N::Sum {

@@ -118,6 +118,6 @@ impl<P: Metering<EnergyParams>> Reactor for Energy<P> {
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        Some(crate::past::upgrade::meters::energy(version, state)?.map(|total| Self(total, PhantomData)))
+        Some(crate::past::seam::energy(version, state)?.map(|total| Self(total, PhantomData)))
     }
 }

@@ -2,9 +2,10 @@
 //!
 //! They see many keys at once, so operators of their own run them. A plain one takes what those tell.
 
-use crate::engine::keyed::groups::{Candidates, GroupSums, Groups, KeyedLookup, PartialSum, PartialTop};
+use crate::engine::keyed::groups::{GroupSums, Groups, KeyedLookup, PartialSum, PartialTop, TopCandidates};
 use crate::engine::keyed::{Operators, Site};
 use crate::engine::plain::Facts;
+use crate::model::terms::PickParams;
 use crate::{
     Custom, Data, Error, Inputs, Keying, Level, Number, Reactor, Result, RuleSet, Sort, Timeline, Traits, Value, View,
     Wave, reads,
@@ -12,8 +13,6 @@ use crate::{
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 
-/// The group of the keys that have none.
-pub const NO_GROUP: u64 = u64::MAX;
 /// The most keys that a `top` shows.
 pub const TOP_MAX: u32 = 10_000;
 
@@ -109,12 +108,6 @@ pub struct Pick<T: Data = i64> {
     input: PhantomData<fn(T)>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PickParams {
-    pub key: u64,
-}
-
 impl<T: Data> Reactor for Pick<T> {
     type Inputs = Level<T>;
     type Output = T;
@@ -149,7 +142,7 @@ impl<T: Data> Reactor for Pick<T> {
 /// `top`: the keys with the highest values.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Top<N: Number = i64>(Candidates, PhantomData<N>);
+pub struct Top<N: Number = i64>(TopCandidates, PhantomData<N>);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -21,14 +21,17 @@ mod threshold;
 mod total;
 mod window;
 
-use crate::model::kinds::StandardKinds;
+use crate::engine::author::registering::StandardKinds;
+pub use crate::model::terms::{
+    Closing, Invoice, InvoiceParams, Item, Line, LinearParams, NO_GROUP, PeriodParams, PickParams, Statement,
+};
 pub use crate::types::calendar::{Day, DayOfMonth, DayStart, Period, TimeOfDay, Zone};
 pub use crate::types::holidays::{Holiday, Times};
-pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
+pub use combine::{Extreme, Linear, Max, Min, Sum};
 pub use digest::{Digest, DigestParams};
 pub use formula::{Formula, FormulaParams, Model, ModelParams, Yield};
-pub use invoice::{Invoice, InvoiceParams, Invoices, Item, Line};
-pub use keyed::{GroupSum, Lookup, NO_GROUP, Pick, PickParams, Ranking, SumOfKeys, TOP_MAX, Top, TopParams};
+pub use invoice::Invoices;
+pub use keyed::{GroupSum, Lookup, Pick, Ranking, SumOfKeys, TOP_MAX, Top, TopParams};
 pub use known::{CountKnown, SumKnown};
 pub use latch::Latch;
 pub use tariff::{HolidayTariff, Rate, Rates, Tariff, TariffParams};
@@ -45,7 +48,7 @@ pub use window::{Extent, SteppedWindow, Window, WindowParams};
 mod bill;
 mod periods;
 pub use bill::{Bill, Fallback, FallbackPrice};
-pub use periods::{Close, Closing, PeriodParams, Settling, SettlingParams, SoFar, Statement};
+pub use periods::{Close, Settling, SettlingParams, SoFar};
 
 macro_rules! with_both_forms {
     ($kinds:expr, $($name:literal => $kind:ident),*) => {

@@ -6,7 +6,8 @@ use crate::engine::metering::long_spans::LongSpans;
 use crate::engine::metering::periods::{Calendar, Periods, RecentPeriods, Stated, Statements};
 use crate::engine::plain::Facts;
 use crate::engine::rows::Asked;
-use crate::past::standard::periods::Opening;
+use crate::model::terms::{Closing, PeriodParams, Statement};
+use crate::past::seam::Opening;
 use crate::types::calendar::{DayStart, Period, Zone};
 use crate::types::piece::{Phase, Piece};
 use crate::types::traits::{Sort, Traits};
@@ -23,16 +24,6 @@ use std::ops::Range;
 const SHORT_PERIOD_MS_MAX: u64 = 3_600_000;
 
 const TRAITS: Traits = Traits { dated_params: &["zone", "period", "day_from"], ..Traits::of(Sort::Following) };
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PeriodParams {
-    pub zone: Zone,
-    pub period: Period,
-    /// Midnight, if left out.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub day_from: Option<DayStart>,
-}
 
 /// For a [`Close`] that waits for late readings.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,40 +62,6 @@ impl Settling for SettlingParams {
     fn settle_after_ms(&self) -> u64 {
         self.settle_after_ms
     }
-}
-
-/// How much a running total grew from `start_ms` up to, but not including, `end_ms`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Statement<N = i64> {
-    pub start_ms: u64,
-    pub end_ms: u64,
-    pub amount: N,
-}
-
-/// A [`Statement`] with its revision. A reader may take either type.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Closing<N = i64> {
-    pub start_ms: u64,
-    pub end_ms: u64,
-    pub amount: N,
-    /// 0 when the period first closes. `None` before any has, and in waves of format 1.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub revision: Option<u64>,
-}
-
-impl Custom for Statement<i64> {
-    const NAME: &str = "statement";
-}
-
-impl Custom for Statement<f64> {
-    const NAME: &str = "float_statement";
-}
-
-impl<N: Number> Custom for Closing<N>
-where
-    Statement<N>: Custom,
-{
-    const NAME: &str = Statement::<N>::NAME;
 }
 
 impl<N> Feeds<Statement<N>> for Closing<N> {}

@@ -108,6 +108,6 @@ impl<N: Number, P: Metering<Option<i64>>> Reactor for Register<N, P> {
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        Some(crate::past::upgrade::meters::register(version, state)?.map(|total| Self(total, PhantomData)))
+        Some(crate::past::seam::register(version, state)?.map(|total| Self(total, PhantomData)))
     }
 }

@@ -1,8 +1,8 @@
 //! Kinds that add up or count every update. Each takes in a wave's before it looks at errors, so none is skipped.
 
+use crate::engine::author::ports::reads::Reads;
 use crate::engine::keyed::metering::KeyedTotal;
 use crate::engine::keyed::{Operators, Site};
-use crate::model::author::ports::reads::Reads;
 use crate::{
     Data, Error, ExactSum, InputsView, Keyed, Number, Reactor, Result, Sort, Table, Tally, Traits, Updates, View, Wave,
 };

@@ -3,7 +3,7 @@
 //! A state is serialized within a *scope*. A table in it then writes only the positions of its chunks in the scope's
 //! list, and the list is saved beside those bytes, which are the state's *root*.
 
-use crate::storage::paging::{ChunkSource, Page, PagePart, Prospect};
+use crate::storage::paging::{ChunkSource, PagePart, Prospect, SharedPage};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::de::Error as _;
@@ -30,7 +30,7 @@ pub struct Chunk {
 enum Content {
     Whole(Bytes),
     Pieces(Arc<[Bytes]>, usize),
-    Pageable(Arc<Page>),
+    Pageable(Arc<SharedPage>),
 }
 
 /// A state as it is saved. The root names chunks by their positions in the list.
@@ -53,13 +53,13 @@ impl Chunk {
     /// Stands for one that was [pageable](Self::is_pageable) when it was saved.
     pub fn by_reference(hash: u128, len: usize, source: Arc<dyn ChunkSource>) -> Self {
         let hash = hash.to_le_bytes();
-        Self { hash, content: Content::Pageable(Page::by_reference(hash, len, source)) }
+        Self { hash, content: Content::Pageable(SharedPage::by_reference(hash, len, source)) }
     }
 
     /// The same, with its bytes.
     pub fn pageable(bytes: Bytes) -> Self {
         let hash = xxh3_128(&bytes).to_le_bytes();
-        Self { hash, content: Content::Pageable(Page::new(hash, bytes)) }
+        Self { hash, content: Content::Pageable(SharedPage::new(hash, bytes)) }
     }
 
     /// Whether it is a page of a series that need not be in memory. That must last through a save and a restore.
@@ -175,13 +175,13 @@ impl From<Bytes> for SavedState {
 }
 
 /// Distinct chunks.
-struct Scope {
+struct ChunkScope {
     chunks: Vec<Chunk>,
     /// Of the first chunks. It is filled when there are too many to look through.
     positions: FxHashMap<u128, usize>,
 }
 
-impl Scope {
+impl ChunkScope {
     /// Adds the chunk if it is new. A state may be serialized several times in one scope.
     fn position(&mut self, chunk: &Chunk) -> usize {
         const FEW: usize = 16;
@@ -201,14 +201,14 @@ impl Scope {
 }
 
 thread_local! {
-    static SCOPE: RefCell<Option<Scope>> = const { RefCell::new(None) };
+    static SCOPE: RefCell<Option<ChunkScope>> = const { RefCell::new(None) };
     static SIZE: Cell<usize> = const { Cell::new(CHUNK_BYTES) };
     static STAGGER: Cell<u32> = const { Cell::new(0) };
 }
 
 /// Does some work in a scope that starts with these chunks, which are distinct. Gives them and those that it serialized.
 pub fn scoped<T>(chunks: &[Chunk], work: impl FnOnce() -> T) -> (T, Vec<Chunk>) {
-    let _outer = Leave(SCOPE.replace(Some(Scope { chunks: chunks.to_vec(), positions: FxHashMap::default() })));
+    let _outer = Leave(SCOPE.replace(Some(ChunkScope { chunks: chunks.to_vec(), positions: FxHashMap::default() })));
     let outcome = work();
     (outcome, SCOPE.take().map_or_else(Vec::new, |scope| scope.chunks))
 }
@@ -221,7 +221,7 @@ pub(crate) fn unscoped<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// Puts back the scope that was.
-struct Leave(Option<Scope>);
+struct Leave(Option<ChunkScope>);
 
 impl Drop for Leave {
     fn drop(&mut self) {

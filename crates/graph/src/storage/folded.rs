@@ -60,10 +60,10 @@ impl<S, T> Clone for Folded<S, T> {
 
 /// Signals in any order, as runs of consecutive ids.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct IdRuns(Vec<Run>);
+pub struct IdRuns(Vec<IdRun>);
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Run {
+struct IdRun {
     /// From the end of the run before.
     step: i32,
     len: u32,
@@ -74,7 +74,7 @@ impl IdRuns {
         let mut end = 0;
         let pack = |run: &[SignalId]| {
             let (start, len) = (run[0].0, run.len() as u32);
-            Run { step: start.wrapping_sub(std::mem::replace(&mut end, start + len)) as i32, len }
+            IdRun { step: start.wrapping_sub(std::mem::replace(&mut end, start + len)) as i32, len }
         };
         Self(ids.chunk_by(|a, b| a.0 + 1 == b.0).map(pack).collect())
     }
@@ -99,12 +99,12 @@ impl IdRuns {
     pub(crate) fn take_onto(bytes: &mut &[u8], ids: &mut Vec<SignalId>, bound: u32) -> Option<()> {
         let mut reader = postcard::Deserializer::from_bytes(bytes);
         let count = usize::deserialize(&mut reader).ok()?;
-        (0..count).try_fold(0, |end, _| Run::deserialize(&mut reader).ok()?.append_to(end, ids, bound))?;
+        (0..count).try_fold(0, |end, _| IdRun::deserialize(&mut reader).ok()?.append_to(end, ids, bound))?;
         reader.finalize().ok().map(|rest| *bytes = rest)
     }
 }
 
-impl Run {
+impl IdRun {
     /// Takes the end of the run before, and gives its own.
     #[inline]
     fn append_to(&self, end: u32, ids: &mut Vec<SignalId>, bound: u32) -> Option<u32> {

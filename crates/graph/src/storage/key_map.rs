@@ -13,15 +13,15 @@ use triomphe::Arc;
 /// A hash map, which clones share until one is written to. A checkpoint encodes only the rows that were opened for a
 /// change, so no cache may decide which those are.
 #[derive(Debug)]
-pub struct KeyMap<T>(Option<Arc<Rows<T>>>);
+pub struct KeyMap<T>(Option<Arc<MapRows<T>>>);
 
 #[derive(Debug)]
-struct Rows<T> {
+struct MapRows<T> {
     all: RowMap<T>,
     saved: Mutex<Layers>,
 }
 
-impl<T> Rows<T> {
+impl<T> MapRows<T> {
     fn saved(&self) -> MutexGuard<'_, Layers> {
         self.saved.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -51,7 +51,7 @@ pub(crate) fn saved_keys() -> impl Fn(u64) -> bool {
     move |key| only.is_none_or(|only| key == only)
 }
 
-impl<T> Rows<T> {
+impl<T> MapRows<T> {
     fn only<'a, R>(&'a self, key: u64, row: impl Fn(&'a T) -> R) -> RowMap<R> {
         let mut one = RowMap::default();
         self.all.get(key).into_iter().for_each(|own| _ = one.insert(key, row(own)));
@@ -59,7 +59,7 @@ impl<T> Rows<T> {
     }
 }
 
-impl<T: Clone> Clone for Rows<T> {
+impl<T: Clone> Clone for MapRows<T> {
     fn clone(&self) -> Self {
         match ONLY_KEY.get() {
             Some(key) => Self { all: self.only(key, T::clone), saved: Mutex::default() },
@@ -166,8 +166,8 @@ impl<'a, T> RowsMut<'a, T> {
 impl<T: Clone> KeyMap<T> {
     #[inline]
     pub(crate) fn rows_mut(&mut self) -> RowsMut<'_, T> {
-        let new = || Arc::new(Rows { all: RowMap::default(), saved: Mutex::default() });
-        let Rows { all, saved } = Arc::make_mut(self.0.get_or_insert_with(new));
+        let new = || Arc::new(MapRows { all: RowMap::default(), saved: Mutex::default() });
+        let MapRows { all, saved } = Arc::make_mut(self.0.get_or_insert_with(new));
         RowsMut { all, saved: saved.get_mut().unwrap_or_else(PoisonError::into_inner) }
     }
 
@@ -199,7 +199,7 @@ impl<T: Clone> KeyMap<T> {
 
 impl<T: Serialize> Serialize for KeyMap<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let save = |rows: &Rows<T>| match ONLY_KEY.get() {
+        let save = |rows: &MapRows<T>| match ONLY_KEY.get() {
             Some(key) => Layers::default().save(&rows.only(key, |row| row)),
             None => rows.saved().save(&rows.all),
         };
@@ -212,7 +212,7 @@ impl<'de, T: DeserializeOwned> Deserialize<'de> for KeyMap<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let layers = Layers::deserialize(deserializer)?;
         let all = layers.rows().map_err(D::Error::custom)?;
-        Ok(Self((all.len() > 0).then(|| Rows { all, saved: layers.into() }.into())))
+        Ok(Self((all.len() > 0).then(|| MapRows { all, saved: layers.into() }.into())))
     }
 }
 

@@ -5,6 +5,7 @@
 //! a value or in saved bytes.
 
 use crate::types::guard;
+use crate::types::guard::Unreadable;
 use bytes::Bytes;
 use std::cell::RefCell;
 use std::ops::Range;
@@ -58,7 +59,7 @@ pub enum Prospect {
 }
 
 /// What all clones of a page share.
-pub(crate) struct Page {
+pub(crate) struct SharedPage {
     pub len: usize,
     hash: [u8; 16],
     /// A [`Prospect`].
@@ -73,23 +74,20 @@ enum Residence {
 }
 
 /// A page that some work has made. This does not keep it alive.
-pub struct NewPage(Weak<Page>);
-
-/// Why a page could not be read. Unlike a panic, it must never become a signal's value.
-pub(crate) struct Unreadable(String);
+pub struct NewPage(Weak<SharedPage>);
 
 #[derive(Default)]
-struct Scope {
+struct PageScope {
     new: Vec<NewPage>,
     /// In case an author's code catches the unwinding.
     failure: Option<String>,
 }
 
 thread_local! {
-    static SCOPE: RefCell<Option<Scope>> = const { RefCell::new(None) };
+    static SCOPE: RefCell<Option<PageScope>> = const { RefCell::new(None) };
 }
 
-impl Page {
+impl SharedPage {
     fn with(hash: [u8; 16], len: usize, residence: Residence) -> Arc<Self> {
         Arc::new(Self { len, hash, prospect: 0.into(), residence: residence.into() })
     }
@@ -161,9 +159,9 @@ impl NewPage {
 /// Does work that may read pages, and gives those that it has made. It ends at the first that cannot be read, and
 /// whatever it has changed must then be given up.
 pub fn with_pages<T>(work: impl FnOnce() -> T) -> Result<(T, Vec<NewPage>), String> {
-    let outer = SCOPE.replace(Some(Scope::default()));
+    let outer = SCOPE.replace(Some(PageScope::default()));
     let outcome = panic::catch_unwind(AssertUnwindSafe(work));
-    let Scope { mut new, failure } = SCOPE.replace(outer).unwrap_or_default();
+    let PageScope { mut new, failure } = SCOPE.replace(outer).unwrap_or_default();
     match (outcome.map_err(|payload| payload.downcast::<Unreadable>()), failure) {
         (Ok(outcome), None) => {
             new.retain(NewPage::is_alive);

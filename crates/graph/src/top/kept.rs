@@ -3,13 +3,42 @@
 use crate::engine::metering::prices::{Record, bits_of, unwritten_spell};
 use crate::engine::metering::tracks::Tracks;
 use crate::engine::plain::{source_rules, split_facts};
-use crate::model::runner::Runner;
+use crate::engine::runner::Runner;
 use crate::model::source::Sources;
+use crate::past::seam::Stays;
+use crate::past::seam::history::{former_stays, other_prices};
 use crate::storage::chunk::scoped;
 use crate::storage::store::Series;
 use crate::{Graph, Kept, Result, RuleSet, SignalId, SignalState, Tracking};
+use crate::{GraphError, WaveTime};
+use std::collections::BTreeMap;
 
 impl Graph {
+    /// Does what a leader does between the `old` graph's last wave and this one's first. `saved` gives the old states.
+    #[doc(hidden)]
+    pub fn settle_by(
+        &self,
+        wave: u64,
+        time: impl Into<WaveTime>,
+        old: &Graph,
+        mut saved: impl FnMut(SignalId) -> Option<SignalState>,
+    ) -> Result<(), GraphError> {
+        let mut of_unit = |id| saved(id).map(|state| old.kept(id, &state)).unwrap_or_default();
+        let ask = |was| (was, old.holders_of(was).map(&mut of_unit).reduce(Kept::and).unwrap_or_default());
+        let kept = BTreeMap::from_iter(self.asked(old).into_iter().map(ask));
+        let time = time.into();
+        let judgement = self.judge(old, time, |was| kept[&was].clone())?;
+        self.settle(self.settlement_in(wave, time, judgement));
+        Ok(())
+    }
+
+    /// A state that cannot be read tells of none.
+    #[doc(hidden)]
+    pub fn former_stays(&self, bill: SignalId, state: &SignalState) -> Stays {
+        let read = || Some(former_stays(Runner::inherited_history(&self.runner(bill, state).ok()??)?.0));
+        scoped(&state.chunks, read).0.unwrap_or_default()
+    }
+
     /// The state is that of the signal's owner.
     #[doc(hidden)]
     pub fn kept(&self, id: SignalId, state: &SignalState) -> Kept {
@@ -24,7 +53,7 @@ impl Graph {
                 let kept = self.kept_of_reactor(id, state)?;
                 let runner = self.runner(id, state)?;
                 let history = runner.as_ref().and_then(Runner::inherited_history);
-                let others = history.map(|(history, until_ms)| history.other_prices(self, id, until_ms));
+                let others = history.map(|(history, until_ms)| other_prices(history, self, id, until_ms));
                 Ok(Kept { errors: [kept.errors, others.unwrap_or_default()].concat(), ..kept })
             }
             None => self.kept_of_reactor(id, state),

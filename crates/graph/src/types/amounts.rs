@@ -197,7 +197,7 @@ pub(crate) fn extend_ints(list: &mut Vec<i64>, ints: &[i64]) {
 
 /// A run without its values, which end at `end` in the column.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Head {
+struct RunHead {
     key: u64,
     start_ms: u64,
     step_ms: u64,
@@ -209,7 +209,7 @@ struct Head {
 /// Keys come in any order, and may repeat.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Amounts {
-    heads: Vec<Head>,
+    heads: Vec<RunHead>,
     ints: Vec<i64>,
     pub pieces: Vec<Piece>,
     /// Ints that are taken back, cut and summed like amounts. A key's amounts are known in the times in which these add up to 0.
@@ -250,7 +250,7 @@ impl Amounts {
     #[inline]
     pub fn runs(&self) -> impl Iterator<Item = Run<'_>> {
         let mut start = 0;
-        self.heads.iter().map(move |&Head { key, start_ms, step_ms, end, shape, is_taken_back }| {
+        self.heads.iter().map(move |&RunHead { key, start_ms, step_ms, end, shape, is_taken_back }| {
             let ints = &self.ints[std::mem::replace(&mut start, end as usize)..end as usize];
             Run { key, start_ms, step_ms, shape, is_taken_back, ints }
         })
@@ -316,7 +316,7 @@ impl Amounts {
             {
                 return head.end = end;
             }
-            self.heads.push(Head { key, start_ms, step_ms, end, shape, is_taken_back });
+            self.heads.push(RunHead { key, start_ms, step_ms, end, shape, is_taken_back });
         }
     }
 

@@ -37,3 +37,23 @@ pub enum OnConflict {
     /// As `SetAside`, but an event is not doubted merely for being dated before an upgrade.
     Continues,
 }
+
+/// An update with all that its writer said about it. A reactor's update has key 0 and no time.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Reading<T> {
+    pub value: T,
+    pub key: u64,
+    pub at_ms: Option<u64>,
+}
+
+impl<T> Reading<T> {
+    /// An update with key 0 and no time.
+    pub fn new(value: T) -> Self {
+        Self { value, key: 0, at_ms: None }
+    }
+
+    /// `at_ms`, unless it lies more than a second after the wave's time.
+    pub fn trusted_at_ms(&self, wave_time_ms: u64) -> Option<u64> {
+        self.at_ms.filter(|&at_ms| at_ms <= wave_time_ms.saturating_add(crate::limits::CLOCK_LEAD_MS_MAX))
+    }
+}

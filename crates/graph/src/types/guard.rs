@@ -6,7 +6,7 @@
 #![expect(clippy::disallowed_types, reason = "a watchdog reads the subject from its own thread")]
 
 use crate::types::error::excerpt;
-use crate::{Error, PriceBar, Result, SignalId};
+use crate::{Error, PriceBar, Result, SignalId, Stoppage};
 use std::any::Any;
 use std::cell::Cell;
 use std::fmt::{self, Write};
@@ -115,9 +115,13 @@ impl Watch {
         self.subject.try_lock().map_or_else(|_| "a reactor".into(), |subject| subject.clone())
     }
 
-    /// Why the thread was stopped, if it was working out an earlier price for its reader. See [`PriceBar::blamed_by`].
-    pub fn blame_price(&self, stop: Stop) -> Option<String> {
-        self.price.try_lock().ok()?.as_ref().map(|price| format!("{price} {stop} for a time in the past"))
+    /// Why the thread was stopped, if it was working out an earlier price for its reader.
+    pub fn blame_price(&self, stop: Stop) -> Option<Stoppage> {
+        self.price
+            .try_lock()
+            .ok()?
+            .clone()
+            .map(|price| Stoppage::of_price(price, format_args!(" {stop} for a time in the past")))
     }
 
     fn set_price(&self, price: Option<PriceBar>) {
@@ -254,7 +258,7 @@ pub(crate) fn guarded<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
 /// The place of the panic is left out: paths differ between builds, and twins compare values.
 #[cold]
 fn panic_error(payload: Box<dyn Any + Send>) -> Error {
-    if payload.is::<crate::storage::paging::Unreadable>() {
+    if payload.is::<Unreadable>() {
         panic::resume_unwind(payload);
     }
     let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
@@ -329,3 +333,6 @@ pub(crate) fn dispose<T: Send + 'static>(made: T) {
         None => _ = guarded(end),
     }
 }
+
+/// Why a page could not be read. Unlike a panic, it must never become a signal's value.
+pub(crate) struct Unreadable(pub String);

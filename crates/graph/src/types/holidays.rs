@@ -13,10 +13,10 @@ const FROM_EASTER_MAX: i16 = 80;
 /// A day such as `2027-05-06`, or one of every year, such as `12-25`, `easter` or `easter+39`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub struct Holiday(Rule);
+pub struct Holiday(HolidayRule);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Rule {
+enum HolidayRule {
     Once(Date),
     Yearly { month: i8, day: i8 },
     AfterEaster { days: i16 },
@@ -35,9 +35,9 @@ fn easter(year: Date) -> i16 {
 impl Holiday {
     fn is_on(self, date: Date) -> bool {
         match self.0 {
-            Rule::Once(own) => own == date,
-            Rule::Yearly { month, day } => (month, day) == (date.month(), date.day()),
-            Rule::AfterEaster { days } => easter(date) + days == date.day_of_year(),
+            HolidayRule::Once(own) => own == date,
+            HolidayRule::Yearly { month, day } => (month, day) == (date.month(), date.day()),
+            HolidayRule::AfterEaster { days } => easter(date) + days == date.day_of_year(),
         }
     }
 }
@@ -47,15 +47,16 @@ impl FromStr for Holiday {
 
     fn from_str(text: &str) -> Result<Self> {
         let rule = match (text.strip_prefix("easter"), text.len()) {
-            (Some(""), _) => Some(Rule::AfterEaster { days: 0 }),
+            (Some(""), _) => Some(HolidayRule::AfterEaster { days: 0 }),
             (Some(days), _) if days.starts_with(['+', '-']) => {
                 let days = days.parse().ok().filter(|days| (-FROM_EASTER_MAX..=FROM_EASTER_MAX).contains(days));
-                days.map(|days| Rule::AfterEaster { days })
+                days.map(|days| HolidayRule::AfterEaster { days })
             }
-            (_, 5) => {
-                format!("2000-{text}").parse().ok().map(|it: Date| Rule::Yearly { month: it.month(), day: it.day() })
-            }
-            (_, 10) => text.parse().ok().map(Rule::Once),
+            (_, 5) => format!("2000-{text}")
+                .parse()
+                .ok()
+                .map(|it: Date| HolidayRule::Yearly { month: it.month(), day: it.day() }),
+            (_, 10) => text.parse().ok().map(HolidayRule::Once),
             _ => None,
         };
         let forms = format!(r#""2027-05-06", "12-25" or "easter+1", up to {FROM_EASTER_MAX} days from Easter"#);
@@ -74,9 +75,9 @@ impl TryFrom<String> for Holiday {
 impl From<Holiday> for String {
     fn from(Holiday(rule): Holiday) -> Self {
         match rule {
-            Rule::Once(date) => date.to_string(),
-            Rule::Yearly { month, day } => format!("{month:02}-{day:02}"),
-            Rule::AfterEaster { days } => format!("easter{days:+}"),
+            HolidayRule::Once(date) => date.to_string(),
+            HolidayRule::Yearly { month, day } => format!("{month:02}-{day:02}"),
+            HolidayRule::AfterEaster { days } => format!("easter{days:+}"),
         }
     }
 }

@@ -44,9 +44,10 @@ impl KeyDelta {
     /// All keys that stand after these, rising. Where a key comes again, the later value stands.
     pub fn merged(deltas: &[Self]) -> Self {
         let mut entries =
-            Vec::from_iter(deltas.iter().flat_map(|delta| Entries(delta.entries())).map(|it| (it.key, it.bytes)));
+            Vec::from_iter(deltas.iter().flat_map(|delta| DeltaEntries(delta.entries())).map(|it| (it.key, it.bytes)));
         entries.sort_by_key(|&(key, _)| key);
-        let latest = entries.chunk_by(|one, next| one.0 == next.0).filter_map(|alike| Entries(alike.last()?.1).next());
+        let latest =
+            entries.chunk_by(|one, next| one.0 == next.0).filter_map(|alike| DeltaEntries(alike.last()?.1).next());
         Self::of_entries(true, latest.filter(|entry| entry.value.is_some()).map(|entry| entry.bytes))
     }
 
@@ -59,7 +60,7 @@ impl KeyDelta {
     /// Of the delta that has these bytes, the keys that are listed, which are rising. `None` if their reader has no news.
     pub fn only(bytes: &[u8], keys: &[u64]) -> Option<Self> {
         let (&sort, entries) = bytes.split_first()?;
-        let wanted = Entries(entries).filter(|entry| keys.binary_search(&entry.key).is_ok());
+        let wanted = DeltaEntries(entries).filter(|entry| keys.binary_search(&entry.key).is_ok());
         Self::of_entries(sort == WHOLE, wanted.map(|entry| entry.bytes)).if_news()
     }
 
@@ -67,8 +68,11 @@ impl KeyDelta {
     /// an error. It answers whether the key stays or is removed, or `None` to leave it out.
     pub fn sifted(&self, mut sift: impl FnMut(u64, [bool; 2]) -> Option<bool>) -> Option<Self> {
         let mut writer = DeltaWriter::new(self.is_whole());
-        for Entry { key, value, bytes } in Entries(self.entries()) {
-            match sift(key, [matches!(value, Some(Shown::Bool(true))), matches!(value, Some(Shown::Error(_)))]) {
+        for DeltaEntry { key, value, bytes } in DeltaEntries(self.entries()) {
+            match sift(
+                key,
+                [matches!(value, Some(ShownValue::Bool(true))), matches!(value, Some(ShownValue::Error(_)))],
+            ) {
                 Some(true) => writer.0.extend_from_slice(bytes),
                 Some(false) => writer.push(key, None),
                 None => {}
@@ -79,16 +83,17 @@ impl KeyDelta {
 
     #[doc(hidden)]
     pub fn has_error(&self) -> bool {
-        Entries(self.entries()).any(|entry| matches!(entry.value, Some(Shown::Error(_))))
+        DeltaEntries(self.entries()).any(|entry| matches!(entry.value, Some(ShownValue::Error(_))))
     }
 
     /// With other texts for some of its errors. `None` if all stay.
     #[doc(hidden)]
     pub fn reworded(&self, reword: impl Fn(&str) -> Option<Arc<str>>) -> Option<Self> {
-        let other = |entry: &Entry| if let Some(Shown::Error(cause)) = entry.value { reword(cause) } else { None };
-        Entries(self.entries()).find_map(|entry| other(&entry))?;
+        let other =
+            |entry: &DeltaEntry| if let Some(ShownValue::Error(cause)) = entry.value { reword(cause) } else { None };
+        DeltaEntries(self.entries()).find_map(|entry| other(&entry))?;
         let mut writer = DeltaWriter::new(self.is_whole());
-        for entry in Entries(self.entries()) {
+        for entry in DeltaEntries(self.entries()) {
             match other(&entry) {
                 Some(cause) => writer.push(entry.key, Some(&Value::Error(cause))),
                 None => writer.0.extend_from_slice(entry.bytes),
@@ -103,7 +108,7 @@ impl KeyDelta {
 
     /// The keys from a place on that fill about so many bytes, and the place of the rest. The first is 0.
     pub fn piece(&self, place: usize, bytes: usize) -> (Self, Option<usize>) {
-        let (all, mut entries) = (&self.entries()[place..], Entries(&self.entries()[place..]));
+        let (all, mut entries) = (&self.entries()[place..], DeltaEntries(&self.entries()[place..]));
         let has_rest = loop {
             match entries.next() {
                 Some(_) if all.len() - entries.0.len() < bytes => {}
@@ -116,14 +121,16 @@ impl KeyDelta {
 
     /// Appends its members of a JSON object, and notes whether that has any.
     pub fn put_members(&self, json: &mut Vec<u8>, has_any: &mut bool) {
-        for Entry { key, value, .. } in Entries(self.entries()) {
+        for DeltaEntry { key, value, .. } in DeltaEntries(self.entries()) {
             json.extend_from_slice(if std::mem::replace(has_any, true) { b",\"" } else { b"\"" });
             serde_json::to_writer(&mut *json, &key).expect("a number encodes");
             json.extend_from_slice(b"\":");
             match value {
-                Some(Shown::Json(text)) => json.extend_from_slice(text.as_bytes()),
-                other => serde_json::to_writer(&mut *json, &other.map(Shown::into_value).as_ref().map(Value::as_json))
-                    .expect("numbers and errors encode"),
+                Some(ShownValue::Json(text)) => json.extend_from_slice(text.as_bytes()),
+                other => {
+                    serde_json::to_writer(&mut *json, &other.map(ShownValue::into_value).as_ref().map(Value::as_json))
+                        .expect("numbers and errors encode")
+                }
             }
         }
     }
@@ -181,7 +188,7 @@ impl KeyDelta {
 
 /// A [`Value`] of one key, as it lies in the bytes.
 #[derive(Deserialize)]
-enum Shown<'a> {
+enum ShownValue<'a> {
     Int(i64),
     Float(f64),
     Bool(bool),
@@ -189,7 +196,7 @@ enum Shown<'a> {
     Error(&'a str),
 }
 
-impl Shown<'_> {
+impl ShownValue<'_> {
     fn into_value(self) -> Value {
         match self {
             Self::Int(int) => Value::Int(int),
@@ -201,22 +208,22 @@ impl Shown<'_> {
     }
 }
 
-struct Entry<'a> {
+struct DeltaEntry<'a> {
     key: u64,
-    value: Option<Shown<'a>>,
+    value: Option<ShownValue<'a>>,
     bytes: &'a [u8],
 }
 
 /// Goes through entries without an allocation.
-struct Entries<'a>(&'a [u8]);
+struct DeltaEntries<'a>(&'a [u8]);
 
-impl<'a> Iterator for Entries<'a> {
-    type Item = Entry<'a>;
+impl<'a> Iterator for DeltaEntries<'a> {
+    type Item = DeltaEntry<'a>;
 
     #[inline]
-    fn next(&mut self) -> Option<Entry<'a>> {
+    fn next(&mut self) -> Option<DeltaEntry<'a>> {
         let ((key, value), rest) = postcard::take_from_bytes(self.0).ok()?;
-        Some(Entry { key, value, bytes: self.0.split_off(..self.0.len() - rest.len())? })
+        Some(DeltaEntry { key, value, bytes: self.0.split_off(..self.0.len() - rest.len())? })
     }
 }
 
@@ -230,11 +237,11 @@ pub struct KeyIndex {
 impl KeyIndex {
     pub fn of(delta: &KeyDelta) -> Self {
         let mut end = 0;
-        let place = |entry: Entry| {
+        let place = |entry: DeltaEntry| {
             end += entry.bytes.len();
             (entry.key, end - entry.bytes.len())
         };
-        let mut places = Vec::from_iter(Entries(delta.entries()).map(place));
+        let mut places = Vec::from_iter(DeltaEntries(delta.entries()).map(place));
         places.sort_unstable();
         Self { delta: delta.clone(), places }
     }
@@ -242,7 +249,7 @@ impl KeyIndex {
     /// `None` if it holds no news for a reader of these keys.
     pub fn select(&self, keys: &[u64]) -> Option<KeyDelta> {
         let found = keys.iter().filter_map(|key| self.places.binary_search_by_key(key, |&(key, _)| key).ok());
-        let entries = found.filter_map(|nth| Entries(&self.delta.entries()[self.places[nth].1..]).next());
+        let entries = found.filter_map(|nth| DeltaEntries(&self.delta.entries()[self.places[nth].1..]).next());
         KeyDelta::of_entries(self.delta.is_whole(), entries.map(|entry| entry.bytes)).if_news()
     }
 }

@@ -9,10 +9,10 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 /// By the zone's name in lower case.
-pub(crate) type Zones = BTreeMap<String, Rules>;
+pub(crate) type Zones = BTreeMap<String, ZoneRules>;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Rules {
+pub(crate) struct ZoneRules {
     name: String,
     /// Of the IANA database, such as `2026c`.
     version: String,
@@ -21,7 +21,7 @@ pub(crate) struct Rules {
     updates: u32,
 }
 
-impl Rules {
+impl ZoneRules {
     pub fn new(name: &str, version: &str, tzif: Bytes) -> Self {
         Self { name: name.to_owned(), version: version.to_owned(), tzif, updates: 0 }
     }
@@ -47,7 +47,7 @@ pub(crate) struct Atlas {
     own: Zones,
     pinned: Zones,
     takes_newer: bool,
-    used: BTreeMap<String, (Rules, TimeZone)>,
+    used: BTreeMap<String, (ZoneRules, TimeZone)>,
     /// Summed over the zones of the params that are being read.
     updates: u32,
 }
@@ -94,17 +94,20 @@ impl Atlas {
         Ok((zone.clone(), rules.updates))
     }
 
-    fn choose(&self, key: &str) -> Option<Rules> {
-        let known = Rules::bundled(key).into_iter().chain(self.own.get(key).cloned());
+    fn choose(&self, key: &str) -> Option<ZoneRules> {
+        let known = ZoneRules::bundled(key).into_iter().chain(self.own.get(key).cloned());
         let newest = known.max_by(|one, other| one.version.cmp(&other.version));
         let Some(pinned) = self.pinned.get(key) else { return newest };
         let newer = newest.filter(|newest| self.takes_newer && newest.replaces(pinned));
-        Some(newer.map_or_else(|| pinned.clone(), |newer| Rules { updates: pinned.updates.wrapping_add(1), ..newer }))
+        Some(
+            newer
+                .map_or_else(|| pinned.clone(), |newer| ZoneRules { updates: pinned.updates.wrapping_add(1), ..newer }),
+        )
     }
 
     /// The pinned zones for which the program has newer rules, each as `Europe/Oslo (2026c, now 2027a)`.
     pub fn outdated(&self) -> Vec<String> {
-        let compare = |(key, old): (&String, &Rules)| {
+        let compare = |(key, old): (&String, &ZoneRules)| {
             let new = self.choose(key).filter(|new| new != old)?;
             Some(format!("{} ({}, now {})", old.name, old.version, new.version))
         };

@@ -4,8 +4,8 @@ use clap::ValueEnum;
 use wavefront_core::rules::{minority, old_images_max};
 
 use super::{
-    Rosters, Rule,
-    state::{Folder, Harm, Role, State, Unmounted, Version},
+    RosterRule, Rosters,
+    state::{Folder, RosterHarm, RosterRole, RosterState, Unmounted, Version},
 };
 use crate::nodes::Nodes;
 
@@ -38,7 +38,7 @@ impl Fate {
 
 /// What the anchors say of a folder.
 #[derive(PartialEq)]
-enum Verdict {
+enum RosterVerdict {
     Verified,
     Unknown,
     Old,
@@ -47,7 +47,7 @@ enum Verdict {
 impl Rosters {
     /// The rosters that the folder may hold after this fate, if it changes. An old copy is the first of its era,
     /// without a block: late messages can bring it to any later point.
-    pub(super) fn copies(&self, state: &State, node: usize, fate: Fate) -> Vec<Version> {
+    pub(super) fn copies(&self, state: &RosterState, node: usize, fate: Fate) -> Vec<Version> {
         if !fate.is_copy() {
             return vec![Version::default()];
         }
@@ -59,14 +59,14 @@ impl Rosters {
         invited.into_iter().chain(changes.map(|roster| roster.version)).collect()
     }
 
-    pub(super) fn write_anchor(&self, state: &mut State, node: usize) {
+    pub(super) fn write_anchor(&self, state: &mut RosterState, node: usize) {
         let (on_disk, tie) = (state.roster(state.nodes[node].anchored_on_disk), state.roster(state.nodes[node].tie()));
-        if tie.history != on_disk.history || (tie.is_joint() && self.keeps(Rule::JointOnDisk)) {
+        if tie.history != on_disk.history || (tie.is_joint() && self.keeps(RosterRule::JointOnDisk)) {
             state.nodes[node].anchored_on_disk = tie.version;
         }
     }
 
-    pub(super) fn restart(&self, state: &mut State, id: usize, fate: Fate, copy: Version) -> Option<()> {
+    pub(super) fn restart(&self, state: &mut RosterState, id: usize, fate: Fate, copy: Version) -> Option<()> {
         let mut node = state.nodes[id];
         let before = node.folder;
         if let Some(unmounted) = node.unmounted.take_if(|_| fate == Fate::LateVolume) {
@@ -86,48 +86,49 @@ impl Rosters {
         }
         let history = |version| state.roster(version).history;
         let verdict = match fate {
-            Fate::Killed => Verdict::Verified,
+            Fate::Killed => RosterVerdict::Verified,
             Fate::OldCopy if node.folder == before => return None,
             // The anchor on disk lags, except at a change of the sides.
-            Fate::OldCopyAfterCut if history(copy) == history(tie) => Verdict::Unknown,
-            Fate::OldCopy | Fate::OldCopyAfterCut | Fate::Wiped | Fate::LateVolume => Verdict::Old,
-            Fate::PowerCut | Fate::OldImage | Fate::Replaced => Verdict::Unknown,
+            Fate::OldCopyAfterCut if history(copy) == history(tie) => RosterVerdict::Unknown,
+            Fate::OldCopy | Fate::OldCopyAfterCut | Fate::Wiped | Fate::LateVolume => RosterVerdict::Old,
+            Fate::PowerCut | Fate::OldImage | Fate::Replaced => RosterVerdict::Unknown,
         };
         if node.folder != before {
-            let anchors_lost = verdict == Verdict::Unknown;
-            node.harm = Some(Harm {
+            let anchors_lost = verdict == RosterVerdict::Unknown;
+            node.harm = Some(RosterHarm {
                 escaped_to: (anchors_lost && fate.is_copy()).then_some(copy),
                 anchors_lost: anchors_lost || node.harm.is_some_and(|harm| harm.anchors_lost),
             });
             node.lost_roster = Version::default();
         }
         let verdict = match fate {
-            Fate::OldCopy if !self.keeps(Rule::MemoryAnchor) => Verdict::Verified,
-            Fate::OldCopyAfterCut if !self.keeps(Rule::DiskAnchor) => Verdict::Unknown,
+            Fate::OldCopy if !self.keeps(RosterRule::MemoryAnchor) => RosterVerdict::Verified,
+            Fate::OldCopyAfterCut if !self.keeps(RosterRule::DiskAnchor) => RosterVerdict::Unknown,
             _ => verdict,
         };
-        if verdict == Verdict::Old && tie > copy && self.keeps(Rule::Ties) {
+        if verdict == RosterVerdict::Old && tie > copy && self.keeps(RosterRule::Ties) {
             node.lost_roster = tie;
             if self.is_outgrown(history(copy), history(tie)) {
                 node.folder.roster = Version::default();
             }
         }
-        node.folder.damaged &= self.keeps(Rule::LastingDamage);
-        node.folder.damaged |= verdict == Verdict::Old || (fate == Fate::Replaced && self.keeps(Rule::Invitation));
-        if verdict != Verdict::Verified {
+        node.folder.damaged &= self.keeps(RosterRule::LastingDamage);
+        node.folder.damaged |=
+            verdict == RosterVerdict::Old || (fate == Fate::Replaced && self.keeps(RosterRule::Invitation));
+        if verdict != RosterVerdict::Verified {
             node.begin_run();
         }
-        node.role = Role::Follower;
+        node.role = RosterRole::Follower;
         (state.nodes[id], state.restarts) = (node, state.restarts + 1);
         Some(())
     }
 
     /// The node forgets all that it promised and synced meanwhile. Unless that counted, it is as after a power cut.
-    fn remount(&self, state: &mut State, id: usize, unmounted: Unmounted) -> Option<()> {
+    fn remount(&self, state: &mut RosterState, id: usize, unmounted: Unmounted) -> Option<()> {
         let (mut node, tie) = (state.nodes[id], state.nodes[id].anchored_on_disk);
         (node.folder, node.unmounted) = (unmounted.folder, None);
-        if unmounted.is_outdated && self.keeps(Rule::KeptAnchor) {
-            (node.folder.damaged, node.harm) = (true, node.harm.or(Some(Harm::default())));
+        if unmounted.is_outdated && self.keeps(RosterRule::KeptAnchor) {
+            (node.folder.damaged, node.harm) = (true, node.harm.or(Some(RosterHarm::default())));
         } else {
             (node.harm, node.lost_roster) = (unmounted.harm, unmounted.lost_roster);
         }
@@ -145,8 +146,8 @@ impl Rosters {
 
     /// The assumption about disks. While no old copy has escaped its anchors, any number may be lost, and the cluster
     /// must be right or stall.
-    pub(super) fn harm_is_fair(&self, state: &State) -> bool {
-        let those = |test: fn(Harm) -> bool| self.all().filter(|node| state.nodes[node].harm.is_some_and(test));
+    pub(super) fn harm_is_fair(&self, state: &RosterState) -> bool {
+        let those = |test: fn(RosterHarm) -> bool| self.all().filter(|node| state.nodes[node].harm.is_some_and(test));
         let Some(oldest) = state.nodes.iter().filter_map(|node| node.harm?.escaped_to).min() else { return true };
         let (lost, unanchored) = (those(|_| true), those(|harm| harm.anchors_lost));
         let escaped = those(|harm| harm.escaped_to.is_some());
@@ -155,8 +156,8 @@ impl Rosters {
             let members = roster.sides[0];
             let is_minority = |nodes: Nodes| (nodes & members).count() <= minority(members.count());
             let are_few = (escaped & members).count() <= old_images_max(members.count(), self.old_images)
-                || !self.keeps(Rule::FewOldImages);
-            let is_past_that_counts = match self.keeps(Rule::MinorityOfLaterRosters) {
+                || !self.keeps(RosterRule::FewOldImages);
+            let is_past_that_counts = match self.keeps(RosterRule::MinorityOfLaterRosters) {
                 true => roster.version >= oldest,
                 false => state.nodes.iter().any(|node| node.harm.and_then(|it| it.escaped_to) == Some(roster.version)),
             };

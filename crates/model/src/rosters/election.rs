@@ -3,28 +3,29 @@
 use wavefront_core::rules::{Census, Mandate, has_lost_change, mandate};
 
 use super::{
-    Rosters, Rule,
-    history::History,
-    state::{Campaign, Role, Roster, Seat, Standing, State, Testimony, Version},
+    RosterRule, Rosters,
+    history::RosterHistory,
+    state::{Campaign, Roster, RosterRole, RosterState, Seat, Standing, Testimony, Version},
 };
 use crate::nodes::Nodes;
 
 impl Rosters {
     /// Probes, and starts to ask for promises. The probe hears of every node and roster, which allows the most
     /// elections. The term is any that is free, however low, as a candidate with an old disk might choose.
-    pub(super) fn campaign(&self, state: &mut State, candidate: usize, term: u8) -> Option<()> {
+    pub(super) fn campaign(&self, state: &mut RosterState, candidate: usize, term: u8) -> Option<()> {
         let earlier = state.rosters.iter().filter(|roster| roster.version.term < term);
-        let probed = earlier.fold(0, |bits, roster| bits | History::bit(roster.version));
+        let probed = earlier.fold(0, |bits, roster| bits | RosterHistory::bit(roster.version));
         let (roster, block) = (Version::FIRST, Version::default());
         state.terms_taken |= 1 << term;
-        state.nodes[candidate].role = Role::Candidate(Campaign { term, probed, roster, block, is_fencing: false });
-        if self.keeps(Rule::OwnPromiseFirst) { self.promise(state, candidate, candidate) } else { Some(()) }
+        state.nodes[candidate].role =
+            RosterRole::Candidate(Campaign { term, probed, roster, block, is_fencing: false });
+        if self.keeps(RosterRule::OwnPromiseFirst) { self.promise(state, candidate, candidate) } else { Some(()) }
     }
 
     /// A node promises and the candidate hears it. A lost promise would only make its node refuse more, and a slow one
     /// is the same as a candidate that waits before it counts.
-    pub(super) fn promise(&self, state: &mut State, node: usize, candidate: usize) -> Option<()> {
-        let Role::Candidate(mut campaign) = state.nodes[candidate].role else { return None };
+    pub(super) fn promise(&self, state: &mut RosterState, node: usize, candidate: usize) -> Option<()> {
+        let RosterRole::Candidate(mut campaign) = state.nodes[candidate].role else { return None };
         let promiser = &mut state.nodes[node];
         let (run, folder, lost_roster) = (promiser.run, promiser.folder, promiser.lost_roster);
         // A vouch never prevents an election, so the operator gives every one that is true.
@@ -33,21 +34,21 @@ impl Rosters {
         promiser.answers[usize::from(campaign.term) - 1].promise =
             Some(Testimony { run, damaged: folder.damaged, vouched, lost_roster });
         (campaign.roster, campaign.block) = (campaign.roster.max(folder.roster), campaign.block.max(folder.block));
-        state.nodes[candidate].role = Role::Candidate(campaign);
+        state.nodes[candidate].role = RosterRole::Candidate(campaign);
         Some(())
     }
 
     /// Counts the promises. A roster that came without its block matters only here, so the candidate `knows` any that
     /// is no older than those in the promises.
-    pub(super) fn count(&self, state: &mut State, candidate: usize, knows: Version) -> Option<()> {
-        let Role::Candidate(campaign) = state.nodes[candidate].role else { return None };
+    pub(super) fn count(&self, state: &mut RosterState, candidate: usize, knows: Version) -> Option<()> {
+        let RosterRole::Candidate(campaign) = state.nodes[candidate].role else { return None };
         let (term, mut roster) = (campaign.term, *state.roster(knows));
-        let may_lead = match self.keeps(Rule::CandidateOnBothSides) {
+        let may_lead = match self.keeps(RosterRule::CandidateOnBothSides) {
             true => roster.sides[0] & roster.sides[1],
             false => roster.members(),
         };
         may_lead.has(candidate).then_some(())?;
-        let was_probed = campaign.probed & History::bit(knows) != 0 || !self.keeps(Rule::ProbedRoster);
+        let was_probed = campaign.probed & RosterHistory::bit(knows) != 0 || !self.keeps(RosterRule::ProbedRoster);
         let mandate = match self.mandate(state, term, &roster, self.all()) {
             Mandate::Voters => Mandate::Voters,
             Mandate::None => return None,
@@ -62,10 +63,10 @@ impl Rosters {
         match mandate {
             Mandate::None => return None,
             // The last term has no rival above it, so it is searched as if its fence always held.
-            Mandate::Most if term < self.elections && self.keeps(Rule::Fence) => {
+            Mandate::Most if term < self.elections && self.keeps(RosterRule::Fence) => {
                 state.send(Roster { version: Version { term, count: 0 }, ..roster });
                 let fencing = Campaign { is_fencing: true, probed: 0, roster: Version::default(), ..campaign };
-                state.nodes[candidate].role = Role::Candidate(fencing);
+                state.nodes[candidate].role = RosterRole::Candidate(fencing);
             }
             _ => self.take_over(state, candidate, campaign, roster, mandate),
         }
@@ -73,8 +74,8 @@ impl Rosters {
     }
 
     /// The fence holds once those who have synced it would be enough for the election by themselves.
-    pub(super) fn pass_fence(&self, state: &mut State, candidate: usize) -> Option<()> {
-        let Role::Candidate(campaign) = state.nodes[candidate].role else { return None };
+    pub(super) fn pass_fence(&self, state: &mut RosterState, candidate: usize) -> Option<()> {
+        let RosterRole::Candidate(campaign) = state.nodes[candidate].role else { return None };
         let position = state.position(Version { term: campaign.term, count: 0 });
         let fence = state.rosters[position];
         (self.mandate(state, campaign.term, &fence, fence.synced) != Mandate::None).then_some(())?;
@@ -83,7 +84,14 @@ impl Rosters {
         Some(())
     }
 
-    fn take_over(&self, state: &mut State, leader: usize, campaign: Campaign, mut roster: Roster, mandate: Mandate) {
+    fn take_over(
+        &self,
+        state: &mut RosterState,
+        leader: usize,
+        campaign: Campaign,
+        mut roster: Roster,
+        mandate: Mandate,
+    ) {
         let Campaign { term, block, .. } = campaign;
         for node in self.steady(state, term).iter() {
             if mandate != Mandate::Voters && roster.seats[node].standing == Standing::Returning {
@@ -92,29 +100,31 @@ impl Rosters {
         }
         roster.version = Version { term, count: 1 };
         state.recovered[usize::from(term) - 1] = Some(block);
-        state.nodes[leader].role = Role::Follower;
+        state.nodes[leader].role = RosterRole::Follower;
         // The last leader only recovers, as no later one could contradict what it sends. A stray must go on to fork.
         if term < self.elections || self.strays {
-            state.nodes[leader].role = Role::Leader(roster.version);
+            state.nodes[leader].role = RosterRole::Leader(roster.version);
             state.send(roster);
         }
     }
 
     /// The promisers that had forgotten nothing since the probe.
-    pub(super) fn steady(&self, state: &State, term: u8) -> Nodes {
+    pub(super) fn steady(&self, state: &RosterState, term: u8) -> Nodes {
         self.all().filter(|node| {
             let answer = state.nodes[node].answer(term);
-            answer.promise.is_some() && (!answer.is_unsteady || !self.keeps(Rule::ProbedRuns))
+            answer.promise.is_some() && (!answer.is_unsteady || !self.keeps(RosterRule::ProbedRuns))
         })
     }
 
-    fn mandate(&self, state: &State, term: u8, roster: &Roster, heard: Nodes) -> Mandate {
+    fn mandate(&self, state: &RosterState, term: u8, roster: &Roster, heard: Nodes) -> Mandate {
         let census = |side: Nodes| {
             let mut census = Census { members: side.count(), ..Census::default() };
             for node in (side & heard).iter() {
                 match state.nodes[node].answer(term).promise {
                     None => {}
-                    Some(said) if roster.has_voter(node, said.run) || !self.keeps(Rule::Suspects) => census.voters += 1,
+                    Some(said) if roster.has_voter(node, said.run) || !self.keeps(RosterRule::Suspects) => {
+                        census.voters += 1
+                    }
                     Some(said) if said.vouched => census.vouched += 1,
                     Some(said) if self.is_silenced(state, said.lost_roster, roster) => {}
                     Some(said) if said.damaged => census.damaged += 1,
@@ -127,10 +137,10 @@ impl Rosters {
     }
 
     /// Whether a node whose anchors name the roster `lost` is of no use to a candidate with this one.
-    fn is_silenced(&self, state: &State, lost: Version, roster: &Roster) -> bool {
+    fn is_silenced(&self, state: &RosterState, lost: Version, roster: &Roster) -> bool {
         let dated = |roster: &Roster| (roster.version, self.era(roster.history));
         lost != Version::default()
             && (!self.hears(state, lost, roster.history)
-                || self.keeps(Rule::LostChange) && has_lost_change(dated(state.roster(lost)), dated(roster)))
+                || self.keeps(RosterRule::LostChange) && has_lost_change(dated(state.roster(lost)), dated(roster)))
     }
 }

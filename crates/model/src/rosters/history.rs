@@ -3,15 +3,15 @@
 use wavefront_core::{Chain, Era};
 
 use super::{
-    Rosters, Rule,
-    state::{CHANGES_MAX, Node, Roster, State, Version},
+    RosterRule, Rosters,
+    state::{CHANGES_MAX, Roster, RosterNode, RosterState, Version},
 };
 
 /// The rosters that changed the sides, as one bit each. The node's own [`Chain`] is built from it when needed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct History(u32);
+pub struct RosterHistory(u32);
 
-impl History {
+impl RosterHistory {
     /// A later version has a higher bit.
     pub fn bit(version: Version) -> u32 {
         1 << (version.term * (CHANGES_MAX + 2) + version.count)
@@ -28,30 +28,30 @@ impl History {
 }
 
 impl Rosters {
-    fn chain(&self, History(links): History) -> Chain {
-        if !self.keeps(Rule::Chain) {
+    fn chain(&self, RosterHistory(links): RosterHistory) -> Chain {
+        if !self.keeps(RosterRule::Chain) {
             return Chain::unlinked(links.count_ones().into());
         }
         let bits = (0..u64::from(u32::BITS)).filter(|bit| links >> bit & 1 == 1);
         bits.fold(Chain::default(), |chain, bit| chain.extended((Default::default(), bit), 0))
     }
 
-    pub(super) fn era(&self, history: History) -> Era {
+    pub(super) fn era(&self, history: RosterHistory) -> Era {
         self.chain(history).era()
     }
 
-    pub(super) fn is_outgrown(&self, history: History, by: History) -> bool {
+    pub(super) fn is_outgrown(&self, history: RosterHistory, by: RosterHistory) -> bool {
         history != by && self.era(history).is_outgrown_by(self.era(by))
     }
 
     /// Whether a node whose anchors name `tie` listens to a sender with this history.
-    pub(super) fn hears(&self, state: &State, tie: Version, sender: History) -> bool {
+    pub(super) fn hears(&self, state: &RosterState, tie: Version, sender: RosterHistory) -> bool {
         self.relayed || tie == Version::default() || !self.is_outgrown(sender, state.roster(tie).history)
     }
 
     /// Whether the node would act on this roster. One that it has outgrown is ignored. If the roster has outgrown
     /// the node's own, that is replaced first, unless the two are a fork.
-    pub(super) fn accepts(&self, state: &State, node: &Node, roster: &Roster) -> bool {
+    pub(super) fn accepts(&self, state: &RosterState, node: &RosterNode, roster: &Roster) -> bool {
         let is_fork = || {
             let own = state.roster(node.folder.roster).history;
             own != roster.history && self.chain(own).fork_from(&self.chain(roster.history)).is_some()
@@ -63,7 +63,7 @@ impl Rosters {
     }
 
     /// Whether some node would give up a settled change for a roster that has been sent.
-    pub(super) fn forks_can_merge(&self, state: &State) -> bool {
+    pub(super) fn forks_can_merge(&self, state: &RosterState) -> bool {
         state.nodes.iter().filter(|node| node.folder.roster != Version::default()).any(|node| {
             let own = state.roster(node.folder.roster);
             let mut later = state.rosters.iter().filter(|roster| roster.version > own.version);
@@ -73,7 +73,7 @@ impl Rosters {
 }
 
 /// Whether two rosters have each settled a change that the other lacks.
-pub(super) fn has_fork(state: &State) -> bool {
+pub(super) fn has_fork(state: &RosterState) -> bool {
     let histories = || state.rosters.iter().map(|roster| roster.history);
     histories().any(|a| histories().any(|b| a.has_settled_beyond(b) && b.has_settled_beyond(a)))
 }

@@ -13,8 +13,8 @@ use clap::{Parser, ValueEnum, value_parser};
 use stateright::{Model, Property};
 
 pub use self::disks::Fate;
-use self::state::{CHANGES_MAX, Campaign, ELECTIONS_MAX, Folder, Node, Role, Roster, Standing};
-pub use self::state::{State, Version};
+use self::state::{CHANGES_MAX, Campaign, ELECTIONS_MAX, Folder, Roster, RosterNode, RosterRole, Standing};
+pub use self::state::{RosterState, Version};
 use crate::{SAFETY, nodes::Nodes};
 
 /// Elections and rosters
@@ -61,12 +61,12 @@ pub struct Rosters {
     strays: bool,
     /// A rule to drop
     #[arg(long)]
-    without: Option<Rule>,
+    without: Option<RosterRule>,
 }
 
 /// A rule that can be dropped.
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
-pub enum Rule {
+pub enum RosterRule {
     /// A restarted node's promise does not show that a block is absent
     Suspects,
     /// A returning node's acknowledgements do not count
@@ -111,7 +111,7 @@ pub enum Rule {
 
 /// How a leader's next roster differs from its last.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Change {
+pub enum RosterChange {
     /// Lists a node as returning.
     List {
         node: usize,
@@ -126,10 +126,10 @@ pub enum Change {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Step {
+pub enum RosterStep {
     Lead {
         leader: usize,
-        change: Change,
+        change: RosterChange,
     },
     Sync {
         node: usize,
@@ -164,7 +164,7 @@ pub enum Step {
 }
 
 impl Rosters {
-    fn keeps(&self, rule: Rule) -> bool {
+    fn keeps(&self, rule: RosterRule) -> bool {
         self.without != Some(rule)
     }
 
@@ -172,17 +172,17 @@ impl Rosters {
         self.targets.iter().fold(self.members, |all, &target| all | target)
     }
 
-    fn follower_steps(&self, state: &State, node: usize, steps: &mut Vec<Step>) {
+    fn follower_steps(&self, state: &RosterState, node: usize, steps: &mut Vec<RosterStep>) {
         let own = &state.nodes[node];
         for roster in &state.rosters {
             let version = roster.version;
             if self.would_count(state, node, roster) && self.accepts(state, own, roster) {
-                steps.push(Step::Sync { node, version });
+                steps.push(RosterStep::Sync { node, version });
             }
             // One that waits for its volume may forget any roster, so it matters which it has heard of.
             let matters = roster.has_voter(node, own.run) || (own.unmounted.is_some() && version > own.folder.roster);
             if own.harm.is_some() && matters && self.accepts(state, own, roster) {
-                steps.push(Step::Adopt { node, version });
+                steps.push(RosterStep::Adopt { node, version });
             }
         }
         if state.changes() < self.calm {
@@ -191,48 +191,55 @@ impl Rosters {
         // At the very end, a new run could neither promise nor be listed.
         let is_too_late = state.are_elections_over(self.elections)
             && state.changes() == self.changes
-            && self.keeps(Rule::MemoryAnchor);
+            && self.keeps(RosterRule::MemoryAnchor);
         for &fate in self.fates.iter().filter(|_| state.restarts < self.restarts && !is_too_late) {
-            steps.extend(self.copies(state, node, fate).into_iter().map(|copy| Step::Restart { node, fate, copy }));
+            steps.extend(self.copies(state, node, fate).into_iter().map(|copy| RosterStep::Restart {
+                node,
+                fate,
+                copy,
+            }));
         }
         let free_terms = (own.folder.promised + 1..=self.elections).filter(|term| state.terms_taken >> term & 1 == 0);
-        steps.extend(free_terms.map(|term| Step::Campaign { candidate: node, term }));
+        steps.extend(free_terms.map(|term| RosterStep::Campaign { candidate: node, term }));
     }
 
-    fn candidate_steps(&self, state: &State, candidate: usize, campaign: Campaign, steps: &mut Vec<Step>) {
+    fn candidate_steps(&self, state: &RosterState, candidate: usize, campaign: Campaign, steps: &mut Vec<RosterStep>) {
         if campaign.is_fencing {
-            return steps.push(Step::PassFence { candidate });
+            return steps.push(RosterStep::PassFence { candidate });
         }
         let term = campaign.term;
-        let may_promise = |node: &Node| node.folder.promised <= term && node.answer(term).promise.is_none();
+        let may_promise = |node: &RosterNode| node.folder.promised <= term && node.answer(term).promise.is_none();
         let promisers = self.all().filter(|node| may_promise(&state.nodes[node]));
-        steps.extend(promisers.iter().map(|node| Step::Promise { node, candidate }));
+        steps.extend(promisers.iter().map(|node| RosterStep::Promise { node, candidate }));
         let known =
             state.rosters.iter().map(|roster| roster.version).filter(|it| *it >= campaign.roster && it.term < term);
-        steps.extend(known.map(|knows| Step::Count { candidate, knows }));
+        steps.extend(known.map(|knows| RosterStep::Count { candidate, knows }));
     }
 
-    fn leader_steps(&self, state: &State, leader: usize, steps: &mut Vec<Step>) {
+    fn leader_steps(&self, state: &RosterState, leader: usize, steps: &mut Vec<RosterStep>) {
         if state.changes() >= self.changes {
             return;
         }
         let reports = self.all().iter().flat_map(|node| {
             let newest = state.nodes[node].run;
-            (if self.stale_reports { 0 } else { newest }..=newest).map(move |run| Change::List { node, run })
+            (if self.stale_reports { 0 } else { newest }..=newest).map(move |run| RosterChange::List { node, run })
         });
-        let targets = self.targets.iter().map(|&target| Change::Begin(target));
-        let changes = [Change::Readmit, Change::Finish, Change::CallOff].into_iter().chain(reports).chain(targets);
-        steps.extend(changes.map(|change| Step::Lead { leader, change }));
+        let targets = self.targets.iter().map(|&target| RosterChange::Begin(target));
+        let changes = [RosterChange::Readmit, RosterChange::Finish, RosterChange::CallOff]
+            .into_iter()
+            .chain(reports)
+            .chain(targets);
+        steps.extend(changes.map(|change| RosterStep::Lead { leader, change }));
     }
 
     /// The claim that is checked.
-    fn holds(&self, state: &State) -> bool {
+    fn holds(&self, state: &RosterState) -> bool {
         if self.strays { !self.forks_can_merge(state) } else { state.is_safe() }
     }
 }
 
 /// Whether some roster fits `test`, and its block is saved.
-fn saved_under(state: &State, test: impl Fn(&Roster) -> bool) -> bool {
+fn saved_under(state: &RosterState, test: impl Fn(&Roster) -> bool) -> bool {
     state.rosters.iter().any(|roster| roster.block_is_saved() && test(roster))
 }
 
@@ -241,55 +248,55 @@ fn has_witness(roster: &Roster) -> bool {
 }
 
 /// Whether a later leader has found a block that is saved.
-fn has_recovered(state: &State) -> bool {
+fn has_recovered(state: &RosterState) -> bool {
     state.recovered.iter().flatten().any(|&block| saved_under(state, |roster| roster.version == block))
 }
 
 impl Model for Rosters {
-    type State = State;
-    type Action = Step;
+    type State = RosterState;
+    type Action = RosterStep;
 
-    fn init_states(&self) -> Vec<State> {
+    fn init_states(&self) -> Vec<RosterState> {
         let (version, sides) = (Version::FIRST, [self.members; 2]);
         let founder = self.members.iter().next().expect("parsing refuses an empty set");
         let known = |node| if self.founding && node != founder { Version::default() } else { version };
-        let mut nodes = std::array::from_fn(|node| Node {
+        let mut nodes = std::array::from_fn(|node| RosterNode {
             targets: self.targets.iter().fold(0, |bits, target| bits << 1 | u8::from(target.has(node))),
             folder: Folder { roster: known(node), ..Folder::default() },
             anchored_on_disk: known(node),
-            ..Node::default()
+            ..RosterNode::default()
         });
-        nodes[founder].role = Role::Leader(version);
+        nodes[founder].role = RosterRole::Leader(version);
         let first =
             Roster { version, history: Default::default(), sides, seats: Default::default(), synced: Nodes::default() };
         let mut state =
-            State { nodes, rosters: vec![first], recovered: Default::default(), terms_taken: 1, restarts: 0 };
+            RosterState { nodes, rosters: vec![first], recovered: Default::default(), terms_taken: 1, restarts: 0 };
         state.tidy(self.elections, self.changes);
         vec![state]
     }
 
-    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+    fn actions(&self, state: &RosterState, steps: &mut Vec<RosterStep>) {
         for node in self.all().iter() {
             self.follower_steps(state, node, steps);
             match state.nodes[node].role {
-                Role::Follower => {}
-                Role::Leader(_) => self.leader_steps(state, node, steps),
-                Role::Candidate(campaign) => self.candidate_steps(state, node, campaign, steps),
+                RosterRole::Follower => {}
+                RosterRole::Leader(_) => self.leader_steps(state, node, steps),
+                RosterRole::Candidate(campaign) => self.candidate_steps(state, node, campaign, steps),
             }
         }
     }
 
-    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+    fn next_state(&self, before: &RosterState, step: RosterStep) -> Option<RosterState> {
         let mut state = before.clone();
         match step {
-            Step::Lead { leader, change } => self.lead(&mut state, leader, change)?,
-            Step::Sync { node, version } => self.sync(&mut state, node, version),
-            Step::Adopt { node, version } => self.adopt(&mut state, node, version),
-            Step::Restart { node, fate, copy } => self.restart(&mut state, node, fate, copy)?,
-            Step::Campaign { candidate, term } => self.campaign(&mut state, candidate, term)?,
-            Step::Promise { node, candidate } => self.promise(&mut state, node, candidate)?,
-            Step::Count { candidate, knows } => self.count(&mut state, candidate, knows)?,
-            Step::PassFence { candidate } => self.pass_fence(&mut state, candidate)?,
+            RosterStep::Lead { leader, change } => self.lead(&mut state, leader, change)?,
+            RosterStep::Sync { node, version } => self.sync(&mut state, node, version),
+            RosterStep::Adopt { node, version } => self.adopt(&mut state, node, version),
+            RosterStep::Restart { node, fate, copy } => self.restart(&mut state, node, fate, copy)?,
+            RosterStep::Campaign { candidate, term } => self.campaign(&mut state, candidate, term)?,
+            RosterStep::Promise { node, candidate } => self.promise(&mut state, node, candidate)?,
+            RosterStep::Count { candidate, knows } => self.count(&mut state, candidate, knows)?,
+            RosterStep::PassFence { candidate } => self.pass_fence(&mut state, candidate)?,
         }
         // A bid that ends with nothing sent has only made nodes refuse more, so it might as well not have begun.
         let was_in_vain = |bid: Campaign| {
@@ -308,7 +315,7 @@ impl Model for Rosters {
         vec![
             Property::always(SAFETY, Self::holds),
             Property::<Self>::sometimes("a readmitted node holds a recovered block", |_, state| {
-                let is_holder = |node: &Node| node.run > 0 && state.recovered.contains(&Some(node.folder.roster));
+                let is_holder = |node: &RosterNode| node.run > 0 && state.recovered.contains(&Some(node.folder.roster));
                 has_recovered(state) && state.nodes.iter().any(is_holder)
             }),
             Property::<Self>::sometimes("witnesses save a block", |_, state| saved_under(state, has_witness)),
@@ -325,11 +332,12 @@ impl Model for Rosters {
                 wiped.count() * 2 > model.members.count() && saved_under(state, |_| true)
             }),
             Property::<Self>::sometimes("a block is recovered once most volumes are mounted late", |model, state| {
-                let is_back = |node: &Node| node.run > 1 && node.harm.is_none() && node.folder.roster <= Version::FIRST;
+                let is_back =
+                    |node: &RosterNode| node.run > 1 && node.harm.is_none() && node.folder.roster <= Version::FIRST;
                 has_recovered(state) && state.nodes.iter().filter(|it| is_back(it)).count() * 2 > model.members.count()
             }),
             Property::<Self>::sometimes("a leader is elected though most missed the first roster", |model, state| {
-                let has_missed = |node: &Node| node.run > 0 && node.folder.roster == Version::default();
+                let has_missed = |node: &RosterNode| node.run > 0 && node.folder.roster == Version::default();
                 model.founding
                     && state.recovered[0].is_some()
                     && state.nodes.iter().filter(|it| has_missed(it)).count() * 2 > model.members.count()

@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 use wavefront_core::rules::holders_needed;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::history::History;
+use super::history::RosterHistory;
 use crate::nodes::{NODES_MAX, Nodes};
 
 pub const ELECTIONS_MAX: usize = 3;
@@ -47,7 +47,7 @@ pub struct Seat {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Roster {
     pub version: Version,
-    pub history: History,
+    pub history: RosterHistory,
     /// The old members and the new. They differ only in a joint roster. All other nodes are learners.
     pub sides: [Nodes; 2],
     pub seats: [Seat; NODES_MAX],
@@ -87,7 +87,7 @@ pub struct Folder {
 
 /// What a disk has lost. The protocol cannot see this; it only limits the faults that may follow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Harm {
+pub struct RosterHarm {
     /// It is an old copy that has escaped its anchors, and this is the roster in it.
     pub escaped_to: Option<Version>,
     /// The anchors no longer name all that the node has synced.
@@ -97,7 +97,7 @@ pub struct Harm {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Unmounted {
     pub folder: Folder,
-    pub harm: Option<Harm>,
+    pub harm: Option<RosterHarm>,
     pub lost_roster: Version,
     /// A run has since synced a roster that counts it, so the anchors no longer keep those of this folder.
     pub is_outdated: bool,
@@ -123,7 +123,7 @@ pub struct Answer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Campaign {
     pub term: u8,
-    /// The rosters that the probe could have found, as [`History::bit`]s.
+    /// The rosters that the probe could have found, as [`RosterHistory::bit`]s.
     pub probed: u32,
     /// The newest in the promises.
     pub roster: Version,
@@ -132,7 +132,7 @@ pub struct Campaign {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub enum Role {
+pub enum RosterRole {
     #[default]
     Follower,
     Candidate(Campaign),
@@ -141,7 +141,7 @@ pub enum Role {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Node {
+pub struct RosterNode {
     /// One bit for each set of members that it is in, of those that a leader may change to.
     pub targets: u8,
     pub run: u8,
@@ -150,29 +150,30 @@ pub struct Node {
     pub lost_roster: Version,
     /// The roster that its anchor on disk names, which lags as far as it may.
     pub anchored_on_disk: Version,
-    pub role: Role,
+    pub role: RosterRole,
     /// Lasts until the node has synced a roster in which it is a voter.
-    pub harm: Option<Harm>,
+    pub harm: Option<RosterHarm>,
     /// The folder that it has run without, while that was not mounted.
     pub unmounted: Option<Unmounted>,
     /// To the campaigns of terms 1, 2 and so on.
     pub answers: [Answer; ELECTIONS_MAX],
 }
 
-impl Node {
+impl RosterNode {
     /// Raises the promise, and gives up a campaign or a leadership in a lower term.
     pub fn promise(&mut self, term: u8) {
         self.folder.promised = term;
-        if let Role::Candidate(Campaign { term: own, .. }) | Role::Leader(Version { term: own, .. }) = self.role
+        if let RosterRole::Candidate(Campaign { term: own, .. }) | RosterRole::Leader(Version { term: own, .. }) =
+            self.role
             && own < term
         {
-            self.role = Role::Follower;
+            self.role = RosterRole::Follower;
         }
     }
 
     /// Starts a run that no anchor has verified. Its first anchor goes to disk.
     pub fn begin_run(&mut self) {
-        (self.run, self.anchored_on_disk, self.role) = (self.run + 1, self.tie(), Role::Follower);
+        (self.run, self.anchored_on_disk, self.role) = (self.run + 1, self.tie(), RosterRole::Follower);
         self.answers.iter_mut().for_each(|answer| answer.is_unsteady |= answer.promise.is_none());
     }
 
@@ -187,8 +188,8 @@ impl Node {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct State {
-    pub nodes: [Node; NODES_MAX],
+pub struct RosterState {
+    pub nodes: [RosterNode; NODES_MAX],
     /// Every roster sent, by rising version. Each may reach any node at any time, more than once, or never.
     pub rosters: Vec<Roster>,
     /// For terms 1, 2 and so on: the block that its leader went on from.
@@ -198,7 +199,7 @@ pub struct State {
     pub restarts: u8,
 }
 
-impl State {
+impl RosterState {
     pub fn position(&self, version: Version) -> usize {
         self.rosters.partition_point(|roster| roster.version < version)
     }
@@ -210,7 +211,7 @@ impl State {
     pub fn campaigns(&self) -> impl Iterator<Item = Campaign> {
         self.nodes
             .iter()
-            .filter_map(|node| if let Role::Candidate(campaign) = node.role { Some(campaign) } else { None })
+            .filter_map(|node| if let RosterRole::Candidate(campaign) = node.role { Some(campaign) } else { None })
     }
 
     pub fn send(&mut self, roster: Roster) {
@@ -236,8 +237,8 @@ impl State {
                     *answer = Answer::default();
                 }
             }
-            if are_changes_over && matches!(node.role, Role::Leader(_)) {
-                node.role = Role::Follower;
+            if are_changes_over && matches!(node.role, RosterRole::Leader(_)) {
+                node.role = RosterRole::Follower;
             }
             if are_elections_over {
                 node.folder.block = Version::default();
@@ -255,7 +256,7 @@ impl State {
 }
 
 /// States that differ only in the nodes' numbers hash alike, so the search visits one of them.
-impl Hash for State {
+impl Hash for RosterState {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let mut columns: [u64; NODES_MAX] = std::array::from_fn(|node| {
             let mut column = Digest::default();

@@ -13,9 +13,9 @@ use clap::{Parser, ValueEnum};
 use stateright::{Model, Property};
 use wavefront_core::rules::minority;
 
-pub use self::state::State;
-use self::state::{CODES, Fragment, Harm, NODES_MAX, Node, Role, Word};
-pub use self::steps::Step;
+pub use self::state::StripeState;
+use self::state::{CODES, Fragment, NODES_MAX, StripeHarm, StripeNode, StripeRole, Word};
+pub use self::steps::StripeStep;
 
 pub const SURVIVAL: &str = "a stripe that a saved checkpoint names can be rebuilt";
 pub const TRUTH: &str = "can_lose tells the truth";
@@ -33,22 +33,22 @@ pub struct Stripes {
     k: Vec<usize>,
     /// The changes of the members, in order, each as JOINERS:LEAVERS. Any nodes may be those
     #[arg(long, value_delimiter = ',')]
-    changes: Vec<Change>,
+    changes: Vec<StripeChange>,
     /// A rule to drop
     #[arg(long)]
-    without: Option<Rule>,
+    without: Option<StripeRule>,
     /// Check only that the stripe survives. Other claims often break some steps before it is lost
     #[arg(long)]
     survival_only: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Change {
+struct StripeChange {
     joiners: usize,
     leavers: usize,
 }
 
-impl FromStr for Change {
+impl FromStr for StripeChange {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
@@ -61,7 +61,7 @@ impl FromStr for Change {
 
 /// A rule that can be dropped.
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
-pub enum Rule {
+pub enum StripeRule {
     /// A checkpoint names a stripe only once k + f members hold it, and not just a majority
     CodedQuorum,
     /// A member that lacks a stripe is a replica only while k + f others hold it
@@ -101,54 +101,64 @@ pub enum Rule {
 }
 
 impl Stripes {
-    fn keeps(&self, rule: Rule) -> bool {
+    fn keeps(&self, rule: StripeRule) -> bool {
         self.without != Some(rule)
     }
 
     /// Learners are not relied on, and neither are members that are gone.
-    fn survives(&self, state: &State) -> bool {
-        let is_source =
-            |node: &Node, code| node.role != Role::Learner && node.word != Word::Gone && node.can_give(code);
+    fn survives(&self, state: &StripeState) -> bool {
+        let is_source = |node: &StripeNode, code| {
+            node.role != StripeRole::Learner && node.word != Word::Gone && node.can_give(code)
+        };
         state.saved.is_none_or(|code| state.tally(|node| is_source(node, code)) >= self.k[code])
     }
 
     /// Losing that many replicas leaves `k`. Only harm that the leader has yet to hear of may count against it.
-    fn is_truthful(&self, state: &State) -> bool {
+    fn is_truthful(&self, state: &StripeState) -> bool {
         state.saved.zip(self.can_lose(state)).is_none_or(|(code, spare)| {
-            let counts = |node: &Node| node.can_give(code) || node.harm == Harm::Unreported;
+            let counts = |node: &StripeNode| node.can_give(code) || node.harm == StripeHarm::Unreported;
             state.tally(|node| self.is_replica(state, node) && counts(node)) >= self.k[code] + spare
         })
     }
 
-    fn heals(&self, state: &State) -> bool {
+    fn heals(&self, state: &StripeState) -> bool {
         let (model, state) = self.healed(*state);
-        let is_behind = |node: &Node| node.has_joined() && node.word != Word::Gone && !model.is_replica(&state, node);
+        let is_behind =
+            |node: &StripeNode| node.has_joined() && node.word != Word::Gone && !model.is_replica(&state, node);
         !state.is_joint() && state.tally(is_behind) == 0
     }
 }
 
 impl Model for Stripes {
-    type State = State;
-    type Action = Step;
+    type State = StripeState;
+    type Action = StripeStep;
 
-    fn init_states(&self) -> Vec<State> {
-        let grow = |size: &mut usize, change: &Change| {
+    fn init_states(&self) -> Vec<StripeState> {
+        let grow = |size: &mut usize, change: &StripeChange| {
             let joint = *size + change.joiners;
             *size = joint.checked_sub(change.leavers).filter(|&left| left > 0).expect("some member must stay");
             Some(joint)
         };
         let count = self.changes.iter().scan(self.members, grow).fold(self.members, usize::max);
         assert!(count <= NODES_MAX && self.k.len() <= CODES, "at most {NODES_MAX} nodes and {CODES} codes");
-        let mut all = [Node::default(); NODES_MAX];
-        all[..self.members].iter_mut().for_each(|node| node.role = Role::Full);
-        vec![State { all, count, saved: None, is_written: false, has_catalog: true, changes: 0, has_wasted: false }]
+        let mut all = [StripeNode::default(); NODES_MAX];
+        all[..self.members].iter_mut().for_each(|node| node.role = StripeRole::Full);
+        vec![StripeState {
+            all,
+            count,
+            saved: None,
+            is_written: false,
+            has_catalog: true,
+            changes: 0,
+            has_wasted: false,
+        }]
     }
 
-    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+    fn actions(&self, state: &StripeState, steps: &mut Vec<StripeStep>) {
         self.steps(state, steps);
     }
 
-    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+    fn next_state(&self, state: &StripeState, step: StripeStep) -> Option<StripeState> {
         self.take(state, step)
     }
 
@@ -156,28 +166,28 @@ impl Model for Stripes {
         let mut properties = vec![
             Property::always(SURVIVAL, Self::survives),
             Property::always(TRUTH, Self::is_truthful),
-            Property::always(THRIFT, |_, state: &State| !state.has_wasted),
+            Property::always(THRIFT, |_, state: &StripeState| !state.has_wasted),
             Property::always(PROGRESS, Self::heals),
-            Property::sometimes("only k fragments are left", |model: &Self, state: &State| {
+            Property::sometimes("only k fragments are left", |model: &Self, state: &StripeState| {
                 state.saved.is_some_and(|code| state.tally(|node| node.can_give(code)) == model.k[code])
             }),
             Property::sometimes(
                 "can_lose is whole, though a member lacks its fragment",
-                |model: &Self, state: &State| {
+                |model: &Self, state: &StripeState| {
                     let lacks = |code: usize| {
                         state.tally(|node| node.has_joined() && node.fragments[code] == Fragment::Missing) > 0
                     };
                     state.saved.is_some_and(lacks)
-                        && model.can_lose(state) == Some(minority(state.tally(Node::has_joined)))
+                        && model.can_lose(state) == Some(minority(state.tally(StripeNode::has_joined)))
                 },
             ),
-            Property::sometimes("the stripe is coded again", |_, state: &State| state.saved == Some(1)),
-            Property::sometimes("the last change hands the stripe over", |model: &Self, state: &State| {
+            Property::sometimes("the stripe is coded again", |_, state: &StripeState| state.saved == Some(1)),
+            Property::sometimes("the last change hands the stripe over", |model: &Self, state: &StripeState| {
                 let is_last = state.is_joint() && state.changes + 1 == model.changes.len();
                 is_last && state.saved.is_some() && model.may_finish(state)
             }),
-            Property::sometimes("a change waits for repair", |model: &Self, state: &State| {
-                let is_heard = state.has_catalog && state.nodes().iter().all(Node::is_heard);
+            Property::sometimes("a change waits for repair", |model: &Self, state: &StripeState| {
+                let is_heard = state.has_catalog && state.nodes().iter().all(StripeNode::is_heard);
                 state.is_joint() && is_heard && !model.may_finish(state)
             }),
         ];

@@ -9,7 +9,7 @@ pub const NODES_MAX: usize = 9;
 pub const CODES: usize = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Role {
+pub enum StripeRole {
     #[default]
     Learner,
     Joining,
@@ -18,7 +18,8 @@ pub enum Role {
 }
 
 /// The roles on the old side of a roster, and on the new. They are the same nodes unless it is joint.
-pub const SIDES: [[Role; 2]; 2] = [[Role::Full, Role::Leaving], [Role::Full, Role::Joining]];
+pub const SIDES: [[StripeRole; 2]; 2] =
+    [[StripeRole::Full, StripeRole::Leaving], [StripeRole::Full, StripeRole::Joining]];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Fragment {
@@ -35,7 +36,7 @@ pub enum Fragment {
 
 /// Whether a node is one of the minority that may lose their disks. No node knows this: it is the assumption.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Harm {
+pub enum StripeHarm {
     #[default]
     None,
     Unreported,
@@ -56,16 +57,16 @@ pub enum Word {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Node {
-    pub role: Role,
+pub struct StripeNode {
+    pub role: StripeRole,
     pub fragments: [Fragment; CODES],
-    pub harm: Harm,
+    pub harm: StripeHarm,
     pub word: Word,
     /// Whether it has read its fragments since the change began.
     pub is_audited: bool,
 }
 
-impl Node {
+impl StripeNode {
     pub fn is_away(&self) -> bool {
         matches!(self.word, Word::Silent | Word::Gone)
     }
@@ -96,8 +97,8 @@ impl Node {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct State {
-    pub(super) all: [Node; NODES_MAX],
+pub struct StripeState {
+    pub(super) all: [StripeNode; NODES_MAX],
     pub(super) count: usize,
     /// The code that the latest saved checkpoint names. Without one, the pages are still in that checkpoint's blobs.
     pub(super) saved: Option<usize>,
@@ -112,7 +113,7 @@ pub struct State {
 }
 
 /// States that differ only in the nodes' numbers are one.
-impl Hash for State {
+impl Hash for StripeState {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let mut all = self.all;
         all[..self.count].sort_unstable();
@@ -120,40 +121,41 @@ impl Hash for State {
     }
 }
 
-impl State {
-    pub(super) fn nodes(&self) -> &[Node] {
+impl StripeState {
+    pub(super) fn nodes(&self) -> &[StripeNode] {
         &self.all[..self.count]
     }
 
-    pub(super) fn nodes_mut(&mut self) -> &mut [Node] {
+    pub(super) fn nodes_mut(&mut self) -> &mut [StripeNode] {
         &mut self.all[..self.count]
     }
 
-    pub(super) fn tally(&self, test: impl Fn(&Node) -> bool) -> usize {
+    pub(super) fn tally(&self, test: impl Fn(&StripeNode) -> bool) -> usize {
         self.nodes().iter().filter(|node| test(node)).count()
     }
 
     /// For the old side and the new: its size, and how many of its members pass the test.
-    pub(super) fn sides(&self, test: impl Fn(&Node) -> bool) -> [(usize, usize); 2] {
+    pub(super) fn sides(&self, test: impl Fn(&StripeNode) -> bool) -> [(usize, usize); 2] {
         SIDES.map(|roles| {
-            let is_on = |node: &Node| roles.contains(&node.role);
+            let is_on = |node: &StripeNode| roles.contains(&node.role);
             (self.tally(is_on), self.tally(|node| is_on(node) && test(node)))
         })
     }
 
     pub(super) fn is_joint(&self) -> bool {
-        self.tally(|node| matches!(node.role, Role::Joining | Role::Leaving)) > 0
+        self.tally(|node| matches!(node.role, StripeRole::Joining | StripeRole::Leaving)) > 0
     }
 
     /// Only a member that is given up is evicted.
     pub(super) fn change(&self) -> SideChange {
-        let leavers = |is_gone| self.tally(|node| node.role == Role::Leaving && (node.word == Word::Gone) == is_gone);
-        let joiners = self.tally(|node| node.role == Role::Joining);
+        let leavers =
+            |is_gone| self.tally(|node| node.role == StripeRole::Leaving && (node.word == Word::Gone) == is_gone);
+        let joiners = self.tally(|node| node.role == StripeRole::Joining);
         SideChange { joiners, drained: leavers(false), evicted: leavers(true) }
     }
 
     pub(super) fn has_quorum(&self) -> bool {
-        self.sides(Node::is_away).iter().all(|&(n, away)| away <= minority(n))
+        self.sides(StripeNode::is_away).iter().all(|&(n, away)| away <= minority(n))
     }
 
     /// The code that is being deposited, or that the written checkpoint names.
@@ -176,6 +178,6 @@ impl State {
     /// The assumption: those that have lost something, and are not yet replicas again, are a minority of each side.
     /// It limits only faults. An operator who changes the members knows nothing of it.
     pub(super) fn is_fair(&self) -> bool {
-        self.sides(|node| node.harm != Harm::None).iter().all(|&(n, harmed)| harmed <= minority(n))
+        self.sides(|node| node.harm != StripeHarm::None).iter().all(|&(n, harmed)| harmed <= minority(n))
     }
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use tonic::{Status, Streaming};
 use wavefront_core::{Batches, Program, Receipt, Refusal};
-use wavefront_graph::{Graph, Merge, SignalId, Update};
+use wavefront_graph::{SignalId, Update};
 use wavefront_proto::{self as proto, RefusalCode, WRITERS_PER_STREAM_MAX, WriteRequest, WriteResponse};
 
 /// Past this, the stream is not read until some are answered.
@@ -166,7 +166,9 @@ impl WriteStream {
             return Err(Refusal::Invalid("this import or connector is of an earlier release: upgrade it".into()).into());
         }
         packed.check_note().map_err(Refusal::Invalid)?;
-        let (graph, is_current) = (program.graph(), packed.graph == program.graph_id());
+        let (graph, graph_id) = (program.graph(), program.graph_id());
+        self.aliases.renumber(packed, (graph, graph_id));
+        let is_current = packed.graph == graph_id;
         let is_keyless = packed.is_keyless && graph.has_keys();
         let is_keyed_int = |&source: &u32| graph.takes_int(SignalId(source)) && graph.space(SignalId(source)).is_some();
         let is_mapping = |source: SignalId| graph.takes_int(source) && graph.is_mapping(source);
@@ -190,6 +192,7 @@ impl WriteStream {
             });
         }
         if !is_current && !packed.sources.is_empty() || may_not_fit || packed.check_dating().is_err() {
+            let changed = if is_current { None } else { self.aliases.changed_source(packed, (graph, graph_id)) };
             let name = |update: Update| match is_current {
                 true => {
                     Some((if update.source.index() < graph.len() { graph.name(update.source) } else { "" }, update))
@@ -203,8 +206,8 @@ impl WriteStream {
                 return Err(forbidden(&self.caller));
             }
             let keyless = named.iter().map(|&(name, _)| name).take_while(|_| is_keyless);
-            let changed = changed_source(packed, &self.aliases, graph).filter(|_| !is_current);
             let changed = changed
+                .and_then(|source| self.aliases.name(packed.graph, source))
                 .map(|name| format!("an edit has given {name:?} a `per` or another merge since it was looked up"));
             let Packed { batch, misfit } = match too_high.or(changed) {
                 None => naming::pack(program, writer, seq, &named, keyless),
@@ -225,17 +228,6 @@ impl WriteStream {
         }
         Ok(Packed { batch: marked(program.batch(writer, seq, &self.updates), packed), misfit: None })
     }
-}
-
-/// A source of a batch for another graph that is no longer what the batch relies on.
-fn changed_source<'a>(packed: &proto::Updates, aliases: &'a Aliases, graph: &Graph) -> Option<&'a str> {
-    let find = |numbers: &[u32], has_changed: &dyn Fn(SignalId) -> bool| {
-        let mut names = numbers.iter().filter_map(|&number| aliases.name(packed.graph, SignalId(number)));
-        names.find(|name| graph.source(name).is_ok_and(has_changed))
-    };
-    find(&packed.plain_sources, &|source| graph.per(source).is_some())
-        .or_else(|| find(&packed.event_sources, &|source| graph.merge(source) != Merge::Sum))
-        .or_else(|| find(&packed.reading_sources, &|source| graph.merge(source) == Merge::Sum))
 }
 
 #[inline]

@@ -10,7 +10,7 @@ use wavefront_graph::{Labels, SignalId, Value};
 
 /// A frame's text so far.
 #[derive(Clone, Default)]
-struct Writer {
+struct FrameWriter {
     has_begun: bool,
     has_values: bool,
     /// The signal with `per` whose keys are being written, and whether it has had one.
@@ -22,7 +22,7 @@ fn put(json: &mut Vec<u8>, text: &str, value: &impl serde::Serialize) {
     serde_json::to_writer(json, value).expect("answers have only strings for keys");
 }
 
-impl Writer {
+impl FrameWriter {
     fn add(&mut self, frame: &Frame, labels: &mut Labels, json: &mut Vec<u8>) {
         if !std::mem::replace(&mut self.has_begun, true) {
             put(json, "{\"wave\":", &frame.wave);
@@ -69,7 +69,7 @@ impl Writer {
 }
 
 pub fn alone(frame: &Frame, has_more: bool, labels: &mut Labels) -> Vec<u8> {
-    let (mut writer, mut json) = (Writer::default(), Vec::with_capacity(128));
+    let (mut writer, mut json) = (FrameWriter::default(), Vec::with_capacity(128));
     writer.add(frame, labels, &mut json);
     writer.end(frame, has_more, &mut json);
     json
@@ -82,7 +82,7 @@ pub fn joined(
     parts: Parts,
     (before, after): (&str, &'static str),
 ) -> impl Stream<Item = Result<Vec<u8>, Refusal>> + use<> {
-    let start = (handle, parts, Writer::default(), Vec::from(before));
+    let start = (handle, parts, FrameWriter::default(), Vec::from(before));
     let pieces = stream::try_unfold(start, move |(handle, mut parts, writer, before)| async move {
         let Some(Part { frame, has_more }) = parts.try_next().await? else { return Ok(None) };
         let write = move |labels: &mut Labels| {

@@ -23,7 +23,7 @@ struct SaveJson {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct ReadQuery {
+pub struct NamesQuery {
     space: String,
     keys: String,
 }
@@ -37,9 +37,9 @@ pub async fn save(State(handle): State<Handle>, Extension(caller): Extension<Cal
 pub async fn read(
     State(handle): State<Handle>,
     Extension(caller): Extension<Caller>,
-    query: Result<Query<ReadQuery>, QueryRejection>,
+    query: Result<Query<NamesQuery>, QueryRejection>,
 ) -> ApiResult {
-    let Query(ReadQuery { space, keys }) = query?;
+    let Query(NamesQuery { space, keys }) = query?;
     let keys = keys.split_terminator(',').map(str::parse).collect::<Result<Vec<_>, _>>().map_err(|_| not_numbers())?;
     let names = key_names::read(&handle.on_behalf_of(&caller), &caller, &space, &keys).await?;
     Ok(json_response(to_json(&json!({"names": names}))))

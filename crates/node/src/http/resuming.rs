@@ -4,7 +4,6 @@ use super::ApiError;
 use axum::http::HeaderMap;
 use bytes::Bytes;
 use wavefront_core::{Frame, Wave};
-use wavefront_graph::RuleSet;
 
 #[derive(Debug, PartialEq)]
 pub struct Resumption {
@@ -36,8 +35,7 @@ fn wave(header: &str, text: &str) -> Result<Option<Wave>, ApiError> {
 /// For an `EventSource`. Without data it is no event, but the stream resumes from here and not from a last frame that
 /// may be long gone.
 pub fn progress(frame: &Frame, quiet_after: Option<Wave>) -> Bytes {
-    // A node of version 4 takes only a number.
-    match quiet_after.filter(|_| frame.program.graph().rule_set() >= RuleSet::Five) {
+    match quiet_after {
         Some(quiet_after) => format!("id: {}/{quiet_after}\n\n", frame.wave).into(),
         None => format!("id: {}\n\n", frame.wave).into(),
     }

@@ -59,7 +59,7 @@ async fn answer(handle: Handle, caller: Caller, key: Option<String>, mut asked: 
     let program = handle.program()?;
     let naming = program.graph().find(&signal).map(|id| program.graph().naming(id)).unwrap_or_default();
     let head = format!("{{\"wave\":{wave},{}", if is_by_key { "\"keys\":{" } else { "\"rows\":" });
-    let writer = Writer { sort, naming, is_by_key, has_keys: false, forgotten_until_ms: None };
+    let writer = SeriesWriter { sort, naming, is_by_key, has_keys: false, forgotten_until_ms: None };
     let pieces = stream::try_unfold(Some((handle, pages, writer)), |state| async move {
         let Some((handle, mut pages, writer)) = state else { return Ok(None) };
         let Some(page) = pages.try_next().await? else { return Ok(Some((writer.end(), None))) };
@@ -77,7 +77,7 @@ async fn answer(handle: Handle, caller: Caller, key: Option<String>, mut asked: 
 }
 
 #[derive(Clone)]
-struct Writer {
+struct SeriesWriter {
     sort: Sort,
     naming: Naming,
     is_by_key: bool,
@@ -85,7 +85,7 @@ struct Writer {
     forgotten_until_ms: Option<u64>,
 }
 
-impl Writer {
+impl SeriesWriter {
     fn add(&mut self, page: &RowPage, labels: &mut Labels) -> Vec<u8> {
         let mut json = vec![];
         self.forgotten_until_ms = self.forgotten_until_ms.max(page.forgotten_until_ms);

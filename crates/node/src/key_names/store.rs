@@ -22,11 +22,11 @@ const WRITER_LIFE_MS: u64 = 3_600_000;
 pub struct Names {
     /// By key space, each with the edit that began its source.
     caches: Mutex<FxHashMap<String, (u64, NameCache)>>,
-    idle_writers: Mutex<Vec<Writer>>,
+    idle_writers: Mutex<Vec<NameWriter>>,
 }
 
 /// It has one batch under way at most. A repeated name changes nothing, so one that fails is simply dropped.
-struct Writer {
+struct NameWriter {
     name: String,
     seq: u64,
     born_ms: u64,
@@ -53,12 +53,12 @@ impl Names {
         work(&mut own.1)
     }
 
-    fn writer(&self, time_ms: u64) -> Result<Writer, Refusal> {
+    fn writer(&self, time_ms: u64) -> Result<NameWriter, Refusal> {
         let mut idle = self.idle_writers.lock();
         idle.retain(|writer| time_ms < writer.born_ms + WRITER_LIFE_MS / 2);
         idle.pop().map(Ok).unwrap_or_else(|| {
             let number = getrandom::u64().map_err(|error| Refusal::Unavailable(format!("no entropy: {error}")))?;
-            Ok(Writer {
+            Ok(NameWriter {
                 name: format!("names/{number:016x}@until-{}", time_ms + WRITER_LIFE_MS),
                 seq: 1,
                 born_ms: time_ms,
@@ -92,7 +92,7 @@ impl Handle {
             saved.map_err(
                 |refusal| if let Refusal::Invalid(cause) = refusal { Refusal::Unavailable(cause) } else { refusal },
             )?;
-            self.names.idle_writers.lock().push(Writer { seq: writer.seq + 1, ..writer });
+            self.names.idle_writers.lock().push(NameWriter { seq: writer.seq + 1, ..writer });
         }
         self.check_names(program, &mut claims).await?;
         claims.0.is_empty().then_some(()).ok_or_else(|| graph_has_changed().into())

@@ -36,11 +36,11 @@ type Fetched = Result<Vec<(u128, Bytes)>, String>;
 
 /// Clones share the pages.
 #[derive(Clone)]
-pub struct Pages(Arc<Shared>);
+pub struct Pages(Arc<SharedPages>);
 
 /// One job's view of them.
 pub struct JobPages {
-    shared: Arc<Shared>,
+    shared: Arc<SharedPages>,
     token: OnceCell<u64>,
     /// What it has fetched while the disk had no room, or has had to read twice. A wave goes through all days of one key
     /// after another, and would else get the same pages again for each.
@@ -48,7 +48,7 @@ pub struct JobPages {
     missed: RefCell<FxHashSet<u128>>,
 }
 
-struct Shared {
+struct SharedPages {
     /// Pages by their hashes, and [slices](slices_key) of pages.
     memory: Cache<u128, Bytes, ByLen>,
     files: Arc<PageFiles>,
@@ -83,7 +83,7 @@ impl Pages {
     pub fn new(memory_bytes: u64, files: Arc<PageFiles>, mailbox: Arc<Mailbox>) -> Self {
         let (memory, writer) = (cache_of(memory_bytes), PageWriter::new(files.clone()));
         let (disk_threads, overdue, askers, tokens) = Default::default();
-        Self(Arc::new(Shared { memory, files, writer, disk_threads, overdue, mailbox, askers, tokens }))
+        Self(Arc::new(SharedPages { memory, files, writer, disk_threads, overdue, mailbox, askers, tokens }))
     }
 
     pub fn for_job(self) -> JobPages {
@@ -95,7 +95,7 @@ impl Pages {
     }
 }
 
-impl Shared {
+impl SharedPages {
     fn is_disk_late(&self) -> bool {
         self.overdue.lock().strong_count() > 0
     }

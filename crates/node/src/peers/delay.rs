@@ -50,7 +50,7 @@ impl fmt::Display for LinkDelay {
 }
 
 /// What has come from peers and is not yet due. The receiver holds it, so what a node sent before it died arrives.
-pub struct Arrivals {
+pub struct DelayedPackets {
     own: NodeId,
     delay: Option<LinkDelay>,
     due: Vec<Input>,
@@ -59,7 +59,7 @@ pub struct Arrivals {
     count: u64,
 }
 
-impl Arrivals {
+impl DelayedPackets {
     pub fn new(own: NodeId, delay: Option<LinkDelay>) -> Self {
         Self { own, delay, due: Vec::new(), held: BTreeMap::new(), count: 0 }
     }
@@ -110,7 +110,7 @@ mod tests {
     #[test]
     fn a_loss_arrives_after_the_packets_before_it() {
         let (peer, mut inputs) = (NodeId(2), vec![]);
-        let mut arrivals = Arrivals::new(NodeId(1), "5".parse().ok());
+        let mut arrivals = DelayedPackets::new(NodeId(1), "5".parse().ok());
         arrivals.push(peer, Input::Packet { from: peer, bytes: "last".into() }, 100);
         arrivals.push(peer, Input::PeerLost(peer), 100);
         arrivals.take_due(5_099, &mut inputs);

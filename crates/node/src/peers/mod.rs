@@ -29,7 +29,7 @@ use crate::mailbox::{Mailbox, Message};
 use crate::process::named;
 use bytes::Bytes;
 use connection::Connection;
-use delay::Arrivals;
+use delay::DelayedPackets;
 use handshake::Hello;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token, event::Event};
@@ -79,7 +79,7 @@ pub struct Peers {
     writable: Vec<NodeId>,
     timers: BTreeSet<(Micros, Timer)>,
     retries: Retries,
-    arrivals: Arrivals,
+    arrivals: DelayedPackets,
     scratch: Box<[u8]>,
     writers: bulk::Writers,
 }
@@ -139,7 +139,7 @@ impl Peers {
             writable: Vec::new(),
             timers: BTreeSet::new(),
             retries: Retries::default(),
-            arrivals: Arrivals::new(own, delay),
+            arrivals: DelayedPackets::new(own, delay),
             scratch: vec![0; SCRATCH_BYTES].into(),
             writers: bulk::Writers::default(),
         })

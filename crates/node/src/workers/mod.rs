@@ -30,8 +30,8 @@ use std::thread::{self, Thread};
 use std::time::Instant;
 use watchdog::{Limits, WATCH_EVERY_US, Watchdog};
 use wavefront_core::{Input, Job, JobId, Manners, Micros, Progress, Wave};
-use wavefront_graph::SignalId;
 use wavefront_graph::guard::{Activity, Sighting, Stop, Watch};
+use wavefront_graph::{SignalId, Stoppage};
 
 /// Its threads then get a tenth of a core that another thread wants too.
 const BACKGROUND_NICENESS: i32 = 10;
@@ -61,7 +61,7 @@ pub trait Work: Send + 'static {
 
 /// A view of running work from outside.
 pub trait Probe: Send + 'static {
-    fn stuck(&self, call: Sighting, cause: String) -> Input;
+    fn stuck(&self, call: Sighting, cause: Stoppage) -> Input;
 
     fn wave(&self) -> Wave {
         0
@@ -97,7 +97,7 @@ impl Work for (Job, Pages) {
 }
 
 impl Probe for (JobId, Arc<Progress>) {
-    fn stuck(&self, call: Sighting, cause: String) -> Input {
+    fn stuck(&self, call: Sighting, cause: Stoppage) -> Input {
         Input::Stuck { job: self.0, reactor: call.signal, key: call.key, wave: self.wave(), cause }
     }
 
@@ -330,7 +330,7 @@ impl<P: Probe> Worker<P> {
             (_, Some(Activity::Run), Stop::TimedOut { .. }) => format!("the reactor {stop} in one wave"),
             _ => format!("the reactor {stop}"),
         };
-        let report = probe.stuck(call, watch.blame_price(stop).unwrap_or(cause));
+        let report = probe.stuck(call, watch.blame_price(stop).unwrap_or_else(|| cause.into()));
         job.take().map(|_| report)
     }
 

@@ -33,13 +33,13 @@ pub trait Turns: Send + 'static {
     fn on_done(&mut self, done: Input);
 }
 
-struct Shared<D: Turns> {
-    state: Mutex<State<D>>,
+struct SharedTurns<D: Turns> {
+    state: Mutex<TurnState<D>>,
     call: Condvar,
     mailbox: Arc<Mailbox>,
 }
 
-struct State<D: Turns> {
+struct TurnState<D: Turns> {
     /// With the thread that runs a job meanwhile.
     laid_down: Option<(Box<D>, Pid, Option<Manners>)>,
     jobs: u64,
@@ -52,8 +52,8 @@ struct Relieved(JoinHandle<()>, Pid, Micros);
 
 /// Takes turns until one ends it all. The calling thread stands by.
 pub fn run_turns<D: Turns>(driver: D, mailbox: Arc<Mailbox>) -> io::Result<(Box<D>, D::End)> {
-    let state = Mutex::new(State { laid_down: None, jobs: 0, is_watched: false, end: None });
-    let shared = Arc::new(Shared { state, call: Condvar::new(), mailbox });
+    let state = Mutex::new(TurnState { laid_down: None, jobs: 0, is_watched: false, end: None });
+    let shared = Arc::new(SharedTurns { state, call: Condvar::new(), mailbox });
     let start = |driver| {
         let shared = shared.clone();
         spawn_vital(named("node").stack_size(STACK_BYTES), move || take_turns(driver, &shared))
@@ -99,7 +99,7 @@ impl Relieved {
     }
 }
 
-fn take_turns<D: Turns>(mut driver: Box<D>, shared: &Shared<D>) {
+fn take_turns<D: Turns>(mut driver: Box<D>, shared: &SharedTurns<D>) {
     let own = rustix::thread::gettid();
     loop {
         while let Some(work) = driver.next_brief() {

@@ -26,8 +26,8 @@ impl Work for Call {
 }
 
 impl Probe for InReactor {
-    fn stuck(&self, _: Sighting, cause: String) -> Input {
-        Input::Appended(Err(wavefront_core::DiskError { fault: wavefront_core::DiskFault::Other, text: cause }))
+    fn stuck(&self, _: Sighting, cause: wavefront_graph::Stoppage) -> Input {
+        Input::Appended(Err(wavefront_core::DiskError { fault: wavefront_core::DiskFault::Other, text: cause.into() }))
     }
 }
 

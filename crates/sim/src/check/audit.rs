@@ -66,7 +66,7 @@ pub(crate) struct Audit {
 
 /// An acknowledged batch. They sort in the order in which they apply.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Place {
+struct BatchPlace {
     wave: Wave,
     index: u32,
     writer: usize,
@@ -252,7 +252,7 @@ impl Auditor<'_> {
     }
 
     /// Under the numbers of the graph in force. Nothing if that lacks a source.
-    fn updates(&self, place: &Place) -> Option<Vec<Update>> {
+    fn updates(&self, place: &BatchPlace) -> Option<Vec<Update>> {
         let updates = self.ledger.writers[place.writer].batches[place.seq - 1].updates.iter();
         updates.map(|update| Some(Update { source: self.renumber(update.source)?, ..update.clone() })).collect()
     }
@@ -263,9 +263,9 @@ impl Auditor<'_> {
     }
 
     /// The batches' updates as an explanation would show them.
-    fn written(&self, batches: &[Place]) -> Vec<(SignalId, Written)> {
+    fn written(&self, batches: &[BatchPlace]) -> Vec<(SignalId, Written)> {
         let mut written = vec![];
-        for place @ &Place { index, writer, seq, .. } in batches {
+        for place @ &BatchPlace { index, writer, seq, .. } in batches {
             for update in self.updates(place).into_iter().flatten().flat_map(Update::singles) {
                 let writer = format!("c{}", self.ledger.writers[writer].client);
                 written.push((update.source, Written::new(self.graph.rule_set(), writer, seq as u64, index, &update)));
@@ -275,11 +275,11 @@ impl Auditor<'_> {
     }
 
     /// All batches that were acknowledged or logged, and the last wave in which no other batch can be.
-    fn places(&self) -> Result<(Vec<Place>, Wave), Violation> {
-        let (mut places, mut last_known) = (Vec::<Place>::new(), Wave::MAX);
-        let clash = |one: &Place, other: &Place, how: &str| {
-            let name = |place: &Place| {
-                let Place { wave, index, writer, seq } = place;
+    fn places(&self) -> Result<(Vec<BatchPlace>, Wave), Violation> {
+        let (mut places, mut last_known) = (Vec::<BatchPlace>::new(), Wave::MAX);
+        let clash = |one: &BatchPlace, other: &BatchPlace, how: &str| {
+            let name = |place: &BatchPlace| {
+                let BatchPlace { wave, index, writer, seq } = place;
                 format!("batch {seq} of c{} (wave {wave}, index {index})", self.ledger.writers[*writer].client)
             };
             let at = self.ledger.times.range(one.wave.max(other.wave)..).next().map_or(0, |(_, &(_, at))| at);
@@ -290,7 +290,8 @@ impl Auditor<'_> {
                 let logged = || self.ledger.logged.place(&format!("c{}", record.client), seq as u64, batch.made_after);
                 let place = match batch.receipt.map_or_else(logged, |receipt| Ok((receipt.wave, receipt.index))) {
                     Ok((wave, _)) if wave > self.ledger.heard => continue,
-                    Ok((wave, index)) => Place { wave, index, writer, seq },
+                    Ok((wave, index)) => BatchPlace { wave, index, writer, seq },
+                    Err(_) if self.ledger.unsaved.contains(&(writer, seq as u64)) => continue,
                     Err(last) => {
                         last_known = last_known.min(last);
                         continue;

@@ -24,6 +24,8 @@ pub(super) struct Operator {
     is_misfit_refused: bool,
     /// Whether the next change has been rightly refused with and without a date.
     has_given_up: bool,
+    /// Whether the last batch for the spare source has then been refused for good.
+    is_spare_refused: bool,
     /// The wave that each applied change was answered with.
     waves: Vec<Wave>,
     /// How many changes were in force when the log of them was last read.
@@ -231,8 +233,15 @@ impl Clients<'_> {
             }
             (Step::Write { seq, .. }, Reply::Refused(Refusal::AlreadySaved))
                 if env.ledger.may_be_forgotten(operator.writer, seq) => {}
-            (Step::Write { was_saved: false, since, .. }, Reply::Refused(Refusal::Invalid(_)))
-                if !(since..=operator.sent).all(|edition| editions.has_spare(edition)) => {}
+            (Step::Write { seq, was_saved: false, since }, Reply::Refused(Refusal::Invalid(_)))
+                if !(since..=operator.sent).all(|edition| editions.has_spare(edition)) =>
+            {
+                // Its source never comes back.
+                if operator.has_given_up && since == operator.applied && !editions.has_spare(since) {
+                    operator.is_spare_refused |= seq == operator.made;
+                    env.ledger.unsaved.insert((operator.writer, seq));
+                }
+            }
             (Step::Write { seq, .. }, _) => {
                 let message = format!("n{node} answered batch {seq} for the spare source with \"{response}\"");
                 env.stage.violate(Promise::ExactlyOnce, message);
@@ -251,11 +260,11 @@ impl Clients<'_> {
     }
 
     pub(super) fn unfinished_change(&self) -> Option<String> {
-        let Operator { applied, made, saved, has_given_up, listed, .. } = self.operator;
+        let Operator { applied, made, saved, has_given_up, is_spare_refused, listed, .. } = self.operator;
         let last = if has_given_up { applied } else { self.scenario.graph.changes.len() };
         let change = (applied < last).then(|| format!("change {} is not in force", applied + 1));
         let change = change.or_else(|| (listed < applied).then(|| "the log of changes is not read".into()));
-        let is_owed = saved < made && self.setup.editions.has_spare(last);
+        let is_owed = saved < made && !is_spare_refused;
         change.or_else(|| is_owed.then(|| format!("batch {made} for the spare source is still not acknowledged")))
     }
 }

@@ -24,7 +24,8 @@ mod stripes;
 mod tables;
 
 use super::{
-    Action, Clients, Count, Fault, GraphChange, GraphPlan, Links, Machines, Scenario, Shape, Storm, Target, TrafficPlan,
+    Action, ClientMix, Count, Fault, GraphChange, GraphPlan, Links, Machines, Scenario, Shape, Storm, Target,
+    TrafficPlan,
 };
 use crate::random::{Random, stream};
 use rand::Rng;
@@ -43,10 +44,15 @@ const CHANGE_TRIGGERS: [&str; 3] = ["change_started", "graph_changed", "graph_ch
 const HALVARD_NODES: usize = 150;
 const SEEDS_PER_HALVARD: u32 = 4_000;
 
+/// Few other clusters are large enough to spare nodes for the live path.
+const WITH_NODES_APART: std::ops::Range<u64> = 400_000_000..500_000_000;
+const NODES_TO_SPARE: usize = 12;
+
 const FAULTS_MIN: usize = 3;
 
 /// Each of these seeds gets the pattern of that name, so that a sweep can keep to it.
-const SURE_SEEDS: [(&str, std::ops::Range<u64>); 5] = [
+const SURE_SEEDS: [(&str, std::ops::Range<u64>); 6] = [
+    (NODES_APART, WITH_NODES_APART),
     (FORMULAS, 500_000_000..600_000_000),
     (LOANS, 600_000_000..700_000_000),
     (SLEWS, 700_000_000..800_000_000),
@@ -56,6 +62,7 @@ const SURE_SEEDS: [(&str, std::ops::Range<u64>); 5] = [
 const FORMULAS: &str = "formulas";
 const KEYS: &str = "graph with keys";
 const LOANS: &str = "lent writers";
+const NODES_APART: &str = "live nodes that run nothing else";
 const SLEWS: &str = "slewing clocks";
 const STRIPES: &str = "stripes of many days";
 
@@ -115,6 +122,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     (FORMULAS, 0, billing::with_formulas),
     ("live nodes", 12, hardware::with_live_nodes),
     (LOANS, 20, lanes::with_lent_writers),
+    (NODES_APART, 0, hardware::with_nodes_apart),
 ];
 
 struct Draw(Random);
@@ -133,7 +141,8 @@ impl Scenario {
     pub(crate) fn draw(seed: u64, nodes: Option<usize>, seconds: Option<f64>) -> Self {
         let mut draw = Draw(stream(seed, "scenario", 0));
         let is_halvards = stream(seed, "size", 0).random_ratio(1, SEEDS_PER_HALVARD);
-        let nodes = nodes.or(is_halvards.then_some(HALVARD_NODES)).unwrap_or(draw.nodes());
+        let more = if WITH_NODES_APART.contains(&seed) { NODES_TO_SPARE } else { 0 };
+        let nodes = nodes.or(is_halvards.then_some(HALVARD_NODES)).unwrap_or(draw.nodes() + more);
         let seconds = seconds.unwrap_or(SECONDS);
         let zones = draw.pick(&[1, 2, 3, 3, 3, 5]);
         let mut scenario = Self {
@@ -249,8 +258,8 @@ impl Draw {
         }
     }
 
-    fn clients(&mut self) -> Clients {
-        Clients {
+    fn clients(&mut self) -> ClientMix {
+        ClientMix {
             sinks: self.0.random_range(0..=2),
             rewinding: self.percent(40).into(),
             named: self.percent(30).into(),
@@ -259,7 +268,7 @@ impl Draw {
             pipelined: self.pick(&[0.0, 0.5, 1.0]),
             at_leader: self.pick(&[0.0, 0.5]),
             delay_ms: self.pick(&[0.1, 0.1, 5.0]),
-            ..Clients::default()
+            ..ClientMix::default()
         }
     }
 

@@ -26,7 +26,7 @@ pub struct Scenario {
     pub seconds: f64,
     pub graph: GraphPlan,
     pub traffic: TrafficPlan,
-    pub clients: Clients,
+    pub clients: ClientMix,
     pub links: Links,
     pub machines: Machines,
     pub settings: Settings,
@@ -178,7 +178,7 @@ pub struct Storm {
 /// There is always one sink that follows the traffic's sinks from the first wave. The others choose signals by chance.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Clients {
+pub struct ClientMix {
     pub sinks: usize,
     /// Sinks that start again now and then, from far back or from a snapshot.
     pub rewinding: usize,
@@ -277,7 +277,7 @@ impl Default for Scenario {
             seconds: 30.0,
             graph: GraphPlan::default(),
             traffic: TrafficPlan::default(),
-            clients: Clients::default(),
+            clients: ClientMix::default(),
             links: Links::default(),
             machines: Machines::default(),
             settings: Settings::default(),
@@ -339,7 +339,7 @@ impl Default for TrafficPlan {
     }
 }
 
-impl Default for Clients {
+impl Default for ClientMix {
     fn default() -> Self {
         Self {
             sinks: 1,

@@ -26,7 +26,7 @@ const EVICT_TO_MIN: usize = 3;
 
 /// From the best to the worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Disk {
+pub(super) enum DiskState {
     #[default]
     Intact,
     /// It has all that it synced, but after a power loss nothing proves that.
@@ -35,7 +35,7 @@ pub(super) enum Disk {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Place {
+enum Membership {
     Member,
     /// It is joining, draining, or was away for long enough to be evicted, so it counts only in the rosters that have it.
     #[default]
@@ -61,12 +61,12 @@ struct Node {
     works: bool,
     /// The working nodes to which its link does not work, in order.
     broken: Vec<usize>,
-    disk: Disk,
+    disk: DiskState,
     /// Whether an operator has vouched for its disk since the node last started.
     is_vouched: bool,
     /// Whether its disk was lost during a change of the members, which it may have been one of the few to sync.
     has_lost_change: bool,
-    place: Place,
+    place: Membership,
     /// Whether the best placed member reaches it.
     is_connected: bool,
     /// Since when it has, or has not, worked and reached a majority.
@@ -90,12 +90,12 @@ struct Census {
 
 impl Census {
     /// The disk is none if the member is silent.
-    fn add(&mut self, disk: Option<Disk>, has_lost_change: bool) {
+    fn add(&mut self, disk: Option<DiskState>, has_lost_change: bool) {
         self.members += 1;
         self.silent += usize::from(disk.is_none());
-        self.unverified += usize::from(disk == Some(Disk::Unverified));
-        self.lost += usize::from(disk == Some(Disk::Lost));
-        self.lost_with_change += usize::from(disk == Some(Disk::Lost) && has_lost_change);
+        self.unverified += usize::from(disk == Some(DiskState::Unverified));
+        self.lost += usize::from(disk == Some(DiskState::Lost));
+        self.lost_with_change += usize::from(disk == Some(DiskState::Lost) && has_lost_change);
     }
 
     fn minority(&self) -> usize {
@@ -171,7 +171,7 @@ impl Duty {
 
     /// Whether it is for want of knowing who the members are that the connected nodes do not seem enough.
     pub(super) fn is_in_doubt(&self) -> bool {
-        !self.have_disks && self.count(|node| node.place == Place::Unsettled) > 0
+        !self.have_disks && self.count(|node| node.place == Membership::Unsettled) > 0
     }
 
     /// Whether it can go on as things are, by itself or with an operator, also once the drained nodes have left.
@@ -202,7 +202,7 @@ impl Duty {
         self.nodes[node].is_connected
     }
 
-    pub(super) fn disk(&self, node: usize) -> Disk {
+    pub(super) fn disk(&self, node: usize) -> DiskState {
         self.nodes[node].disk
     }
 
@@ -211,7 +211,7 @@ impl Duty {
     }
 
     pub fn on_vouched(&mut self, node: usize) {
-        self.nodes[node].is_vouched = self.nodes[node].disk == Disk::Unverified;
+        self.nodes[node].is_vouched = self.nodes[node].disk == DiskState::Unverified;
     }
 
     pub(super) fn on_start(&mut self, node: usize) {
@@ -228,10 +228,10 @@ impl Duty {
     }
 
     pub(super) fn on_disk_lost(&mut self, node: usize) {
-        let is_changing = self.change != Change::Saved && self.count(|node| node.place == Place::Unsettled) > 0;
+        let is_changing = self.change != Change::Saved && self.count(|node| node.place == Membership::Unsettled) > 0;
         let own = &mut self.nodes[node];
-        own.has_lost_change = is_changing || (own.has_lost_change && own.disk == Disk::Lost);
-        (own.disk, own.is_vouched, own.catching_up_for) = (Disk::Lost, false, 0);
+        own.has_lost_change = is_changing || (own.has_lost_change && own.disk == DiskState::Lost);
+        (own.disk, own.is_vouched, own.catching_up_for) = (DiskState::Lost, false, 0);
     }
 
     /// `is_saving` tells whether clients are hearing of new waves, and `is_broken` whether a link does not work.
@@ -243,7 +243,7 @@ impl Duty {
         is_broken: Option<impl Fn(usize, usize) -> bool>,
     ) {
         let elapsed = now - std::mem::replace(&mut self.assessed_at, now);
-        let may_evict = is_saving && self.count(|node| node.place != Place::Outside) > EVICT_TO_MIN;
+        let may_evict = is_saving && self.count(|node| node.place != Membership::Outside) > EVICT_TO_MIN;
         let overruns = facts.iter().any(|facts| facts.overruns);
         for (node, facts) in self.nodes.iter_mut().zip(facts) {
             let is_overdue = node.away_since.is_some_and(|since| now - since + EVICTION_MARGIN >= self.evict_after);
@@ -271,7 +271,11 @@ impl Duty {
             self.has_majority |= own.works && rosters.iter().all(Census::is_majority_with_disks);
             keep_since(&mut own.in_touch_since, is_in_touch, now);
             keep_since(&mut own.away_since, !is_in_touch, now);
-            keep_since(&mut own.serves_since, is_in_touch && own.place == Place::Member && own.disk != Disk::Lost, now);
+            keep_since(
+                &mut own.serves_since,
+                is_in_touch && own.place == Membership::Member && own.disk != DiskState::Lost,
+                now,
+            );
         }
     }
 
@@ -279,7 +283,7 @@ impl Duty {
         let merit = |&hub: &usize| {
             let (own, reaches) = (&self.nodes[hub], |node| self.reaches(hub, node));
             let have_disks = self.census(reaches).iter().all(Census::is_majority_with_disks);
-            let may_lead = own.place == Place::Member || self.count(|node| node.place == Place::Member) == 0;
+            let may_lead = own.place == Membership::Member || self.count(|node| node.place == Membership::Member) == 0;
             (may_lead && self.is_enough(reaches), may_lead && have_disks, Reverse(own.broken.len()), hub)
         };
         // Most nodes reach the same others, and one of those will do.
@@ -309,8 +313,8 @@ impl Duty {
         let census_of = |side: &Side| {
             let mut census = Census::default();
             for (index, node) in self.nodes.iter().enumerate().filter(|&(index, _)| counts(index)) {
-                if node.place == Place::Member || (node.place == Place::Unsettled && side.contains(&index)) {
-                    let disk = is_there(index).then_some(if node.is_vouched { Disk::Intact } else { node.disk });
+                if node.place == Membership::Member || (node.place == Membership::Unsettled && side.contains(&index)) {
+                    let disk = is_there(index).then_some(if node.is_vouched { DiskState::Intact } else { node.disk });
                     census.add(disk, node.has_lost_change);
                 }
             }
@@ -331,15 +335,16 @@ impl Duty {
                 (!node.works, "does not work"),
                 (node.works && node.in_touch_since.is_none(), "is cut off"),
                 (node.in_touch_since.is_some() && !node.broken.is_empty(), "has a broken link"),
-                (node.disk == Disk::Unverified, "lost power"),
-                (node.disk == Disk::Lost, "lost its disk"),
-                (node.place == Place::Unsettled, "may be joining or leaving"),
+                (node.disk == DiskState::Unverified, "lost power"),
+                (node.disk == DiskState::Lost, "lost its disk"),
+                (node.place == Membership::Unsettled, "may be joining or leaving"),
             ];
             let remarks: Vec<_> = remarks.into_iter().filter_map(|(holds, remark)| holds.then_some(remark)).collect();
-            (node.place != Place::Outside && !remarks.is_empty()).then(|| format!("n{index} {}", remarks.join(" and ")))
+            (node.place != Membership::Outside && !remarks.is_empty())
+                .then(|| format!("n{index} {}", remarks.join(" and ")))
         });
-        let connected = self.count(|node| node.place != Place::Outside && node.is_connected);
-        let all = self.count(|node| node.place != Place::Outside);
+        let connected = self.count(|node| node.place != Membership::Outside && node.is_connected);
+        let all = self.count(|node| node.place != Membership::Outside);
         let summary = format!("{connected} of {all} nodes work and are connected");
         std::iter::once(summary).chain(remarks.take(12)).collect::<Vec<_>>().join(", ")
     }
@@ -353,16 +358,16 @@ impl Node {
         self.broken.clear();
         self.catching_up_for = if is_in_touch { self.catching_up_for + saving_for } else { 0 };
         if facts.is_dark {
-            self.disk = self.disk.max(Disk::Unverified);
+            self.disk = self.disk.max(DiskState::Unverified);
         }
         if facts.has_left {
-            self.place = Place::Outside;
-        } else if facts.is_leaving || may_be_evicted || self.place == Place::Outside {
-            self.place = Place::Unsettled;
+            self.place = Membership::Outside;
+        } else if facts.is_leaving || may_be_evicted || self.place == Membership::Outside {
+            self.place = Membership::Unsettled;
         }
         if facts.says_it_counts || self.catching_up_for >= CATCH_UP {
-            self.disk = Disk::Intact;
-            self.place = if facts.is_leaving || may_be_evicted { self.place } else { Place::Member };
+            self.disk = DiskState::Intact;
+            self.place = if facts.is_leaving || may_be_evicted { self.place } else { Membership::Member };
         }
     }
 }
@@ -501,8 +506,8 @@ mod tests {
             duty.reassess(3 + now, &[Facts { overruns, ..well }, well, well], true, None::<fn(usize, usize) -> bool>);
             duty.disk(2)
         };
-        assert_eq!(disk_at(CATCH_UP - 1, false), Disk::Lost);
-        assert_eq!(disk_at(2 * CATCH_UP, true), Disk::Lost);
-        assert_eq!(disk_at(2 * CATCH_UP + 1, false), Disk::Intact);
+        assert_eq!(disk_at(CATCH_UP - 1, false), DiskState::Lost);
+        assert_eq!(disk_at(2 * CATCH_UP, true), DiskState::Lost);
+        assert_eq!(disk_at(2 * CATCH_UP + 1, false), DiskState::Intact);
     }
 }

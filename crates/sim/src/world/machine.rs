@@ -7,7 +7,7 @@ use super::process::Process;
 use super::{Packet, World};
 use crate::report::Promise;
 use crate::scenario::{node_name, zone_name};
-use crate::speed::Load;
+use crate::speed::MachineLoad;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -27,7 +27,7 @@ pub(super) struct Machine {
     pub clock: Clock,
     pub disk: Disk,
     pub pages: Rc<PageCache>,
-    pub load: Load,
+    pub load: MachineLoad,
     pub process: Option<Process>,
     /// How often the node was started.
     pub run: u32,
@@ -94,7 +94,7 @@ impl World<'_> {
             clock,
             disk: Disk::of_size(room),
             pages: PageCache::new(self.seed, node, self.scenario, self.all_pages.clone()).into(),
-            load: Load::default(),
+            load: MachineLoad::default(),
             process: None,
             run: 0,
             contacts: vec![],
@@ -210,7 +210,7 @@ impl World<'_> {
         status
     }
 
-    pub fn loads(&self) -> Vec<Load> {
+    pub fn loads(&self) -> Vec<MachineLoad> {
         self.machines.iter().map(|machine| machine.load).collect()
     }
 

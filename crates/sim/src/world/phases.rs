@@ -1,6 +1,6 @@
 //! The course of a run, and the regular look at the nodes' status that drives it.
 
-use super::duty::{Disk, Facts};
+use super::duty::{DiskState, Facts};
 use super::machine::Condition;
 use super::{Due, World};
 use crate::check::{LAG_MAX, Sample};
@@ -201,7 +201,7 @@ impl World<'_> {
         self.operator_due = now + OPERATOR_INTERVAL;
         self.stage.note("operator_vouched", || self.health.duty.describe());
         for node in 0..self.machines.len() {
-            if self.health.duty.is_connected(node) && self.health.duty.disk(node) == Disk::Unverified {
+            if self.health.duty.is_connected(node) && self.health.duty.disk(node) == DiskState::Unverified {
                 self.vouch(node);
             }
         }

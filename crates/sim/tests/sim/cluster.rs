@@ -197,7 +197,7 @@ cases! {
     join_addresses_gone: ["operator_gave_addresses"],
     drain_and_join: ["fault_join", "node_drained"],
     drained_far_down_with_shards: ["node_drained", "history_backfilled", "replay"],
-    eviction_meets_a_damaged_minority: ["folder_is_old", "elected_by_restarted_nodes"],
+    eviction_meets_a_damaged_minority: ["folder_is_old", "elected_by_restarted_nodes", "eviction_called_off"],
     fork_overtakes_the_cluster: ["fork_found", "operator_emptied_folder"],
     grown_from_one_node: ["graph_recut"],
     hang_and_partition: ["reactor_hung", "quarantined", "elected"],

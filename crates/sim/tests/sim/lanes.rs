@@ -80,6 +80,20 @@ fn a_leader_on_a_slow_link_lends_small_writers_too() {
 }
 
 #[test]
+fn a_storm_at_many_gateways_is_lent_without_passing_through_the_leader() {
+    let sweep = play("a-storm-begins-at-many-gateways.toml");
+    // Without the gateways' shares, the leader sends 3,291 of the 4,004 batches back.
+    let [lent, moved] = ["writer_lent", "batch_moved_from_leader"].map(|event| times(&sweep, event));
+    assert!(lent >= 120 && moved < 600, "{lent} writers were lent, and {moved} batches moved");
+}
+
+#[test]
+fn a_primary_among_very_many_refuses_nothing_for_the_time_that_any_blob_takes() {
+    let sweep = play("slow-saves-are-no-queue.toml");
+    assert_eq!(["write_refused_as_overload", "batch_shed_by_full_writer"].map(|event| times(&sweep, event)), [0; 2]);
+}
+
+#[test]
 fn the_raise_takes_the_writers_from_their_hashed_shards() {
     let sweep = play("raise-with-shards.toml");
     for event in ["shards_changed", "struck_on_writer_lent", "writer_returned"] {

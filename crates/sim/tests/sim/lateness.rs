@@ -143,10 +143,10 @@ fn a_storm_that_is_far_too_large_is_refused_and_sets_off_no_repair() {
         machines = { cores = 1, packet_us = 60, byte_ns = 600, dial_us = 150, host_cores = 24 }
         settings = { relay_from_nodes = 64, patient_from_nodes = 0, ingest_shards = 8 }";
     let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap());
-    let Report { violations, counters, .. } =
-        simulation.run(1, Watch { until: Some(20.0), ..Watch::default() }).unwrap();
-    // Writers can wait over 5 s in it, which docs/known-issues.md lists.
-    assert!(violations.iter().all(|it| it.promise == wavefront_sim::Promise::Timely), "{violations:?}");
+    let Report { violations, counters, sink_lag_ms_max, .. } = simulation.run(1, Watch::default()).unwrap();
+    // A writer can wait over 5 s in it, which docs/known-issues.md lists. Outputs may not be late.
+    assert!(violations.iter().all(|it| it.message.starts_with("no write was acknowledged")), "{violations:?}");
+    assert!(sink_lag_ms_max < 2_000.0, "{sink_lag_ms_max}");
     assert!(counters.get("refused_at_head") > 0, "{counters:?}");
     assert!(
         counters.get("elected") == 0 && counters.get("detour") < 100 && counters.get("dialled") < 4_000,

@@ -7,6 +7,7 @@ mod cluster;
 mod disks;
 mod excuses;
 mod failover;
+mod interims;
 mod juries;
 mod keys;
 mod lanes;

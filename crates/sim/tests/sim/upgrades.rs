@@ -1,5 +1,8 @@
 //! Two releases in one cluster, and the raise of its version, under faults.
 
+use rayon::prelude::*;
+use std::ops::Range;
+use std::vec::IntoIter;
 use wavefront_graph::Kinds;
 use wavefront_sim::{Report, Scenario, Simulation, Watch};
 
@@ -10,8 +13,10 @@ fn run(scenario: Scenario, seed: u64) -> Report {
 }
 
 /// From the release before, and to a made-up next one.
-fn both_upgrades(scenario: Scenario) -> [Scenario; 2] {
-    [true, false].map(|begins_at_oldest_version| Scenario { begins_at_oldest_version, ..scenario.clone() })
+fn run_both_upgrades(seeds: Range<u64>, scenario: impl Fn(u64) -> Scenario + Sync) -> IntoIter<Report> {
+    let runs = seeds.into_par_iter().flat_map(|seed| [(seed, true), (seed, false)]);
+    let play = |(seed, begins_at_oldest_version)| run(Scenario { begins_at_oldest_version, ..scenario(seed) }, seed);
+    Vec::from_par_iter(runs.map(play)).into_iter()
 }
 
 /// Each node is stopped in turn, and comes back with that release.
@@ -36,7 +41,7 @@ fn raise_under(faults: &str) -> impl Iterator<Item = Report> {
         roll("next", 5, 2.0, 0.6)
     );
     let scenario = Scenario::from_toml(&scenario).unwrap();
-    (0..3).flat_map(move |seed| both_upgrades(scenario.clone()).map(|it| run(it, seed)))
+    run_both_upgrades(0..3, |_| scenario.clone())
 }
 
 #[test]
@@ -84,11 +89,8 @@ fn with_rolls(seed: u64) -> Scenario {
 fn drawn_faults_strike_while_nodes_go_forwards_and_back_and_are_raised() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    let (seeds, mut finished) = (first.parse().unwrap()..end.parse().unwrap(), 0);
-    for seed in seeds.clone() {
-        for scenario in both_upgrades(with_rolls(seed)) {
-            finished += u64::from(run(scenario, seed).counters.get("upgrade_finished") > 0);
-        }
-    }
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    let reports = run_both_upgrades(seeds.clone(), with_rolls);
+    let finished = reports.filter(|it| it.counters.get("upgrade_finished") > 0).count() as u64;
     assert!(2 * finished >= seeds.end - seeds.start, "only {finished} were raised");
 }

@@ -4,7 +4,7 @@
 use super::Plan;
 use super::crowd::Truth;
 use super::receipts::{Landed, Receipts};
-use super::sinks::{Heard, Records};
+use super::sinks::{Heard, SinkRecords};
 use super::tally::Tally;
 use super::verify::Verifier;
 use anyhow::{Context, Result, ensure};
@@ -34,7 +34,7 @@ impl<'a> Judge<'a> {
     pub fn new(
         plan: &'a Plan,
         lanes: Vec<Receiver<Receipts>>,
-        Records { measured, others }: Records,
+        SinkRecords { measured, others }: SinkRecords,
         verifier: Option<Verifier<'a>>,
         tally: Tally<'a>,
     ) -> Result<Self> {

@@ -3,8 +3,8 @@
 use super::grpc::GrpcWriters;
 use super::http::HttpWriters;
 use super::pacer::Pacer;
-use super::receipts::{Packer, Receipts};
-use super::tally::Times;
+use super::receipts::{ReceiptPacker, Receipts};
+use super::tally::Latencies;
 use super::{Options, Plan, STALL_MAX, join, micros_since};
 use crate::operator::Remote;
 use crate::runtime::runtime;
@@ -117,9 +117,9 @@ pub trait Writers {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Played {
     /// From due time to acknowledgement.
-    pub acknowledgement: Times,
+    pub acknowledgement: Latencies,
     /// How late the generator itself was with a batch that a writer had room for.
-    pub lag: Times,
+    pub lag: Latencies,
     pub retries: Retries,
     pub shed_batches: u64,
 }
@@ -172,7 +172,7 @@ impl Lane {
 
     fn play(self, start: Instant, report: impl Fn(Receipts) -> bool) -> Result<Played> {
         let next = vec![self.first as u64; self.load.schedule.streams.len()];
-        let cursor = Cursor { load: &self.load, next, packer: Packer::default(), played: Played::default() };
+        let cursor = LaneCursor { load: &self.load, next, packer: ReceiptPacker::default(), played: Played::default() };
         match self.writers {
             Protocol::Grpc(writers) => self.runtime.block_on(cursor.play(*writers, start, report)),
             Protocol::Http(writers) => self.runtime.block_on(cursor.play(writers, start, report)),
@@ -189,14 +189,14 @@ pub fn play(lanes: impl Iterator<Item = (Lane, impl Fn(Receipts) -> bool + Send)
 }
 
 /// A lane's place in each stream.
-struct Cursor<'a> {
+struct LaneCursor<'a> {
     load: &'a Load,
     next: Vec<u64>,
-    packer: Packer,
+    packer: ReceiptPacker,
     played: Played,
 }
 
-impl Cursor<'_> {
+impl LaneCursor<'_> {
     /// When the next batch is due, and its stream.
     fn peek(&self) -> Option<(u64, usize)> {
         let open = self.load.schedule.streams.iter().zip(&self.next).enumerate();

@@ -79,7 +79,7 @@ pub struct Options {
     #[arg(long, requires = "subscribers")]
     no_stall: bool,
     #[command(flatten)]
-    crowd: crowd::Options,
+    crowd: crowd::CrowdOptions,
     /// Leave the sending to this many processes that are started with --part-of
     #[arg(long, requires = "listen", conflicts_with = "http", value_parser = clap::value_parser!(u32).range(1..=1000))]
     parts: Option<u32>,
@@ -224,7 +224,7 @@ pub fn run(
     crowd.begin(start, judge.position());
     let (findings, last) = std::thread::scope(|scope| {
         let following = plan.is_long().then(|| scope.spawn(|| judge.follow()));
-        let run = Run { plan: &plan, nodes, status: &status, start, start_ms, struck_at: &struck_at };
+        let run = TimedRun { plan: &plan, nodes, status: &status, start, start_ms, struck_at: &struck_at };
         let findings = run.play(senders, outboxes, harm, &before)?;
         crowd.await_reads();
         plan.note("reading the final values");
@@ -260,7 +260,7 @@ enum Senders {
 }
 
 /// The timed part.
-struct Run<'a> {
+struct TimedRun<'a> {
     plan: &'a Plan,
     nodes: &'a [Remote],
     status: &'a Status,
@@ -270,7 +270,7 @@ struct Run<'a> {
     struck_at: &'a OnceLock<Instant>,
 }
 
-impl Run<'_> {
+impl TimedRun<'_> {
     fn play(
         self,
         senders: Senders,

@@ -4,7 +4,7 @@
 //! shortest round trip, and names the start on that clock.
 
 use super::load::{self, Lane, Load, Played, Sending};
-use super::national::{Job, Loaders, Sent};
+use super::national::{Job, Loaders, SentHistory};
 use super::receipts::Receipts;
 use super::{STALL_MAX, join, micros_since};
 use crate::operator::Remote;
@@ -56,7 +56,7 @@ enum FromPart {
     Receipts { lane: usize, receipts: Receipts },
     Done(Box<Played>),
     Loading,
-    Loaded(Sent),
+    Loaded(SentHistory),
     Failed(String),
 }
 
@@ -135,7 +135,7 @@ impl Part {
     }
 
     /// Has the part send its share of one step of the national load.
-    pub fn load(&self, step: Step) -> Result<Sent> {
+    pub fn load(&self, step: Step) -> Result<SentHistory> {
         let load = || {
             send(&self.stream, &ToPart::Load(step))?;
             loop {

@@ -25,13 +25,13 @@ pub struct Receipts {
 }
 
 /// From the receipt before: the wave, the index and the number as differences, and then the stream.
-type Step = (i64, i32, i64, u32);
+type ReceiptStep = (i64, i32, i64, u32);
 
 impl Receipts {
     pub fn unpack(&self, mut each: impl FnMut(u64, Landed) -> Result<()>) -> Result<()> {
         let (mut rest, mut wave, mut last) = (&self.steps[..], 0_u64, Landed::default());
         while !rest.is_empty() {
-            let step: Step;
+            let step: ReceiptStep;
             (step, rest) = postcard::take_from_bytes(rest).context("a generator's receipts are damaged")?;
             wave = wave.wrapping_add_signed(step.0);
             let (index, number) = (last.index.wrapping_add_signed(step.1), last.number.wrapping_add_signed(step.2));
@@ -45,7 +45,7 @@ impl Receipts {
 /// Packs receipts, and works out which waves are complete: a batch lands after every wave that was saved before it
 /// was first sent.
 #[derive(Default)]
-pub struct Packer {
+pub struct ReceiptPacker {
     steps: Vec<u8>,
     last: (u64, Landed),
     latest_wave: u64,
@@ -54,7 +54,7 @@ pub struct Packer {
     open: VecDeque<(u64, usize)>,
 }
 
-impl Packer {
+impl ReceiptPacker {
     pub fn open(&mut self, stream: u32, number: u64) -> BatchId {
         match self.open.back_mut() {
             Some((after, count)) if *after == self.latest_wave => *count += 1,
@@ -77,7 +77,7 @@ impl Packer {
             self.first_heard_us.push((wave, now_us));
         }
         let (last_wave, last) = std::mem::replace(&mut self.last, (wave, Landed { index, stream, number }));
-        let step: Step = (
+        let step: ReceiptStep = (
             wave.wrapping_sub(last_wave) as i64,
             index.wrapping_sub(last.index) as i32,
             number.wrapping_sub(last.number) as i64,
@@ -105,7 +105,7 @@ mod tests {
 
     #[test]
     fn a_wave_is_complete_only_when_no_open_batch_can_be_in_it() {
-        let mut packer = Packer::default();
+        let mut packer = ReceiptPacker::default();
         let receipt = |wave, index| Receipt { wave, time_ms: 0, index };
         let first = packer.open(0, 900);
         packer.close(first, receipt(5, 70), 100);

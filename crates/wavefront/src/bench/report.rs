@@ -46,7 +46,7 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     subscribers_latency_ms: Option<Spread>,
     #[serde(flatten)]
-    readers: crowd::Report,
+    readers: crowd::CrowdReport,
     #[serde(skip_serializing_if = "Option::is_none")]
     fault: Option<FaultReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -84,7 +84,7 @@ impl Report {
         mut tally: Tally,
         problem: Option<String>,
         findings: Findings,
-        readers: crowd::Report,
+        readers: crowd::CrowdReport,
     ) -> Self {
         let Findings { played, struck, churned, holdings, used, clock_error } = findings;
         let periods = tally.close().into_iter().enumerate().filter_map(|(at, (updates, latency_ms))| {

@@ -59,7 +59,7 @@ impl Heard {
 }
 
 /// Each record starts with its sink's snapshot.
-pub struct Records {
+pub struct SinkRecords {
     pub measured: mpsc::Receiver<Heard>,
     pub others: Vec<mpsc::Receiver<Heard>>,
 }
@@ -72,7 +72,7 @@ pub struct Sinks {
 
 impl Sinks {
     /// Returns once every sink has its snapshot.
-    pub fn start(plan: &Arc<Plan>) -> Result<(Self, Records)> {
+    pub fn start(plan: &Arc<Plan>) -> Result<(Self, SinkRecords)> {
         let end = plan.options.subscribers + 1;
         let others = (1..end).step_by(SUBSCRIBERS_PER_THREAD as usize);
         let others = others.map(|first| first..end.min(first + SUBSCRIBERS_PER_THREAD));
@@ -88,7 +88,7 @@ impl Sinks {
             }
             sinks.threads.push(thread);
         }
-        Ok((sinks, Records { measured: records.remove(0), others: records }))
+        Ok((sinks, SinkRecords { measured: records.remove(0), others: records }))
     }
 
     /// Waits until every sink that reads has this wave.

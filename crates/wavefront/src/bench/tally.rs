@@ -14,7 +14,7 @@ use std::time::Instant;
 /// Microseconds, to three digits.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(into = "Vec<(u64, u64)>", from = "Vec<(u64, u64)>")]
-pub struct Times(Histogram<u64>);
+pub struct Latencies(Histogram<u64>);
 
 #[derive(Serialize)]
 pub struct Spread {
@@ -24,7 +24,7 @@ pub struct Spread {
     max: f64,
 }
 
-impl Times {
+impl Latencies {
     #[inline]
     pub fn record(&mut self, micros: u64) {
         self.0.saturating_record(micros);
@@ -44,19 +44,19 @@ impl Times {
     }
 }
 
-impl Default for Times {
+impl Default for Latencies {
     fn default() -> Self {
         Self(Histogram::new_with_max(86_400_000_000, 3).expect("the bounds are valid"))
     }
 }
 
-impl From<Times> for Vec<(u64, u64)> {
-    fn from(times: Times) -> Self {
+impl From<Latencies> for Vec<(u64, u64)> {
+    fn from(times: Latencies) -> Self {
         times.0.iter_recorded().map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
     }
 }
 
-impl From<Vec<(u64, u64)>> for Times {
+impl From<Vec<(u64, u64)>> for Latencies {
     fn from(buckets: Vec<(u64, u64)>) -> Self {
         let mut times = Self::default();
         buckets.into_iter().for_each(|(micros, count)| times.0.saturating_record_n(micros, count));
@@ -84,9 +84,9 @@ pub struct Tally<'a> {
     plan: &'a Plan,
     pub start: Instant,
     struck_at: &'a OnceLock<Instant>,
-    pub latency: Times,
+    pub latency: Latencies,
     /// Of the further subscribers that keep a record.
-    pub others: Times,
+    pub others: Latencies,
     pub updates: u64,
     /// When the sink had the last batch, and how many frames it had by then.
     pub end: (u64, u64),
@@ -99,9 +99,9 @@ pub struct Tally<'a> {
     frames: u64,
     /// The updates that reached the sink in each period of the timeline, and their latency.
     periods: Vec<(u64, Spread)>,
-    open_period: (u64, Times),
+    open_period: (u64, Latencies),
     /// The latency of the batches that were due in each stretch.
-    marked: Option<(&'a Marks, Vec<Times>)>,
+    marked: Option<(&'a Marks, Vec<Latencies>)>,
 }
 
 impl<'a> Tally<'a> {
@@ -132,7 +132,7 @@ impl<'a> Tally<'a> {
     }
 
     pub fn by_mark(&self) -> Vec<Spread> {
-        self.marked.iter().flat_map(|(_, stretches)| stretches).map(Times::spread).collect()
+        self.marked.iter().flat_map(|(_, stretches)| stretches).map(Latencies::spread).collect()
     }
 
     /// Waves, each with a time at which it was acknowledged.
@@ -152,7 +152,7 @@ impl<'a> Tally<'a> {
         }
         if let Some((Marks(marks), stretches)) = &mut self.marked {
             let marks = marks.lock();
-            stretches.resize_with(marks.len(), Times::default);
+            stretches.resize_with(marks.len(), Latencies::default);
             for (_, wait_us) in waits(self.plan, heard_us, batches) {
                 let begun = marks.partition_point(|&mark| micros_since(self.start, mark) <= heard_us - wait_us);
                 stretches[..begun].last_mut().into_iter().for_each(|times| times.record(wait_us));

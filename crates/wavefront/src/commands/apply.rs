@@ -15,7 +15,7 @@ use wavefront_graph::{Edit, GraphSpec};
 use wavefront_node::{ChangeReport, Time};
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct ApplyArgs {
     /// The whole graph as it is to be, in JSON or TOML [default: this program's own graph]
     file: Option<PathBuf>,
     #[command(flatten)]
@@ -41,7 +41,7 @@ pub struct Change {
     target: Target,
 }
 
-pub fn run(Args { file, change }: Args, app: &App) -> Result<ExitCode> {
+pub fn run(ApplyArgs { file, change }: ApplyArgs, app: &App) -> Result<ExitCode> {
     // The nodes check the graph, since this program need not have their kinds. With the text they can name a line.
     let graph: Value = match &file {
         Some(file) => GraphSpec::load(file)?.origin.text().into(),

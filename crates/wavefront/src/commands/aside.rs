@@ -11,7 +11,7 @@ use wavefront_core::history::{SetAsideBy, SetAsideReading, SetAsideReport};
 use wavefront_graph::Cause;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct AsideArgs {
     /// Names of signals, in which * stands for any run of characters
     #[arg(default_value = "*", value_name = "PATTERN")]
     patterns: Vec<String>,
@@ -22,7 +22,7 @@ pub struct Args {
     target: Target,
 }
 
-pub fn run(Args { patterns, json, target }: Args) -> Result<ExitCode> {
+pub fn run(AsideArgs { patterns, json, target }: AsideArgs) -> Result<ExitCode> {
     let (node, _) = target.find()?;
     let answer: Box<RawValue> = node.answer(node.get("set-aside").query("signals", patterns.join(",")).call())?;
     let (report, names) = KeyNames::split_off(&answer)?;

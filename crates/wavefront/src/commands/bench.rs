@@ -12,7 +12,7 @@ use wavefront_graph::Graph;
 use wavefront_workload::Traffic;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct BenchArgs {
     /// The folder of a cluster started by `up`
     #[arg(long, required_unless_present = "attach")]
     dir: Option<PathBuf>,
@@ -53,10 +53,10 @@ pub struct Args {
     #[command(flatten)]
     options: Options,
     #[command(flatten)]
-    national_options: national::Options,
+    national_options: national::NationalOptions,
 }
 
-pub fn run(args: Args, app: &App) -> Result<ExitCode> {
+pub fn run(args: BenchArgs, app: &App) -> Result<ExitCode> {
     ensure!(args.rate_factor > 0.0, "--rate-factor must be above 0");
     let local = args.dir.as_deref().map(ClusterFile::load).transpose()?;
     let nodes = local.as_ref().map_or_else(|| args.access.remote(&args.attach), |file| args.access.local(file))?;

@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use wavefront_connect::{Config, Connector, Protocol};
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct ConnectArgs {
     /// The kind of server
     protocol: Protocol,
     /// The connector's set-up, in TOML
@@ -27,10 +27,13 @@ pub struct Args {
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
-    log: log::Args,
+    log: log::LogArgs,
 }
 
-pub fn run(Args { protocol, file, check, set_aside, from_snapshot, target, log }: Args, app: &App) -> Result<ExitCode> {
+pub fn run(
+    ConnectArgs { protocol, file, check, set_aside, from_snapshot, target, log }: ConnectArgs,
+    app: &App,
+) -> Result<ExitCode> {
     let config = Config::load(protocol, &file)?;
     if check {
         return print::finish(write!(io::stdout(), "{config}"));

@@ -8,14 +8,14 @@ use std::process::ExitCode;
 use wavefront_graph::pattern_matches;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct DismissArgs {
     /// The evicted node's name, in which * stands for any run of characters
     node: String,
     #[command(flatten)]
     target: Target,
 }
 
-pub fn run(Args { node, target }: Args) -> Result<ExitCode> {
+pub fn run(DismissArgs { node, target }: DismissArgs) -> Result<ExitCode> {
     let mut courier = Courier::new(&target.nodes()?)?;
     courier.order("dismiss", &serde_json::json!({ "node": node }))?;
     let evicted = courier.status.evicted.iter().map(|evicted| evicted.name.as_str());

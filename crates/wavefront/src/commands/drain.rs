@@ -8,14 +8,14 @@ use std::process::ExitCode;
 use wavefront_core::Health;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct DrainArgs {
     /// The node's name, as `status` shows it
     node: String,
     #[command(flatten)]
     target: Target,
 }
 
-pub fn run(Args { node, target }: Args) -> Result<ExitCode> {
+pub fn run(DrainArgs { node, target }: DrainArgs) -> Result<ExitCode> {
     let mut courier = Courier::in_touch(&target.nodes()?)?;
     // Of two nodes with one name, the one that is down is meant. Its id spares the other when this is sent again.
     let named = courier.status.nodes.iter().filter(|member| member.name == node);

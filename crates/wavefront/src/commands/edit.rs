@@ -10,7 +10,7 @@ use wavefront_graph::{Edit, Merge, ReactorSpec, Retune, Rewire, SourceSpec};
 use wavefront_node::ChangeReport;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct EditArgs {
     /// An edit in JSON or TOML, to which the options below add
     file: Option<PathBuf>,
     /// Add a source of type int that holds its latest update; a file can give any other
@@ -42,7 +42,7 @@ pub struct Args {
 }
 
 pub fn run(
-    Args { file, source, reactor, per, remove, connect, disconnect, replace, retune, change }: Args,
+    EditArgs { file, source, reactor, per, remove, connect, disconnect, replace, retune, change }: EditArgs,
 ) -> Result<ExitCode> {
     let mut edit = file.map(|file| Edit::load(&file)).transpose()?.unwrap_or_default();
     let of_ints = |name| SourceSpec { per: per.clone(), ..SourceSpec::new(name, "int", Merge::Last, Value::Null) };

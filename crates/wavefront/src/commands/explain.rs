@@ -22,7 +22,7 @@ const SHOWN_MAX: usize = 10;
 const INDENTS_MAX: usize = 32;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct ExplainArgs {
     /// The signal's name
     signal: String,
     /// The key to explain, of a signal with `per`
@@ -47,7 +47,10 @@ pub struct Args {
     target: Target,
 }
 
-pub fn run(Args { signal, key, wave, at, archive, all, json, target }: Args, app: &App) -> Result<ExitCode> {
+pub fn run(
+    ExplainArgs { signal, key, wave, at, archive, all, json, target }: ExplainArgs,
+    app: &App,
+) -> Result<ExitCode> {
     let answer: Box<RawValue> = match archive {
         Some(file) => {
             let number = key.as_ref().map(AnyKey::key);

@@ -11,7 +11,7 @@ use wavefront_client::{AnyKey, Client, Gap};
 use wavefront_node::Time;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct GapsArgs {
     /// The name of a source with `per` and merge `last`
     source: String,
     /// Print the gaps from this time on: 2027-01-05T13:02:11Z, "90m ago" or Unix milliseconds
@@ -33,11 +33,11 @@ pub struct Args {
     target: Target,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(args: GapsArgs) -> Result<ExitCode> {
     write(args).map_or_else(|error| print::finish(Err(error.downcast()?)), |()| Ok(ExitCode::SUCCESS))
 }
 
-fn write(Args { source, from: Time(from_ms), to, key, every, bare_keys, target }: Args) -> Result<()> {
+fn write(GapsArgs { source, from: Time(from_ms), to, key, every, bare_keys, target }: GapsArgs) -> Result<()> {
     let to_ms = to.map_or_else(|| Timestamp::now().as_millisecond() as u64, |Time(to_ms)| to_ms);
     let every_ms = every.map(|every| u64::try_from(every.as_millis()).unwrap_or(0));
     let mut out = io::BufWriter::new(io::stdout());

@@ -13,7 +13,7 @@ use wavefront_workload::{Shape, Size, Workload};
 const NATIONAL: &str = "national";
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct GenerateArgs {
     /// The kind of graph; `national` is Halvard's with a country's meters beside it, and also has national.json
     #[arg(value_parser = PossibleValuesParser::new(Shape::ALL.map(Shape::name).into_iter().chain([NATIONAL])))]
     shape: String,
@@ -60,7 +60,9 @@ impl Country {
     }
 }
 
-pub fn run(Args { shape, dir, scale, load, seconds, seed, size, meters, days }: Args) -> Result<ExitCode> {
+pub fn run(
+    GenerateArgs { shape, dir, scale, load, seconds, seed, size, meters, days }: GenerateArgs,
+) -> Result<ExitCode> {
     ensure!(scale > 0.0 && scale <= 1000.0, "--scale must be above 0 and at most 1000");
     ensure!(load > 0.0 && load <= 100_000.0, "--load must be above 0 and at most 100000");
     let is_sized = size.is_some() || meters.is_some() || days.is_some();

@@ -15,13 +15,13 @@ use wavefront_graph::Edit;
 use wavefront_node::{ChangeList, ChangeReport};
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct GraphArgs {
     #[command(subcommand)]
-    step: Step,
+    step: GraphStep,
 }
 
 #[derive(clap::Subcommand)]
-enum Step {
+enum GraphStep {
     /// List the changes of the graph, the newest first: who made each, when, and what it did
     Log {
         /// Print it as JSON, with each change's undo
@@ -39,14 +39,14 @@ enum Step {
     },
 }
 
-pub fn run(Args { step }: Args) -> Result<ExitCode> {
+pub fn run(GraphArgs { step }: GraphArgs) -> Result<ExitCode> {
     match step {
-        Step::Log { json, target } => {
+        GraphStep::Log { json, target } => {
             let list = fetch(&mut Courier::new(&target.nodes()?)?)?;
             let text = if json { serde_json::to_string(&list)? + "\n" } else { table(&list.changes)? };
             super::print::finish(io::stdout().write_all(text.as_bytes()))
         }
-        Step::Revert { id, change } => {
+        GraphStep::Revert { id, change } => {
             let report = revert(id, &change)?;
             print!("{}", report.plan);
             print_outcome(&report);

@@ -1,7 +1,7 @@
 //! `wavefront import`.
 
 use super::target::Target;
-use crate::import::{Answers, Content, Edition, Import, Input, LastLine, Options, Reader, Sheet};
+use crate::import::{Answers, Content, Edition, Import, ImportOptions, Input, LastLine, Reader, Sheet};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use std::io::{self, Write};
@@ -14,7 +14,7 @@ use wavefront_graph::Labels;
 const LARGE_FILE_BYTES: u64 = 16 << 20;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct ImportArgs {
     /// A CSV or Parquet file with columns such as source, key, value and time, or a NEM12 file. It may be zipped or gzipped
     file: PathBuf,
     /// Runs with the same name continue one another [default: the file's name without its extension]
@@ -29,12 +29,12 @@ pub struct Args {
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
-    options: Options,
+    options: ImportOptions,
     #[command(flatten)]
     answers: Answers,
 }
 
-pub fn run(Args { file, name, play, dry_run, target, options, answers }: Args) -> Result<ExitCode> {
+pub fn run(ImportArgs { file, name, play, dry_run, target, options, answers }: ImportArgs) -> Result<ExitCode> {
     let (content, is_being_written) =
         Content::open(&file).with_context(|| format!("cannot read {}", file.display()))?;
     target.with_client(async |client: Client| {

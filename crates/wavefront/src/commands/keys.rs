@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct KeysArgs {
     #[command(subcommand)]
     action: Action,
 }
@@ -63,7 +63,7 @@ struct Roles {
     admin: bool,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(args: KeysArgs) -> Result<ExitCode> {
     let (Action::New(Certificate { dir, .. })
     | Action::Renew(Certificate { dir, .. })
     | Action::Token { dir, .. }

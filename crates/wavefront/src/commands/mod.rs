@@ -50,60 +50,60 @@ pub struct Cli {
 #[allow(clippy::large_enum_variant, reason = "there is one in a process")]
 enum Command {
     /// Watch a storm pass over a small power grid, on a cluster that is removed afterwards
-    Demo(demo::Args),
+    Demo(demo::DemoArgs),
     /// Run a cluster of processes on this machine, until interrupted
-    Up(up::Args),
+    Up(up::UpArgs),
     /// Run one node
-    Node(Box<node::Args>),
+    Node(Box<node::NodeArgs>),
     /// Write updates to sources, and wait until they are saved
-    Write(write::Args),
+    Write(write::WriteArgs),
     /// Print signals' values, now or as they were
-    Read(read::Args),
+    Read(read::ReadArgs),
     /// Print signals' values as they change, until interrupted
-    Watch(watch::Args),
+    Watch(watch::WatchArgs),
     /// Print a source's readings, a running total's growth over time, or the statements of a close or an invoice
-    Series(series::Args),
+    Series(series::SeriesArgs),
     /// Print the times for which a source's keys have no actual reading
-    Gaps(gaps::Args),
+    Gaps(gaps::GapsArgs),
     /// Import readings from a CSV, Parquet or NEM12 file; safe to interrupt and to run again
-    Import(import::Args),
+    Import(import::ImportArgs),
     /// Carry messages and values between a cluster and MQTT, Kafka, PostgreSQL or a webhook, until interrupted
-    Connect(connect::Args),
+    Connect(connect::ConnectArgs),
     /// Show a plan, and change a running cluster's graph in one wave, keeping its state
-    Apply(apply::Args),
+    Apply(apply::ApplyArgs),
     /// Add, remove, rewire or retune a few signals of a running cluster's graph, in one wave
-    Edit(edit::Args),
+    Edit(edit::EditArgs),
     /// List the changes of a running cluster's graph, or take one back
-    Graph(graph::Args),
+    Graph(graph::GraphArgs),
     /// Make and change a cluster's certificates and tokens
-    Keys(keys::Args),
+    Keys(keys::KeysArgs),
     /// Show why a signal changed, down to the updates and their writers
-    Explain(explain::Args),
+    Explain(explain::ExplainArgs),
     /// List the readings that were saved but do not count, each with the cause
-    SetAside(aside::Args),
+    SetAside(aside::AsideArgs),
     /// Run past waves again: check the cluster's outputs, or see what another graph would have done
-    Replay(replay::Args),
+    Replay(replay::ReplayArgs),
     /// Save past waves in a file, to explain and replay them without the cluster
     Export(archive::ExportArgs),
     /// Save a running cluster's state in a file, from which `up` or `node` can --restore it
     Backup(archive::BackupArgs),
     /// Run a cluster in the deterministic simulator, with faults, and check every promise
-    Sim(sim::Args),
+    Sim(sim::SimArgs),
     /// Play a traffic file against a cluster, measure the latency and check every output
     #[cfg(feature = "bench")]
-    Bench(bench::Args),
+    Bench(bench::BenchArgs),
     /// Write a graph and traffic files for benchmarks
-    Generate(generate::Args),
+    Generate(generate::GenerateArgs),
     /// Show a cluster's nodes and progress; fails if no node is ready, as when outputs stall
-    Status(status::Args),
+    Status(status::StatusArgs),
     /// Move all work off a node, and take it out of the cluster
-    Drain(drain::Args),
+    Drain(drain::DrainArgs),
     /// Take note of an evicted node, so that the status no longer lists it
-    Dismiss(dismiss::Args),
+    Dismiss(dismiss::DismissArgs),
     /// End an upgrade that was made node by node
-    Upgrade(upgrade::Args),
+    Upgrade(upgrade::UpgradeArgs),
     /// Say why a cluster cannot restart and what is at risk, and let it go on without its missing nodes
-    Recover(recover::Args),
+    Recover(recover::RecoverArgs),
 }
 
 impl Cli {

@@ -18,7 +18,7 @@ pub const DEFAULT_CLUSTER: &str = "wavefront";
 const LABEL_BYTES_MAX: usize = 255;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct NodeArgs {
     /// The folder for this node's data
     #[arg(long)]
     dir: PathBuf,
@@ -77,7 +77,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 0)]
     link_seed: u64,
     #[command(flatten)]
-    log: log::Args,
+    log: log::LogArgs,
     /// The parent process, which this node must not outlive
     #[arg(long, hide = true)]
     parent: Option<i32>,
@@ -86,7 +86,7 @@ pub struct Args {
     ends_with: Option<PathBuf>,
 }
 
-pub fn run(args: Args, app: &App) -> Result<ExitCode> {
+pub fn run(args: NodeArgs, app: &App) -> Result<ExitCode> {
     if let Some(parent) = args.parent {
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(rustix::process::getppid() == Pid::from_raw(parent), "the process that started this node has ended");
@@ -108,7 +108,7 @@ pub fn take_signals(ending: &[i32]) -> Result<()> {
     Ok(())
 }
 
-fn serve(args: &Args, app: &App) -> Result<()> {
+fn serve(args: &NodeArgs, app: &App) -> Result<()> {
     let options = args.options()?;
     wavefront_node::guard_authors_code(options.settings.reactor_timeout_ms);
     let genesis = args.found.then(|| args.genesis(app)).transpose()?.flatten();
@@ -128,7 +128,7 @@ pub fn restore(backups: &[PathBuf], app: &App, nodes: usize) -> Result<Genesis> 
     isolated(move || super::archive::read_newest(&backups, |archive| archive.restore(&kinds, nodes)))
 }
 
-impl Args {
+impl NodeArgs {
     fn genesis(&self, app: &App) -> Result<Option<Genesis>> {
         let nodes = self.nodes.unwrap_or(1).into();
         if !self.restore.is_empty() {

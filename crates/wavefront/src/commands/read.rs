@@ -8,7 +8,7 @@ use wavefront_client::{AnyKey, Client, Error, Only};
 use wavefront_node::Time;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct ReadArgs {
     /// Names of signals, in which * stands for any run of characters
     #[arg(required = true, value_name = "PATTERN", value_delimiter = ',')]
     patterns: Vec<String>,
@@ -30,7 +30,7 @@ pub struct Args {
     target: Target,
 }
 
-pub fn run(Args { patterns, wave, at, keys, only, format, target }: Args) -> Result<ExitCode> {
+pub fn run(ReadArgs { patterns, wave, at, keys, only, format, target }: ReadArgs) -> Result<ExitCode> {
     target.with_client(async |client: Client| {
         let client = client.with_keys(client.keys(&patterns, &keys).await?).with_only(only);
         let frame = match (wave, at) {

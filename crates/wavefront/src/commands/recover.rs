@@ -16,7 +16,7 @@ const POLL: Duration = Duration::from_millis(50);
 const ATTEMPTS: usize = 3;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct RecoverArgs {
     /// Go on, on your word that the listed nodes' disks were never wiped, restored from a copy or rolled back
     #[arg(long)]
     vouch: bool,
@@ -33,7 +33,7 @@ pub struct Args {
     target: Target,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(args: RecoverArgs) -> Result<ExitCode> {
     let nodes = args.target.nodes()?;
     if args.disk_is_intact {
         ensure!(nodes.len() == 1, "--disk-is-intact is for one node: use --vouch for several");

@@ -9,12 +9,12 @@ use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
-use wavefront_core::history::{Difference, Divergence, Mismatch, Verdict, WhatIf};
+use wavefront_core::history::{Difference, Divergence, Mismatch, Verification, WhatIf};
 
 const SHOWN_MAX: usize = 20;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct ReplayArgs {
     /// A file from `export` [default: fetch the waves from the cluster]
     #[arg(conflicts_with_all = ["http", "dir", "after", "to"])]
     archive: Option<PathBuf>,
@@ -36,7 +36,7 @@ pub struct Args {
     target: Target,
 }
 
-pub fn run(args: Args, app: &App) -> Result<ExitCode> {
+pub fn run(args: ReplayArgs, app: &App) -> Result<ExitCode> {
     let mut out = BufWriter::new(io::stdout().lock());
     let other = args.graph.as_deref().map(|file| app.load_graph(Some(file)).map(Arc::new)).transpose()?;
     let asks_for_names = args.archive.is_none() && other.as_ref().is_some_and(|graph| graph.has_names());
@@ -81,8 +81,8 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     Ok(if verdict.mismatches.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn report(out: &mut impl Write, verdict: &Verdict) -> io::Result<()> {
-    let Verdict { first, last, updates, outputs, checkpoints, mismatches, plan, divergences } = verdict;
+fn report(out: &mut impl Write, verdict: &Verification) -> io::Result<()> {
+    let Verification { first, last, updates, outputs, checkpoints, mismatches, plan, divergences } = verdict;
     writeln!(out, "replayed all after {} up to {}", describe(*first), describe(*last))?;
     match mismatches.len() {
         _ if *checkpoints == 0 => writeln!(out, "there is no wave in it: replay a file from `export`, not `backup`")?,

@@ -17,7 +17,7 @@ const FORGOTTEN_WITHIN: Duration = Duration::from_secs(3);
 const TELL_EVERY: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct StatusArgs {
     #[command(flatten)]
     target: Target,
     /// Print the node's whole answer as JSON
@@ -31,7 +31,7 @@ pub struct Args {
     wait: bool,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(args: StatusArgs) -> Result<ExitCode> {
     let report = if args.wait { once_settled(&args.target)? } else { args.target.find()?.1 };
     let mut out = io::stdout().lock();
     let printed = if args.json {

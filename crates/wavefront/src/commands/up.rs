@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use wavefront_node::LinkDelay;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct UpArgs {
     /// How many node processes to start
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=4096))]
     nodes: u16,
@@ -93,7 +93,7 @@ fn host(text: &str) -> Result<String, &'static str> {
     is_host.then(|| text.into()).ok_or("expected a name or an IP address that others can dial, without a port")
 }
 
-pub fn run(mut args: Args, app: &App) -> Result<ExitCode> {
+pub fn run(mut args: UpArgs, app: &App) -> Result<ExitCode> {
     wavefront_node::guard_authors_code(super::settings::parse(&args.set)?.reactor_timeout_ms);
     let machine = args.machine.machine(args.tls.clone(), args.nodes)?;
     // The file is checked here, and read again by the founder.

@@ -15,18 +15,18 @@ const LISTED_WITHIN: Duration = Duration::from_secs(5);
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct UpgradeArgs {
     #[command(subcommand)]
-    step: Step,
+    step: UpgradeStep,
 }
 
 #[derive(clap::Subcommand)]
-enum Step {
+enum UpgradeStep {
     /// Raise the cluster's version, once all nodes run the new program; after this none can go back
     Finish(Target),
 }
 
-pub fn run(Args { step: Step::Finish(target) }: Args) -> Result<ExitCode> {
+pub fn run(UpgradeArgs { step: UpgradeStep::Finish(target) }: UpgradeArgs) -> Result<ExitCode> {
     let (nodes, began) = (target.nodes()?, Instant::now());
     let mut courier = Courier::new(&nodes)?;
     while may_miss_new_programs(&courier.status) {

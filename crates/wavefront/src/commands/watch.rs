@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use wavefront_client::{AnyKey, Client, Error, Frame, Only, Sink};
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct WatchArgs {
     /// Names of signals, in which * stands for any run of characters
     #[arg(required = true, value_name = "PATTERN", value_delimiter = ',')]
     patterns: Vec<String>,
@@ -37,7 +37,9 @@ pub struct Args {
 const COMMIT_EVERY_MS: u64 = 1000;
 const FRAMES_NAMED_AT_ONCE: usize = 256;
 
-pub fn run(Args { patterns, after, sink: name, keys, only, frames, format, target }: Args) -> Result<ExitCode> {
+pub fn run(
+    WatchArgs { patterns, after, sink: name, keys, only, frames, format, target }: WatchArgs,
+) -> Result<ExitCode> {
     target.with_client(async |client: Client| {
         let mut sink = client.with_keys(client.keys(&patterns, &keys).await?).with_only(only).sink(patterns);
         if let Some(wave) = after {

@@ -18,7 +18,7 @@ use wavefront_graph::{Kinds, Quality, SignalId, Update, Value};
 const REPEATABLE_FOR: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct WriteArgs {
     /// Sources, each followed by its value as JSON; all land in one wave. With --at, null withdraws a reading
     #[arg(required = true, value_names = ["SOURCE", "VALUE"], num_args = 2.., allow_negative_numbers = true)]
     updates: Vec<String>,
@@ -60,8 +60,8 @@ pub fn shielded(word: OsString) -> OsString {
     word.to_str().filter(is_mistaken).map(|text| format!(" {text}").into()).unwrap_or(word)
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
-    let Args { updates, key, at, until, revision, estimated, writer, seq, timeout_s, json, target } = args;
+pub fn run(args: WriteArgs) -> Result<ExitCode> {
+    let WriteArgs { updates, key, at, until, revision, estimated, writer, seq, timeout_s, json, target } = args;
     let (pairs, rest) = updates.as_chunks::<2>();
     ensure!(rest.is_empty(), "{:?} has no value: follow each source with one", rest[0]);
     let ms = |time: Option<Timestamp>| time.map(|time| u64::try_from(time.as_millisecond())).transpose();

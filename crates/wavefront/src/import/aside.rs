@@ -90,9 +90,9 @@ impl<'a> Search<'a> {
     }
 
     /// What became of the rows that `were_sent`, which is also given their group and its number.
-    pub fn findings(mut self, were_sent: impl Fn(&Row, &[Row], u64) -> bool) -> Result<Findings> {
+    pub fn findings(mut self, were_sent: impl Fn(&Row, &[Row], u64) -> bool) -> Result<Uncounted> {
         let (mut groups, is_idle) = (self.sheet.groups()?, self.is_idle());
-        let mut findings = Findings { unlisted: self.unlisted.remove(&None).unwrap_or(0), ..Findings::default() };
+        let mut findings = Uncounted { unlisted: self.unlisted.remove(&None).unwrap_or(0), ..Uncounted::default() };
         for number in (1..).take_while(|_| !is_idle) {
             let Some(group) = groups.next()? else { break };
             for row in group.iter().filter(|row| were_sent(row, group, number)) {
@@ -107,10 +107,10 @@ impl<'a> Search<'a> {
 
 /// The rows that do not count.
 #[derive(Default)]
-pub struct Findings {
-    refused: Tally,
+pub struct Uncounted {
+    refused: AsideTally,
     /// Their sources keep those that overlap, and count them if the others are withdrawn.
-    overlapped: Tally,
+    overlapped: AsideTally,
     /// The refused rows: some, and the times of the others.
     owed: (Vec<Row>, Hull),
     /// The first of each [`RowKind`].
@@ -122,22 +122,22 @@ pub struct Findings {
 }
 
 #[derive(Default)]
-struct Tally {
+struct AsideTally {
     rows: u64,
     /// What a message says of the first few, by their places in the file.
     shown: BTreeMap<u64, String>,
 }
 
-impl Tally {
+impl AsideTally {
     fn first_lines(&self) -> String {
         self.shown.values().cloned().collect()
     }
 }
 
-impl Findings {
+impl Uncounted {
     fn add(&mut self, row: &Row, signal: &str, cause: Cause) {
         let place = row.place.rows_before;
-        let Tally { rows, shown } = if cause == Cause::Overlap { &mut self.overlapped } else { &mut self.refused };
+        let AsideTally { rows, shown } = if cause == Cause::Overlap { &mut self.overlapped } else { &mut self.refused };
         *rows += 1;
         if shown.range(..place).count() < ROWS_SHOWN_MAX {
             shown.insert(place, describe(row, signal, cause));

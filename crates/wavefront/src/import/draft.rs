@@ -1,6 +1,6 @@
 //! Takes a file's rows in its order, and checks them against each other.
 
-use super::Options;
+use super::ImportOptions;
 use super::doubts::Doubts;
 use super::entry::{Entry, Place, RowKind, Shelf};
 use super::gaps::{FineMeters, Gap};
@@ -56,7 +56,7 @@ pub struct Draft<'a> {
 
 /// The rows whose times are certain.
 pub struct Settled<'a> {
-    options: &'a Options,
+    options: &'a ImportOptions,
     entries: Sorter<Entry>,
     /// With `--interval-end auto`, dated rows wait here for the end of the file.
     unstarted: Option<Sorter<Unstarted>>,
@@ -72,7 +72,7 @@ const NO_TIME: usize = 2;
 const NO_REVISION: usize = 4;
 
 impl<'a> Draft<'a> {
-    pub fn new(options: &'a Options, is_played: bool) -> Self {
+    pub fn new(options: &'a ImportOptions, is_played: bool) -> Self {
         let unstarted = matches!(options.interval_end, Some(Length::Auto)).then(Sorter::default);
         let settled =
             Settled { options, entries: Sorter::default(), unstarted, gaps: 0, problems: Problems::default() };

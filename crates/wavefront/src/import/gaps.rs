@@ -30,7 +30,7 @@ const GAPS_NOTED_MAX: usize = 1000;
 /// Intervals in a row of one day's record, which are all gaps or all values.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, FromBytes, Immutable, IntoBytes)]
 #[repr(C)]
-pub struct Stretch {
+pub struct GapStretch {
     pub meter: u64,
     pub midnight_ms: u64,
     /// Which of the joined files it is in.
@@ -46,7 +46,7 @@ pub struct Stretch {
     pub values: u64,
 }
 
-impl Item for Stretch {
+impl Item for GapStretch {
     type Key = Self;
 
     fn key(&self) -> Self {
@@ -77,25 +77,25 @@ type Noted = BTreeSet<(u64, u64, u64)>;
 
 #[derive(Default)]
 pub struct Stretches<'a> {
-    all: Sorter<Stretch>,
+    all: Sorter<GapStretch>,
     meters: HashMap<u64, Meter<'a>>,
 }
 
 impl<'a> Stretches<'a> {
-    pub fn add_day(&mut self, meter: Meter<'a>, day: Stretch, qualities: &[Quality]) {
+    pub fn add_day(&mut self, meter: Meter<'a>, day: GapStretch, qualities: &[Quality]) {
         self.meters.insert(meter.number as u64, meter);
         let (is_gap, mut from_ms) = (|quality: &Quality| *quality == Quality::Gap, day.midnight_ms);
         for run in qualities.chunk_by(|one, next| is_gap(one) == is_gap(next)) {
             let (to_ms, values) =
                 (from_ms + run.len() as u64 * day.interval_ms, if is_gap(&run[0]) { 0 } else { run.len() as u64 });
-            self.all.push(Stretch { meter: meter.number as u64, from_ms, to_ms, values, ..day });
+            self.all.push(GapStretch { meter: meter.number as u64, from_ms, to_ms, values, ..day });
             from_ms = to_ms;
         }
     }
 
     pub fn withdraw_gaps(self, draft: &mut Draft) -> Result<()> {
-        let (sorted, mut day) = (self.all.finish()?, Vec::<Stretch>::new());
-        let (mut all, day_of) = (sorted.cursor()?, |it: &Stretch| (it.meter, it.midnight_ms, it.part));
+        let (sorted, mut day) = (self.all.finish()?, Vec::<GapStretch>::new());
+        let (mut all, day_of) = (sorted.cursor()?, |it: &GapStretch| (it.meter, it.midnight_ms, it.part));
         loop {
             let next = all.next()?;
             if next.map(day_of) != day.first().map(day_of) {
@@ -110,8 +110,8 @@ impl<'a> Stretches<'a> {
 }
 
 /// On the day of an exchange, each device has a record, with a gap where the other has its values.
-fn withdraw(meter: Meter, gap: &Stretch, day: &[Stretch], draft: &mut Draft) -> Result<()> {
-    let &Stretch { line, from_ms, to_ms, interval_ms, revision, serial, .. } = gap;
+fn withdraw(meter: Meter, gap: &GapStretch, day: &[GapStretch], draft: &mut Draft) -> Result<()> {
+    let &GapStretch { line, from_ms, to_ms, interval_ms, revision, serial, .. } = gap;
     let overlapping = day.iter().filter(|it| it.values > 0 && it.from_ms < to_ms && from_ms < it.to_ms);
     let spared = overlapping.filter(|it| it.serial != serial || it.revision == revision);
     let spared = Vec::from_iter(spared.map(|it| it.from_ms..it.to_ms));

@@ -1,8 +1,8 @@
 //! Finds the header row, and with it the separator and what each column holds.
 
-use super::input::{Head, Row, SEPARATORS, TITLE_ROWS_MAX};
+use super::input::{Head, InputRow, SEPARATORS, TITLE_ROWS_MAX};
 use super::lengths::Length;
-use super::options::{Options, matching};
+use super::options::{ImportOptions, matching};
 use super::{clocks, excerpt, simplified, titles, units};
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
@@ -67,7 +67,7 @@ impl Column {
     }
 
     /// A flag with the column's place comes before one with its name.
-    fn at(place: usize, row: &Row, options: &Options) -> Self {
+    fn at(place: usize, row: &InputRow, options: &ImportOptions) -> Self {
         let is_meant = |told: &String| place_meant(told, row) == Some(place);
         match options.column.iter().find(|(told, _)| is_meant(told)) {
             _ if options.ignore.iter().any(is_meant) => Self::Ignored,
@@ -76,7 +76,7 @@ impl Column {
         }
     }
 
-    fn named(name: &str, row: &Row, options: &Options) -> Self {
+    fn named(name: &str, row: &InputRow, options: &ImportOptions) -> Self {
         let is_meant = |told: &String| is_meant(told, name, row);
         if options.ignore.iter().any(is_meant) {
             Self::Ignored
@@ -96,18 +96,18 @@ impl Column {
 }
 
 /// Whether a flag means any column of this header.
-pub fn means_any(told: &str, header: &Row) -> bool {
+pub fn means_any(told: &str, header: &InputRow) -> bool {
     place_meant(told, header).is_some() || header.cells().any(|name| is_meant(told, name, header))
 }
 
 /// `#3` is the third column, unless one has that name.
-fn place_meant(told: &str, header: &Row) -> Option<usize> {
+fn place_meant(told: &str, header: &InputRow) -> Option<usize> {
     let place = told.strip_prefix('#')?.parse::<usize>().ok()?.checked_sub(1)?;
     (place < header.cells().len() && header.cells().all(|name| name != told)).then_some(place)
 }
 
 /// Whether a flag means the column with this name. "A-" does not mean "A+" as well.
-fn is_meant(told: &str, name: &str, header: &Row) -> bool {
+fn is_meant(told: &str, name: &str, header: &InputRow) -> bool {
     let is_like = || !simplified(name).is_empty() && simplified(told) == simplified(name);
     told == name || is_like() && place_meant(told, header).is_none() && header.cells().all(|it| it != told)
 }
@@ -128,7 +128,7 @@ pub struct Readings {
 
 pub struct Header {
     pub separator: u8,
-    pub row: Row,
+    pub row: InputRow,
     pub readings: Vec<Readings>,
     columns: Vec<Column>,
     /// By role.
@@ -138,14 +138,15 @@ pub struct Header {
 }
 
 impl Header {
-    pub fn find(heads: &[Head], options: &Options) -> Result<Self> {
+    pub fn find(heads: &[Head], options: &ImportOptions) -> Result<Self> {
         let candidates = heads.iter().flat_map(|Head { separator, rows, .. }| {
-            let pair = |(place, row): (usize, &Row)| (Self::new(*separator, row.clone(), options), rows.get(place + 1));
+            let pair =
+                |(place, row): (usize, &InputRow)| (Self::new(*separator, row.clone(), options), rows.get(place + 1));
             rows.iter().enumerate().take(TITLE_ROWS_MAX).filter(|(_, row)| !options.is_title(row.line)).map(pair)
         });
         // A title may hold a word like "date" too. Among equals the first is taken, so that in files that were joined
         // a later header with other columns is refused, and does not turn the rows above it into titles.
-        let likeness = |(header, next): &(Self, Option<&Row>)| {
+        let likeness = |(header, next): &(Self, Option<&InputRow>)| {
             let is_certain = header.has(Role::Value) && (header.has(Role::Source) || header.is_dated());
             let is_above_time = next.as_ref().is_some_and(|next| header.has_time_in(next));
             (is_certain, is_certain || is_above_time, Reverse(header.row.line), header.columns.len())
@@ -174,7 +175,7 @@ impl Header {
         Ok(header)
     }
 
-    fn new(separator: u8, row: Row, options: &Options) -> Self {
+    fn new(separator: u8, row: InputRow, options: &ImportOptions) -> Self {
         let columns: Vec<_> = (0..row.cells().len()).map(|place| Column::at(place, &row, options)).collect();
         let place = |&role| columns.iter().position(|&column| column == Column::Of(role));
         let places: Vec<_> = Role::value_variants().iter().map(place).collect();
@@ -211,7 +212,7 @@ impl Header {
         Self { separator, row, readings, columns, places, unread }
     }
 
-    fn check_columns(&self, options: &Options) -> Result<()> {
+    fn check_columns(&self, options: &ImportOptions) -> Result<()> {
         let (mut seen, is_by_clock) = (HashSet::new(), self.readings.iter().any(|column| column.clock.is_some()));
         for ((name, column), number) in self.row.cells().zip(&self.columns).zip(1..) {
             let meaning = match column {
@@ -256,7 +257,7 @@ impl Header {
     }
 
     /// The columns that were left out, if they may be other meters'.
-    pub fn ignored_meters(&self, options: &Options) -> impl Iterator<Item = String> {
+    pub fn ignored_meters(&self, options: &ImportOptions) -> impl Iterator<Item = String> {
         let is_chosen = self.readings[0].meter.is_some() || options.column.iter().any(|(_, role)| *role == Role::Value);
         let is_meter = move |(_, column): &(_, &Column)| **column == Column::Ignored && is_chosen;
         self.row.cells().zip(&self.columns).filter(is_meter).map(|(name, _)| simplified(name))
@@ -268,7 +269,7 @@ impl Header {
     }
 
     /// Whether the meters' columns could as well be the intervals of this row's day.
-    pub fn may_have_intervals(&self, row: &Row) -> bool {
+    pub fn may_have_intervals(&self, row: &InputRow) -> bool {
         let is_day = |place| row.cell(place).split_once(':').is_none_or(|(start, _)| start.ends_with("00"));
         self.times().all(is_day) && clocks::may_be_intervals(self.readings.iter().filter_map(|it| it.meter.as_deref()))
     }
@@ -277,12 +278,12 @@ impl Header {
         self.columns.iter().any(|column| column.is_time())
     }
 
-    fn has_time_in(&self, row: &Row) -> bool {
+    fn has_time_in(&self, row: &InputRow) -> bool {
         self.columns.iter().zip(row.cells()).any(|(column, cell)| column.is_time() && cell.contains(char::is_numeric))
     }
 
     /// Whether a row below it names a column, or has words for its times.
-    pub fn is_another_header(&self, row: &Row, options: &Options) -> bool {
+    pub fn is_another_header(&self, row: &InputRow, options: &ImportOptions) -> bool {
         let names_a_role = |cell| matches!(Column::named(cell, row, options), Column::Of(_));
         let is_word = |(column, cell): (&Column, &str)| column.is_time() && cell.contains(char::is_alphabetic);
         let mut words = (self.columns.iter().zip(row.cells()))
@@ -291,7 +292,7 @@ impl Header {
         words.any(names_a_role) || self.columns.iter().zip(row.cells()).any(is_word) && !self.has_time_in(row)
     }
 
-    fn has_readings_in(&self, row: &Row) -> bool {
+    fn has_readings_in(&self, row: &InputRow) -> bool {
         let has_number = self.readings.iter().any(|column| titles::is_number(row.cell(column.place)));
         has_number && (self.has_time_in(row) || !self.is_dated())
     }
@@ -306,7 +307,7 @@ impl Header {
     }
 
     /// Refuses a row of which something that matters may be left out.
-    pub fn check(&self, row: &Row) -> Result<()> {
+    pub fn check(&self, row: &InputRow) -> Result<()> {
         // A column "to" may hold something else than an end.
         let is_no_time = |&place: &usize| !row.cell(place).contains(':') && row.cell(place).len() < "20270105".len();
         let odd_end = self.place(Role::End).filter(|_| self.clock() != Some(Role::End)).filter(is_no_time);
@@ -333,7 +334,7 @@ impl Header {
 
     /// The row's cell in this column, which is empty if there is none.
     #[inline]
-    pub fn cell<'a>(&self, row: &'a Row, role: Role) -> &'a str {
+    pub fn cell<'a>(&self, row: &'a InputRow, role: Role) -> &'a str {
         self.place(role).map_or("", |place| row.cell(place))
     }
 }

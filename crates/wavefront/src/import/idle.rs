@@ -4,7 +4,7 @@
 
 use super::header::{Header, Role, means_any};
 use super::input::{Head, Stored};
-use super::{Options, excerpt, units};
+use super::{ImportOptions, excerpt, units};
 use anyhow::{Result, bail, ensure};
 
 /// Each flag comes with whether it was given.
@@ -13,7 +13,7 @@ fn refuse(flags: &[(&str, bool)], cause: &str) -> Result<()> {
     bail!("{flag} has no effect, since {cause}: leave it out")
 }
 
-pub fn check_nem12(options: &Options) -> Result<()> {
+pub fn check_nem12(options: &ImportOptions) -> Result<()> {
     units::check_distinct(&options.unit)?;
     let flags = [
         ("--column", !options.column.is_empty()),
@@ -27,7 +27,7 @@ pub fn check_nem12(options: &Options) -> Result<()> {
 }
 
 /// A file of text has no `stored` types.
-pub fn check_table(options: &Options, header: &Header, stored: &[Stored], heads: &[Head]) -> Result<()> {
+pub fn check_table(options: &ImportOptions, header: &Header, stored: &[Stored], heads: &[Head]) -> Result<()> {
     refuse(&[("--created", options.created.is_some())], "this is no NEM12 file")?;
     if !stored.is_empty() {
         let flags = [("--encoding", options.encoding != encoding_rs::UTF_8), ("--titles", options.titles.is_some())];
@@ -52,7 +52,7 @@ pub fn check_table(options: &Options, header: &Header, stored: &[Stored], heads:
     check_units(options, header, heads)
 }
 
-fn check_times(options: &Options, header: &Header, stored: &[Stored]) -> Result<()> {
+fn check_times(options: &ImportOptions, header: &Header, stored: &[Stored]) -> Result<()> {
     let of_clocks = [
         ("--date-order", options.date_order.is_some()),
         ("--hours-from-midnight", options.hours_from_midnight),
@@ -73,7 +73,7 @@ fn check_times(options: &Options, header: &Header, stored: &[Stored]) -> Result<
     refuse(&[of_clocks, of_intervals].concat(), "no column holds times")
 }
 
-fn check_units(options: &Options, header: &Header, heads: &[Head]) -> Result<()> {
+fn check_units(options: &ImportOptions, header: &Header, heads: &[Head]) -> Result<()> {
     units::check_distinct(&options.unit)?;
     if header.has(Role::Unit) || options.unit.is_empty() {
         return Ok(());

@@ -56,13 +56,13 @@ pub struct Paces {
 struct Pace {
     last_ms: u64,
     steps: u32,
-    run: Run,
+    run: StepRun,
     /// Of another step than the length.
-    longest: Run,
+    longest: StepRun,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Run {
+struct StepRun {
     step_ms: u32,
     steps: u32,
     line: u64,
@@ -83,7 +83,7 @@ impl Paces {
             return;
         }
         let told_ms = step_ms.try_into().unwrap_or(u32::MAX);
-        pace.run = if pace.run.step_ms == told_ms { pace.run } else { Run { step_ms: told_ms, steps: 0, line } };
+        pace.run = if pace.run.step_ms == told_ms { pace.run } else { StepRun { step_ms: told_ms, steps: 0, line } };
         (pace.steps, pace.run.steps) = (pace.steps.saturating_add(1), pace.run.steps.saturating_add(1));
         if step_ms != self.length_ms && step_ms <= STEP_MS_MAX && pace.run.steps > pace.longest.steps {
             pace.longest = pace.run;

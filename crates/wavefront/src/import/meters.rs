@@ -3,7 +3,7 @@
 use super::input::{Stored, text_of_bytes};
 use super::names::Names;
 use super::numbers::Numbers;
-use super::options::{Hashing, Options, matching};
+use super::options::{Hashing, ImportOptions, matching};
 use super::{excerpt, parsed, units};
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::types::{ArrowPrimitiveType, Decimal256Type};
@@ -24,7 +24,7 @@ pub struct Meter<'a> {
 }
 
 pub struct Meters<'a> {
-    options: &'a Options,
+    options: &'a ImportOptions,
     signals: FxHashMap<&'a str, &'a SignalInfo>,
     /// By their names in lower case.
     by_lower_name: OnceCell<FxHashMap<String, &'a str>>,
@@ -55,7 +55,7 @@ struct Owners {
 }
 
 impl<'a> Meters<'a> {
-    pub fn new(options: &'a Options, signals: &'a [SignalInfo]) -> Self {
+    pub fn new(options: &'a ImportOptions, signals: &'a [SignalInfo]) -> Self {
         let signals = signals.iter().map(|signal| (signal.name.as_str(), signal)).collect();
         let (by_lower_name, owners, labels, last) = Default::default();
         Self {
@@ -236,7 +236,7 @@ impl<'a> Meters<'a> {
 
     /// One of a flag's patterns must match, unless other flags have left meters out. Not each, since not every export has every meter.
     pub fn check_flags(&self) -> Result<()> {
-        let Options { map, key, only, ignore, .. } = self.options;
+        let ImportOptions { map, key, only, ignore, .. } = self.options;
         let has_all = self.count > 0 && only.is_empty() && (ignore.is_empty() || !self.are_columns);
         let flags = [("--map", map.len()), ("--key", key.len())].into_iter().zip(self.have_matched);
         for ((flag, count), has_matched) in flags.filter(|_| has_all) {

@@ -61,7 +61,7 @@ mod values;
 
 pub use edits::Edition;
 pub use input::{Content, Input};
-pub use options::Options;
+pub use options::ImportOptions;
 pub use run::{Answers, Import};
 pub use sheet::Sheet;
 pub use unfinished::LastLine;
@@ -75,7 +75,7 @@ const EXCERPT_CHARS_MAX: usize = 60;
 
 pub struct Reader<'a, 's> {
     pub input: &'a Input,
-    pub options: &'a Options,
+    pub options: &'a ImportOptions,
     /// In rising order.
     pub signals: &'s [SignalInfo],
     /// Each time gets a wave of its own.

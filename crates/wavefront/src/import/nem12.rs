@@ -4,8 +4,8 @@
 //! updated. Where the quality varies, 400 records give it for runs of intervals. A 900 record ends the file.
 
 use super::draft::{Draft, Said};
-use super::gaps::{Stretch, Stretches};
-use super::input::{Head, Row, STRAY_QUOTE};
+use super::gaps::{GapStretch, Stretches};
+use super::input::{Head, InputRow, STRAY_QUOTE};
 use super::meters::{Meter, Meters};
 use super::numbers::{Decimal, Numbers};
 use super::problems::Problems;
@@ -13,7 +13,7 @@ use super::sort::Sorter;
 use super::spans::End;
 use super::times::{Stamp, reading_ms};
 use super::values::{self, Quality};
-use super::{Options, Reader, excerpt, idle, parsed, titles, units};
+use super::{ImportOptions, Reader, excerpt, idle, parsed, titles, units};
 use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::DateTime;
 use jiff::tz::{self, Offset};
@@ -31,7 +31,7 @@ const RIVALS_MAX: usize = 64;
 
 /// The separator, if this is such a file. Some distributors leave out the 100 record.
 pub fn separator(heads: &[Head]) -> Option<u8> {
-    let is_first = |row: &Row| row.cell(0) == "100" && row.cell(1).to_uppercase().starts_with("NEM1");
+    let is_first = |row: &InputRow| row.cell(0) == "100" && row.cell(1).to_uppercase().starts_with("NEM1");
     let fits = |Head { rows, .. }: &&Head| {
         rows.iter().any(is_first)
             || matches!(&rows[..], [channel, day, ..] if channel.cell(0) == "200" && day.cell(0) == "300")
@@ -43,7 +43,7 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head], separator: 
     let (input, options, (mut meters, mut draft)) = (reader.input, reader.options, reader.begin());
     idle::check_nem12(options)?;
     // The format has points. Only a spreadsheet brings in commas.
-    let has_comma = |row: Row| row.cells().any(|cell| cell.contains(','));
+    let has_comma = |row: InputRow| row.cells().any(|cell| cell.contains(','));
     let decimal = match options.decimal {
         Some(told) => Some(told),
         None if separator == b',' || !input.read(separator, &mut |_| {}, |rows| rows.any(has_comma))? => {
@@ -111,7 +111,7 @@ enum Channel<'a> {
 }
 
 struct Nem12<'a, 'b> {
-    options: &'a Options,
+    options: &'a ImportOptions,
     meters: &'a mut Meters<'b>,
     numbers: Numbers,
     /// The revision of days that do not say when they were updated.
@@ -125,11 +125,11 @@ struct Nem12<'a, 'b> {
 
 impl Nem12<'_, '_> {
     /// Gives the line of the first. Those above it are titles.
-    fn read_records(&mut self, rows: impl Iterator<Item = Row>, draft: &mut Draft) -> Result<u64> {
+    fn read_records(&mut self, rows: impl Iterator<Item = InputRow>, draft: &mut Draft) -> Result<u64> {
         let mut stray_quote = None;
         let mut records =
             rows.inspect(|row| stray_quote = stray_quote.or(row.has_break().then_some(row.line))).peekable();
-        let is_no_record = |row: &Row| !matches!(row.cell(0), "100" | "200") && !titles::has_figures(row);
+        let is_no_record = |row: &InputRow| !matches!(row.cell(0), "100" | "200") && !titles::has_figures(row);
         while records.next_if(|row| self.options.is_title(row.line) || is_no_record(row)).is_some() {
             draft.titles += 1;
         }
@@ -164,7 +164,7 @@ impl Nem12<'_, '_> {
         Ok(first_line)
     }
 
-    fn begin(&mut self, record: &Row) -> Result<()> {
+    fn begin(&mut self, record: &InputRow) -> Result<()> {
         let version = record.cell(1).to_uppercase();
         ensure!(version == "NEM12", "this is a {version} file, and only NEM12 can be read");
         self.created = parsed(record.cell(2), "file's time", revision)?.or(self.options.created);
@@ -172,7 +172,7 @@ impl Nem12<'_, '_> {
         Ok(())
     }
 
-    fn begin_channel(&mut self, record: &Row, draft: &mut Draft) -> Result<()> {
+    fn begin_channel(&mut self, record: &InputRow, draft: &mut Draft) -> Result<()> {
         let name = format!("{}/{}", record.cell(1), record.cell(4));
         self.channel = Some(if self.options.wants(&name) { Channel::Refused } else { Channel::Unwanted });
         if self.options.wants(&name) {
@@ -194,12 +194,12 @@ impl Nem12<'_, '_> {
     /// Takes from `rest` the rows that belong to this day.
     fn read_day(
         &mut self,
-        record: &Row,
-        rest: &mut Peekable<impl Iterator<Item = Row>>,
+        record: &InputRow,
+        rest: &mut Peekable<impl Iterator<Item = InputRow>>,
         draft: &mut Draft,
     ) -> Result<()> {
         let is_flag = |cell: &str| cell.starts_with(char::is_alphabetic);
-        let is_broken = |row: &Row| row.cells().last().is_some_and(str::is_empty) && !row.cells().any(is_flag);
+        let is_broken = |row: &InputRow| row.cells().last().is_some_and(str::is_empty) && !row.cells().any(is_flag);
         // Some providers break a long record after a comma.
         let mut more = Vec::new();
         while more.len() <= DAY_MINUTES
@@ -253,7 +253,7 @@ impl Nem12<'_, '_> {
         draft.fine_meters.add_day(meter, interval_ms, midnight_ms, revision);
         if withdraws_gaps {
             let (part, line) = (self.part, record.line);
-            let day = Stretch { midnight_ms, part, line, interval_ms, revision, serial, ..Stretch::default() };
+            let day = GapStretch { midnight_ms, part, line, interval_ms, revision, serial, ..GapStretch::default() };
             self.stretches.add_day(meter, day, &qualities);
         }
         let numbers = Numbers { shift, ..self.numbers };
@@ -288,7 +288,7 @@ impl Nem12<'_, '_> {
 }
 
 /// Of each interval of a day.
-fn qualities(flag: &str, events: &[Row], count: usize) -> Result<Vec<Quality>> {
+fn qualities(flag: &str, events: &[InputRow], count: usize) -> Result<Vec<Quality>> {
     let quality = |flag: &str| match flag.chars().next().map(|letter| letter.to_ascii_uppercase()) {
         Some('A' | 'F') => Ok(Some(Quality::Actual)),
         Some('E') => Ok(Some(Quality::Estimate)),

@@ -12,7 +12,7 @@ use wavefront_graph::{AnyKey, pattern_matches};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "How to read the file")]
-pub struct Options {
+pub struct ImportOptions {
     /// The source of the readings. In it, {} stands for the meter's name in the file, as in 'meter/{}'
     #[arg(long, value_name = "NAME")]
     pub(super) source: Option<String>,
@@ -84,7 +84,7 @@ pub enum Hashing {
     Legacy,
 }
 
-impl Options {
+impl ImportOptions {
     pub(super) fn is_title(&self, line: u64) -> bool {
         Some(line) <= self.titles
     }

@@ -21,7 +21,7 @@ const GROUPS_PER_TURN: u64 = 4096;
 
 /// One batch, and what it means for the record.
 #[derive(Default)]
-pub struct Load {
+pub struct BatchLoad {
     pub updates: Joiner,
     /// The round's rows among its groups, by kind.
     pub rows: [Extent; 3],
@@ -79,8 +79,8 @@ impl<'a> Packer<'a> {
     }
 
     /// It lets the batch before it travel meanwhile.
-    pub async fn next(&mut self) -> Result<Option<Load>> {
-        let (packing, mut load, mut first_ms) = (self.packing, Load::default(), None);
+    pub async fn next(&mut self) -> Result<Option<BatchLoad>> {
+        let (packing, mut load, mut first_ms) = (self.packing, BatchLoad::default(), None);
         while let Some(group) = self.groups.last() {
             let mut rows = group.iter().filter(|row| packing.takes(row)).peekable();
             if let Some(row) = rows.peek() {
@@ -101,7 +101,7 @@ impl<'a> Packer<'a> {
         Ok(Some(load).filter(|load| load.groups > 0))
     }
 
-    fn is_full(&self, load: &Load, first_ms: u64, next_ms: u64) -> bool {
+    fn is_full(&self, load: &BatchLoad, first_ms: u64, next_ms: u64) -> bool {
         let Packing { stage, is_played, groups_max, .. } = self.packing;
         if stage == Stage::Newest {
             return load.groups >= groups_max || load.updates.update_count() >= BATCH_UPDATES_MAX;
@@ -113,7 +113,7 @@ impl<'a> Packer<'a> {
     }
 
     #[inline]
-    fn add_group(&mut self, load: &mut Load) -> Result<()> {
+    fn add_group(&mut self, load: &mut BatchLoad) -> Result<()> {
         let Self { packing: Packing { sheet, agenda, stage, newest, earlier, .. }, groups } = self;
         let group = groups.last().expect("it has a row of the round");
         let row = standing(group);

@@ -38,12 +38,12 @@ pub struct Record {
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-#[serde(from = "Stored", into = "Stored")]
+#[serde(from = "StoredNote", into = "StoredNote")]
 pub struct Records(pub Vec<Record>);
 
 /// The notes of 0.4.0 end after the records, and those of 0.5.0 after `born_by`.
 #[derive(Serialize, Deserialize)]
-struct Stored {
+struct StoredNote {
     records: Vec<Record>,
     #[serde(deserialize_with = "wavefront_graph::take_if_any")]
     born_by: Vec<u64>,
@@ -51,8 +51,8 @@ struct Stored {
     untraced: Vec<bool>,
 }
 
-impl From<Stored> for Records {
-    fn from(Stored { mut records, born_by, untraced }: Stored) -> Self {
+impl From<StoredNote> for Records {
+    fn from(StoredNote { mut records, born_by, untraced }: StoredNote) -> Self {
         for (place, record) in records.iter_mut().enumerate() {
             record.born_by = born_by.get(place).copied().unwrap_or(0);
             record.is_untraced = untraced.get(place).copied().unwrap_or(born_by.is_empty());
@@ -61,7 +61,7 @@ impl From<Stored> for Records {
     }
 }
 
-impl From<Records> for Stored {
+impl From<Records> for StoredNote {
     fn from(Records(records): Records) -> Self {
         let (born_by, untraced) = records.iter().map(|record| (record.born_by, record.is_untraced)).unzip();
         Self { records, born_by, untraced }

@@ -5,7 +5,7 @@
 
 use super::Sheet;
 use super::agenda::{Agenda, Sent};
-use super::aside::{Findings, Listing};
+use super::aside::{Listing, Uncounted};
 use super::edits::{Edition, note_edition};
 use super::entry::RowKind;
 use super::gaps::withdraw_the_rest;
@@ -13,7 +13,7 @@ use super::likeness::{Likeness, check_marks, leave_marks};
 use super::misread::check_rereading;
 use super::newest::Newest;
 use super::notes::Notes;
-use super::pack::{Load, Packer, Packing, Stage};
+use super::pack::{BatchLoad, Packer, Packing, Stage};
 use super::past;
 use super::plan::{AFTER_REPLACEMENT, Planner};
 use super::progress::{Progress, Round};
@@ -62,7 +62,7 @@ pub struct Import<'a> {
 
 /// What one run has sent.
 #[derive(Default)]
-pub struct Tally {
+pub struct RunTally {
     pub rows: u64,
     /// Of its last rows.
     pub wave: Option<u64>,
@@ -77,8 +77,8 @@ struct Overtaken;
 
 impl Import<'_> {
     /// Calls `progress` with the number of rows that are saved, and `notify` if some give way to other intervals.
-    pub async fn run(&self, mut progress: impl FnMut(u64), notify: impl Fn(&str)) -> Result<Tally> {
-        let mut tally = Tally::default();
+    pub async fn run(&self, mut progress: impl FnMut(u64), notify: impl Fn(&str)) -> Result<RunTally> {
+        let mut tally = RunTally::default();
         if self.sheet.update_count() == 0 {
             return Ok(tally);
         }
@@ -159,12 +159,12 @@ struct Pass<'a> {
     before: Listing,
     /// How many rows are left to send.
     due_count: u64,
-    tally: &'a mut Tally,
+    tally: &'a mut RunTally,
     progress: &'a mut dyn FnMut(u64),
 }
 
 impl Pass<'_> {
-    async fn run(&mut self, notify: &impl Fn(&str)) -> Result<Findings> {
+    async fn run(&mut self, notify: &impl Fn(&str)) -> Result<Uncounted> {
         let Import { client, sheet, .. } = *self.import;
         if let Err(refusal) = self.admit().await {
             // The other file may be this very one, in a run that began at the same time.
@@ -195,7 +195,7 @@ impl Pass<'_> {
             self.send(Stage::Round(round), newest).await?;
         }
 
-        let mut findings = Findings::default();
+        let mut findings = Uncounted::default();
         if self.record.unchecked.take().is_some() {
             let listing = Listing::now(client, sheet).await?;
             let search = listing.search(&self.before, sheet, |wave| self.waves.binary_search(&wave).is_ok());
@@ -256,7 +256,7 @@ impl Pass<'_> {
         let packing = Packing { sheet, agenda, stage, newest, earlier, is_played, groups_max: u64::MAX };
         let (mut packer, mut saved_through) = (Packer::new(packing, 0)?, 0);
         let mut next = packer.next().await?;
-        while let Some(load @ Load { groups, through, lines, .. }) = next {
+        while let Some(load @ BatchLoad { groups, through, lines, .. }) = next {
             (self.progress)(sheet.update_count() - self.due_count);
             let (saved, following) = tokio::join!(biased; self.save(stage, load), packer.next());
             let Err(error) = saved else {
@@ -286,7 +286,7 @@ impl Pass<'_> {
     }
 
     /// Saves one batch, together with the record that has it.
-    async fn save(&mut self, stage: Stage, load: Load) -> Result<()> {
+    async fn save(&mut self, stage: Stage, load: BatchLoad) -> Result<()> {
         let mut record = self.record.clone();
         if matches!(stage, Stage::Round(Round::Begun | Round::Gained)) {
             record.advance(load.rows);

@@ -3,12 +3,12 @@
 use super::clocks::undecorated;
 use super::dashes::{Dash, Dashed};
 use super::header::{Header, Readings, Role};
-use super::input::Row;
+use super::input::InputRow;
 use super::lengths::Length;
 use super::numbers::Numbers;
 use super::spans::End;
 use super::times::{self, Clock, DateOrder, Stamp, Times};
-use super::{Options, parsed};
+use super::{ImportOptions, parsed};
 use anyhow::{Result, anyhow, ensure};
 use rustc_hash::FxHashMap;
 use std::borrow::Cow;
@@ -20,7 +20,7 @@ const ROLES: [Role; 6] = [Role::Date, Role::Time, Role::Hour, Role::End, Role::Z
 
 pub struct Stamps<'a> {
     header: &'a Header,
-    options: &'a Options,
+    options: &'a ImportOptions,
     numbers: Numbers,
     times: Times,
     /// Of the columns that tell a row's times.
@@ -61,7 +61,7 @@ impl Midnights {
 }
 
 impl<'a> Stamps<'a> {
-    pub fn new(header: &'a Header, options: &'a Options, numbers: Numbers, shown: Shown) -> Result<Self> {
+    pub fn new(header: &'a Header, options: &'a ImportOptions, numbers: Numbers, shown: Shown) -> Result<Self> {
         Ok(Self {
             header,
             options,
@@ -82,7 +82,7 @@ impl<'a> Stamps<'a> {
     }
 
     #[inline]
-    pub fn begin_row(&mut self, row: &Row) {
+    pub fn begin_row(&mut self, row: &InputRow) {
         self.spelling.clear();
         for &place in &self.places {
             self.spelling.extend_from_slice(row.cell(place).as_bytes());
@@ -93,7 +93,7 @@ impl<'a> Stamps<'a> {
         self.rows_with_clock += u64::from(has_clock);
     }
 
-    fn learn(&mut self, row: &Row) -> (usize, bool) {
+    fn learn(&mut self, row: &InputRow) -> (usize, bool) {
         let header = self.header;
         let shown = |role| DateOrder::shown_by(header.cell(row, role));
         self.shown.order = self.shown.order.or_else(|| [Role::Date, Role::Time, Role::End].into_iter().find_map(shown));
@@ -132,7 +132,7 @@ impl<'a> Stamps<'a> {
 
     /// Of the present row's reading with this number.
     #[inline]
-    pub fn of(&mut self, row: &Row, reading: usize) -> Result<Option<Stamp>> {
+    pub fn of(&mut self, row: &InputRow, reading: usize) -> Result<Option<Stamp>> {
         let column = &self.header.readings[reading];
         let place = self.first + if column.clock.is_some() { reading } else { 0 };
         match self.known[place] {
@@ -170,7 +170,7 @@ impl<'a> Stamps<'a> {
         Ok(())
     }
 
-    pub fn read(&mut self, row: &Row, column: &Readings) -> Result<Option<Stamp>> {
+    pub fn read(&mut self, row: &InputRow, column: &Readings) -> Result<Option<Stamp>> {
         let (header, role, times) = (self.header, self.header.clock(), &mut self.times);
         let check = |text: &str| Dashed::of_clock(text).map_or(Ok(()), |it| it.check_as_range(self.shown.dash));
         parsed(role.map_or("", |role| header.cell(row, role)), "time", check)?;
@@ -205,7 +205,7 @@ impl<'a> Stamps<'a> {
 }
 
 /// A reading's date and its time of day, wherever they stand.
-fn time<'r>(header: &Header, row: &'r Row, column: &'r Readings) -> Result<Cow<'r, str>> {
+fn time<'r>(header: &Header, row: &'r InputRow, column: &'r Readings) -> Result<Cow<'r, str>> {
     let clock = column.clock.as_deref().or(header.clock().map(|role| header.cell(row, role)));
     Ok(match (header.has(Role::Date).then(|| header.cell(row, Role::Date)), clock) {
         (Some(date), Some(clock)) => {
@@ -220,7 +220,7 @@ fn time<'r>(header: &Header, row: &'r Row, column: &'r Readings) -> Result<Cow<'
 }
 
 /// What stands beside a start, in a column of its own or in a range.
-fn end<'r>(header: &'r Header, row: &'r Row, column: &Readings) -> &'r str {
+fn end<'r>(header: &'r Header, row: &'r InputRow, column: &Readings) -> &'r str {
     let time = match header.clock() {
         Some(role) if role != Role::End && header.has(Role::End) => return header.cell(row, Role::End),
         _ if column.clock.is_some() => undecorated(header.row.cell(column.place)),

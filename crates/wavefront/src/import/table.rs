@@ -2,7 +2,7 @@
 
 use super::draft::{Draft, Said};
 use super::header::{Header, Readings, Role};
-use super::input::{Head, Row, STRAY_QUOTE, Stored};
+use super::input::{Head, InputRow, STRAY_QUOTE, Stored};
 use super::meters::Meters;
 use super::midnights::Days;
 use super::misread::Misreading;
@@ -12,7 +12,7 @@ use super::stamps::{Shown, Stamps};
 use super::times::Stamp;
 use super::units::{self, Conversion};
 use super::values::{self, Quality};
-use super::{Options, Reader, excerpt, idle, parsed, titles};
+use super::{ImportOptions, Reader, excerpt, idle, parsed, titles};
 use anyhow::{Result, anyhow, bail, ensure};
 use wavefront_client::SignalInfo;
 
@@ -37,7 +37,7 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
         meters.stored = *meter_place.and_then(|place| stored.get(place)).unwrap_or(&Stored::Text);
         meters.are_columns = header.readings[0].meter.is_some();
         let (qualities, conversions, filled, titles, days) = Default::default();
-        let mut table = Table {
+        let mut table = RowTable {
             header,
             stored,
             options,
@@ -65,7 +65,7 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
     }
 }
 
-fn check_types(header: &Header, stored: &[Stored], options: &Options) -> Result<()> {
+fn check_types(header: &Header, stored: &[Stored], options: &ImportOptions) -> Result<()> {
     let [start, end] = [Role::Time, Role::End].map(|role| stored.get(header.place(role)?));
     let has_two_zones = start == Some(&Stored::Zoned(false)) && options.time_zone.is_some() && !options.no_spans;
     ensure!(
@@ -104,10 +104,10 @@ fn spelled(numbers: Numbers, stored: &[Stored], place: Option<usize>) -> Numbers
     if is_text { numbers } else { Numbers { decimal: Some(Decimal::Point), ..numbers } }
 }
 
-struct Table<'a, 'b> {
+struct RowTable<'a, 'b> {
     header: &'a Header,
     stored: &'a [Stored],
-    options: &'a Options,
+    options: &'a ImportOptions,
     meters: &'a mut Meters<'b>,
     numbers: Numbers,
     stamps: Stamps<'a>,
@@ -116,7 +116,7 @@ struct Table<'a, 'b> {
     conversions: Vec<(String, Conversion)>,
     /// The times of day for which this row has a value.
     filled: Vec<&'a str>,
-    titles: Vec<Row>,
+    titles: Vec<InputRow>,
 }
 
 /// A column of qualities or units has few words.
@@ -128,9 +128,9 @@ fn recalled<T: Copy>(known: &mut Vec<(String, T)>, word: &str, read: impl FnOnce
     read().inspect(|&meaning| known.push((word.into(), meaning)))
 }
 
-impl Table<'_, '_> {
+impl RowTable<'_, '_> {
     /// Stops at a row that settles more than was known.
-    fn read_rows(&mut self, rows: impl Iterator<Item = Row>, draft: &mut Draft) -> Spelling {
+    fn read_rows(&mut self, rows: impl Iterator<Item = InputRow>, draft: &mut Draft) -> Spelling {
         let (header, known) = (self.header, (self.numbers.decimal, self.stamps.shown));
         for row in rows {
             // Files that were joined have their titles and their header more than once.
@@ -157,7 +157,7 @@ impl Table<'_, '_> {
         known
     }
 
-    fn is_title(&mut self, row: &Row) -> bool {
+    fn is_title(&mut self, row: &InputRow) -> bool {
         // Sorting a sheet can move readings above its header.
         if self.options.is_title(row.line) || row.line < self.header.row.line && !self.looks_like_readings(row) {
             self.titles.push(row.clone());
@@ -166,12 +166,12 @@ impl Table<'_, '_> {
     }
 
     /// Up to two. Stray quotes make one cell of all the rows between them.
-    fn lines_with_readings(&mut self, row: &Row) -> usize {
+    fn lines_with_readings(&mut self, row: &InputRow) -> usize {
         row.lines(self.header.separator).filter(|line| self.looks_like_row(line)).take(2).count()
     }
 
     /// Of a line within a row. One without a value counts too, since it may withdraw a reading.
-    fn looks_like_row(&mut self, line: &Row) -> bool {
+    fn looks_like_row(&mut self, line: &InputRow) -> bool {
         let header = self.header;
         let has_time = matches!(self.stamps.read(line, &header.readings[0]), Ok(Some(_)));
         let is_gap = |cell: &str| values::is_gap(cell, "float");
@@ -182,7 +182,7 @@ impl Table<'_, '_> {
     }
 
     /// The meter's name and its key's cell. Where nothing else names the source, the meter's number does.
-    fn meter<'a>(&self, row: &'a Row, column: &'a Readings) -> (&'a str, &'a str) {
+    fn meter<'a>(&self, row: &'a InputRow, column: &'a Readings) -> (&'a str, &'a str) {
         let key = self.header.cell(row, Role::Key);
         let source = self.header.place(Role::Source).map(|place| row.raw(place).unwrap_or_default());
         let is_source_fixed = || self.options.source.as_ref().is_some_and(|source| !source.contains("{}"));
@@ -193,7 +193,7 @@ impl Table<'_, '_> {
         }
     }
 
-    fn decimal_shown_by(&self, row: &Row) -> Option<Decimal> {
+    fn decimal_shown_by(&self, row: &InputRow) -> Option<Decimal> {
         let shown_in = |place| Decimal::shown_by(Some(row.cell(place)).filter(|_| is_text(self.stored, place))?);
         let of_value = |column: &Readings| {
             let decimal = shown_in(column.place)?;
@@ -205,7 +205,7 @@ impl Table<'_, '_> {
         self.header.readings.iter().find_map(of_value).or_else(of_others)
     }
 
-    fn looks_like_readings(&mut self, row: &Row) -> bool {
+    fn looks_like_readings(&mut self, row: &InputRow) -> bool {
         let header = self.header;
         header.readings.iter().filter(|column| !row.cell(column.place).is_empty()).any(|column| {
             let (cell, (name, key)) = (row.cell(column.place), self.meter(row, column));
@@ -218,7 +218,7 @@ impl Table<'_, '_> {
         })
     }
 
-    fn read_row(&mut self, row: &Row, draft: &mut Draft) -> Result<()> {
+    fn read_row(&mut self, row: &InputRow, draft: &mut Draft) -> Result<()> {
         let header = self.header;
         let [revisions, keys] =
             [Role::Revision, Role::Key].map(|role| spelled(self.numbers, self.stored, header.place(role)));
@@ -287,7 +287,7 @@ impl Table<'_, '_> {
     }
 
     /// `--only` leaves out other meters, and no row that bears on the wanted ones.
-    fn check_unwanted(&self, row: &Row, column: &Readings) -> Result<()> {
+    fn check_unwanted(&self, row: &InputRow, column: &Readings) -> Result<()> {
         let (header, (name, key)) = (self.header, self.meter(row, column));
         if column.meter.is_some() || !header.has(Role::Source) && !header.has(Role::Key) {
             return Ok(());
@@ -305,7 +305,7 @@ impl Table<'_, '_> {
         Ok(())
     }
 
-    fn has_only_units(&self, row: &Row) -> bool {
+    fn has_only_units(&self, row: &InputRow) -> bool {
         self.header.readings.iter().all(|column| units::is_unit(row.cell(column.place)))
     }
 
@@ -328,8 +328,8 @@ impl Table<'_, '_> {
         }
     }
 
-    fn shift(&mut self, row: &Row, column: &Readings, source: &SignalInfo, draft: &mut Draft) -> Result<i32> {
-        let (Options { unit: wanted, file_unit, .. }, has_units) = (self.options, self.header.has(Role::Unit));
+    fn shift(&mut self, row: &InputRow, column: &Readings, source: &SignalInfo, draft: &mut Draft) -> Result<i32> {
+        let (ImportOptions { unit: wanted, file_unit, .. }, has_units) = (self.options, self.header.has(Role::Unit));
         let is_number = || values::is_number(&source.value_type);
         let own = Some(self.header.cell(row, Role::Unit)).filter(|unit| !unit.is_empty()).or(column.unit.as_deref());
         let stated = match (own, &column.doubted_unit, file_unit) {

@@ -11,7 +11,7 @@ use wavefront_graph::{Merge, SignalId, Update};
 #[derive(Parser)]
 struct Flags {
     #[command(flatten)]
-    options: Options,
+    options: ImportOptions,
 }
 
 pub(super) fn signals() -> Vec<SignalInfo> {
@@ -46,7 +46,7 @@ pub(super) fn signals() -> Vec<SignalInfo> {
     (0..).zip(sources).map(describe).collect()
 }
 
-fn options(flags: &str) -> Result<Options> {
+fn options(flags: &str) -> Result<ImportOptions> {
     Ok(Flags::try_parse_from(["import"].into_iter().chain(flags.split_whitespace()))?.options)
 }
 

@@ -1,6 +1,6 @@
 //! Dates and times as spreadsheets write them. One that can be read in two ways is refused.
 
-use super::Options;
+use super::ImportOptions;
 use super::dashes::is_offset;
 use super::lengths::Length;
 use super::spans::End;
@@ -165,7 +165,7 @@ pub struct Times {
 }
 
 impl Times {
-    pub fn new(order: Option<DateOrder>, options: &Options) -> Result<Self> {
+    pub fn new(order: Option<DateOrder>, options: &ImportOptions) -> Result<Self> {
         let mut dates = DATES.map(String::from).to_vec();
         if let Some(order) = order {
             let date = if order == DateOrder::Dmy { "%d/%m/" } else { "%m/%d/" };

@@ -1,6 +1,6 @@
 //! Keeps rows of readings from passing for titles.
 
-use super::input::{Head, Row};
+use super::input::{Head, InputRow};
 use anyhow::{Result, bail};
 use wavefront_client::SignalInfo;
 
@@ -26,7 +26,7 @@ pub fn check(heads: &[Head], signals: &[SignalInfo], is_dated: bool, is_title: i
 
 /// Whether they are names above one reading. That names a source, or has one date, a time of day, or a number behind its dates.
 /// A title has an account's number before its period. Above rows without times, any number may be a reading.
-fn is_table(names: &Row, row: &Row, signals: &[SignalInfo], has_dated_rows: bool) -> bool {
+fn is_table(names: &InputRow, row: &InputRow, signals: &[SignalInfo], has_dated_rows: bool) -> bool {
     let is_name = |cell: &str| cell.starts_with(char::is_alphabetic);
     let is_dated = |cell: &&str| {
         let parts = cell.split([' ', 'T']).take(1).flat_map(|date| date.split(['-', '/', '.']));
@@ -45,7 +45,7 @@ fn is_table(names: &Row, row: &Row, signals: &[SignalInfo], has_dated_rows: bool
 }
 
 /// No column of a table has both a number and a date.
-fn are_alike(one: &Row, other: &Row) -> bool {
+fn are_alike(one: &InputRow, other: &InputRow) -> bool {
     let is_date = |cell: &str| {
         cell.len() == "2027-01-05".len() && cell.split(['-', '/', '.']).filter(|part| is_number(part)).count() == 3
     };
@@ -61,7 +61,7 @@ pub fn refuse(line: u64) -> Result<()> {
 }
 
 /// Whether it has a number, and a date or another number.
-pub fn has_figures(row: &Row) -> bool {
+pub fn has_figures(row: &InputRow) -> bool {
     let is_figure = |cell: &&str| is_number(cell) || cell.starts_with(|c: char| c.is_ascii_digit());
     row.cells().any(is_number) && row.cells().filter(is_figure).count() > 1
 }

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{LazyLock, mpsc};
 
-type Order = (Command, mpsc::Sender<io::Result<Child>>);
+type SpawnOrder = (Command, mpsc::Sender<io::Result<Child>>);
 
 /// Linux ties a child's death to the *thread* that started it, so all are started by one that never ends.
-static SPAWNER: LazyLock<mpsc::Sender<Order>> = LazyLock::new(|| {
-    let (sender, orders) = mpsc::channel::<Order>();
+static SPAWNER: LazyLock<mpsc::Sender<SpawnOrder>> = LazyLock::new(|| {
+    let (sender, orders) = mpsc::channel::<SpawnOrder>();
     std::thread::spawn(|| orders.into_iter().for_each(|(mut command, answer)| drop(answer.send(command.spawn()))));
     sender
 });

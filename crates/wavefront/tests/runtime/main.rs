@@ -34,6 +34,7 @@ mod large_state;
 mod latches;
 mod late_copies;
 mod levels;
+mod links;
 mod loans;
 mod losing_nodes;
 mod machines;

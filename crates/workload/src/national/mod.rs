@@ -14,7 +14,7 @@ use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::TimeZoneDatabase;
 pub use load::{Field, Load, Step, Write};
-pub use reference::{Account, Books, Reference};
+pub use reference::{MeterAccount, NationalBooks, Reference};
 use serde::{Deserialize, Serialize};
 
 pub const QUARTER_MS: u64 = 900_000;

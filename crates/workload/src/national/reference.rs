@@ -20,7 +20,7 @@ pub struct Reference<'a> {
 }
 
 /// One meter's facts.
-pub struct Account<'a> {
+pub struct MeterAccount<'a> {
     reference: &'a Reference<'a>,
     /// By slot.
     dial: Vec<Option<i64>>,
@@ -30,7 +30,7 @@ pub struct Account<'a> {
 }
 
 /// The results of all meters.
-pub struct Books {
+pub struct NationalBooks {
     /// For each meter: its sources as in [`Field`], its use and its bill, and then the amount of each month.
     rows: Vec<i64>,
     width: usize,
@@ -78,7 +78,7 @@ impl<'a> Reference<'a> {
         std::array::from_fn(|plan| plans::price(plan, &local(time_ms), self.spot[self.spot.len() - 1]))
     }
 
-    pub fn account(&self, meter: u64) -> Account<'_> {
+    pub fn account(&self, meter: u64) -> MeterAccount<'_> {
         let (load, slots) = (self.load, self.spot.len());
         let (mut dial, mut revisions, mut mappings) =
             (vec![None; slots], vec![0; slots], [const { BTreeMap::new() }; 3]);
@@ -97,11 +97,11 @@ impl<'a> Reference<'a> {
         for &step in self.steps.iter().filter(|&&step| meter < load.meters_of(step)) {
             (0..load.turns(step)).for_each(|turn| load.writes(step, meter, turn, &mut take));
         }
-        Account { reference: self, spread: spread(&dial), dial, mappings }
+        MeterAccount { reference: self, spread: spread(&dial), dial, mappings }
     }
 
     /// On all cores.
-    pub fn books(&self) -> Books {
+    pub fn books(&self) -> NationalBooks {
         let (national, width) = (&self.load.national, SOURCES + 2 + self.months.len() - 1);
         let mut rows = vec![0; national.meters as usize * width];
         let empty = || {
@@ -122,7 +122,7 @@ impl<'a> Reference<'a> {
             all
         };
         let groups = rows.par_chunks_mut(share * width).enumerate().map(book).reduce_with(add).unwrap_or_else(empty);
-        Books { rows, width, groups }
+        NationalBooks { rows, width, groups }
     }
 }
 
@@ -141,7 +141,7 @@ fn spread(dial: &[Option<i64>]) -> Vec<i64> {
     spread
 }
 
-impl Account<'_> {
+impl MeterAccount<'_> {
     /// Its source's readings in those times.
     pub fn readings(&self, field: Field, times_ms: Range<u64>) -> Vec<(u64, i64)> {
         if field != Field::Dial {
@@ -215,7 +215,7 @@ impl Account<'_> {
     }
 }
 
-impl Books {
+impl NationalBooks {
     fn row(&self, meter: u64) -> &[i64] {
         &self.rows[meter as usize * self.width..][..self.width]
     }

@@ -77,7 +77,7 @@ impl Oracle {
             .for_each(|id| books.facts.written[id.index()].is_watched = true);
         old.ids().for_each(|id| books.note_dials(id));
         let numbers = books.edit(&old, &new, &heirs, date);
-        hand_over(books, &new, witness);
+        hand_over(books, &new, witness, horizon_ms);
         for id in super::fresh::watched(&new, &books.facts) {
             books.facts.written[id.index()].watch(Moment::of_wave(wave, time));
         }
@@ -149,9 +149,12 @@ impl Oracle {
             [&plan.replaced, &plan.rewired, &plan.retuned].into_iter().flatten().any(|it| it == part)
                 || reads_another(part)
         };
+        let Some((price, part)) = refusal.split('"').nth(3).zip(refusal.split('"').nth(5)) else { return false };
+        let is_behind = |(price, part)| doubts::upstream(graph, &[price]).contains(&part);
         refusal.contains("goes by the waves, and so takes the change")
-            && refusal.split('"').nth(3).is_some_and(|price| self.goes_by_the_waves(price))
-            && refusal.split('"').nth(5).is_some_and(is_changed)
+            && self.goes_by_the_waves(price)
+            && graph.find(price).zip(graph.find(part)).is_some_and(is_behind)
+            && is_changed(part)
     }
 
     /// Whether a bill's price of this name is, at some time, no formula.

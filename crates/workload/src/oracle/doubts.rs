@@ -105,7 +105,7 @@ fn meters(graph: &Graph, id: SignalId) -> &[SignalId] {
     &graph.inputs(id)[usize::from(super::standard_kind(graph, id) == "bill")..]
 }
 
-fn upstream(graph: &Graph, signals: &[SignalId]) -> BTreeSet<SignalId> {
+pub fn upstream(graph: &Graph, signals: &[SignalId]) -> BTreeSet<SignalId> {
     let (mut found, mut unvisited) = (BTreeSet::new(), signals.to_vec());
     while let Some(id) = unvisited.pop() {
         unvisited.extend(if found.insert(id) { meters(graph, id) } else { &[] });

@@ -4,8 +4,8 @@ use super::books::Books;
 use super::rules::tracks::Metering;
 use wavefront_graph::{Engine, Graph, RuleSet, SeriesQuery, SignalId};
 
-/// Once the books have the `new` graph. Which readings have expired is the matter of the `witness`, which has the old one.
-pub fn hand_over(books: &mut Books, new: &Graph, witness: &Engine) {
+/// Once the books have the `new` graph. The `witness` has the old one, and tells which readings before the horizon have expired.
+pub fn hand_over(books: &mut Books, new: &Graph, witness: &Engine, horizon_ms: u64) {
     let old = witness.graph();
     for id in new.ids().take(new.source_count()).filter(|&id| new.per(id).is_some()) {
         let mut added = Vec::from_iter(books.dials_of(id));
@@ -17,7 +17,8 @@ pub fn hand_over(books: &mut Books, new: &Graph, witness: &Engine) {
             let former = written.dials.iter().copied().filter(|it| it.is_like(&metering)).max_by(Metering::cmp_dials);
             let was = new.predecessor(id, old).filter(|_| new.rule_set() >= RuleSet::Six);
             for (&key, meter) in written.meters.iter_mut().filter(|_| was.is_some() && written.undated_count == 0) {
-                meter.hand_over(former.as_ref(), &metering, first_kept_ms(witness, was.expect("it stays"), key));
+                let kept_ms = first_kept_ms(witness, was.expect("it stays"), key).min(horizon_ms);
+                meter.hand_over(former.as_ref(), &metering, kept_ms);
             }
             written.dials.push(metering);
         }

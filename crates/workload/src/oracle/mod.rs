@@ -150,7 +150,8 @@ impl State {
 
     fn any_scene(&self) -> Option<Scene<'_>> {
         let Self { graph, now, memory: Memory::Facts(books), values, shown, doubts, .. } = self else { return None };
-        Some(Scene { graph, facts: &books.facts, now: *now, values, shown, doubts, onsets: &books.onsets })
+        let (facts, onsets, stray_place) = (&books.facts, &books.onsets, keyed::StrayPlace::ByClocks);
+        Some(Scene { graph, facts, now: *now, values, shown, doubts, onsets, stray_place })
     }
 
     fn hear(&mut self, witness: &Engine) {

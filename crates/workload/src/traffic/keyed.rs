@@ -16,7 +16,7 @@ const GROUPS: u64 = 3;
 const BUSY_KEYS: u64 = 2;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Role {
+enum TrafficRole {
     Dial,
     /// It names one of so many signals or groups.
     Mapping(u64),
@@ -27,7 +27,7 @@ enum Role {
 #[derive(Clone, Copy)]
 struct Target {
     source: SignalId,
-    role: Role,
+    role: TrafficRole,
     is_keyed: bool,
     is_of_groups: bool,
     step_ms: u64,
@@ -48,22 +48,22 @@ pub struct KeyedTraffic {
     queued: VecDeque<Update>,
 }
 
-fn role(graph: &Graph, source: SignalId) -> Role {
+fn role(graph: &Graph, source: SignalId) -> TrafficRole {
     let (mut seen, mut unvisited) = (BTreeSet::new(), vec![source]);
     while let Some(id) = unvisited.pop() {
         for &reader in graph.readers(id).iter().filter(|&&reader| graph.inputs(reader).contains(&id)) {
             match (graph.kind(reader), graph.inputs(reader)) {
-                ("register", _) => return Role::Dial,
+                ("register", _) => return TrafficRole::Dial,
                 ("lookup", &[first, plan, ..]) if first == source && graph.space(plan).is_none() => {
-                    return Role::Mapping(graph.inputs(reader).len() as u64 - 1);
+                    return TrafficRole::Mapping(graph.inputs(reader).len() as u64 - 1);
                 }
-                ("lookup" | "group_sum", &[first, _]) if first == source => return Role::Mapping(GROUPS),
-                ("bill", &[first, ..]) if first == id => return Role::Price,
+                ("lookup" | "group_sum", &[first, _]) if first == source => return TrafficRole::Mapping(GROUPS),
+                ("bill", &[first, ..]) if first == id => return TrafficRole::Price,
                 _ => unvisited.extend((!graph.is_total(reader) && seen.insert(reader)).then_some(reader)),
             }
         }
     }
-    Role::Other
+    TrafficRole::Other
 }
 
 /// Some are small, some scattered, and one is the greatest.
@@ -99,7 +99,7 @@ impl KeyedTraffic {
                 is_keyed: graph.space(source).is_some(),
                 is_of_groups: graph.per(source).is_some_and(|space| spaces_of_groups.contains(space)),
                 step_ms: QUARTER_MS * [1, 4, 4].choose(random).expect("there are steps"),
-                has_intervals: role == Role::Other && random.random_bool(intervals),
+                has_intervals: role == TrafficRole::Other && random.random_bool(intervals),
                 history_ms: graph.retain_ms(source).unwrap_or(DAY_MS).min(HISTORY_MS_MAX),
             }
         };
@@ -121,9 +121,9 @@ impl KeyedTraffic {
             return update;
         }
         let weight = |target: &Target| match target.role {
-            Role::Dial if target.is_keyed => 12,
-            Role::Other if target.is_keyed => 6,
-            Role::Mapping(_) => 2,
+            TrafficRole::Dial if target.is_keyed => 12,
+            TrafficRole::Other if target.is_keyed => 6,
+            TrafficRole::Mapping(_) => 2,
             _ => 1,
         };
         let target = *self.targets.choose_weighted(random, weight).expect("there is a source");
@@ -146,7 +146,7 @@ impl KeyedTraffic {
     fn add_key(&mut self, graph: &Graph, now_ms: u64, random: &mut impl Rng) {
         let nth = self.known_keys;
         self.known_keys += 1;
-        for target in self.targets.iter().filter(|it| matches!(it.role, Role::Mapping(_) | Role::Price)) {
+        for target in self.targets.iter().filter(|it| matches!(it.role, TrafficRole::Mapping(_) | TrafficRole::Price)) {
             let key = if target.is_keyed && !target.is_of_groups { nth_key(nth) } else { nth };
             let is_new = if target.is_keyed { !target.is_of_groups || nth < GROUPS } else { nth == 0 };
             if is_new && random.random_bool(0.9 * self.dated) {
@@ -159,7 +159,7 @@ impl KeyedTraffic {
     fn read(&mut self, graph: &Graph, target: Target, key: u64, now_ms: u64, random: &mut impl Rng) -> Update {
         let Target { step_ms, history_ms, .. } = target;
         let oldest_ms = now_ms.saturating_sub(history_ms + history_ms / 8);
-        let is_mapping = matches!(target.role, Role::Mapping(_));
+        let is_mapping = matches!(target.role, TrafficRole::Mapping(_));
         let longest = if is_mapping { 1 } else { *[1, 4, 24, 24].choose(random).expect("there are lengths") };
         let next_ms = self.next_ms.entry((target.source, key)).or_insert(oldest_ms / step_ms * step_ms);
         let (len, any_ms) = (random.random_range(1..=longest), random.random_range(oldest_ms..=now_ms));
@@ -183,13 +183,15 @@ impl KeyedTraffic {
 impl Target {
     fn value(&self, key: u64, at_ms: u64, random: &mut impl Rng) -> i64 {
         match (self.role, random.random_range(0..60)) {
-            (Role::Dial, 0) => random.random_range(0..100),
-            (Role::Dial, _) => (at_ms % (1_000 * DAY_MS) / 9_000 * (1 + key % 3)) as i64 + random.random_range(0..40),
-            (Role::Mapping(count), 0) => count as i64,
-            (Role::Mapping(_), 1 | 2) => -1,
-            (Role::Mapping(count), _) => random.random_range(0..count) as i64,
-            (Role::Price, _) => random.random_range(-5..50),
-            (Role::Other, _) => random.random_range(-200..=1_000),
+            (TrafficRole::Dial, 0) => random.random_range(0..100),
+            (TrafficRole::Dial, _) => {
+                (at_ms % (1_000 * DAY_MS) / 9_000 * (1 + key % 3)) as i64 + random.random_range(0..40)
+            }
+            (TrafficRole::Mapping(count), 0) => count as i64,
+            (TrafficRole::Mapping(_), 1 | 2) => -1,
+            (TrafficRole::Mapping(count), _) => random.random_range(0..count) as i64,
+            (TrafficRole::Price, _) => random.random_range(-5..50),
+            (TrafficRole::Other, _) => random.random_range(-200..=1_000),
         }
     }
 

@@ -12,14 +12,14 @@ use wavefront_graph::{Merge, Update};
 /// How far a sound producer's clock may be ahead of the connector's.
 const AHEAD_MS_MAX: u64 = 60_000;
 
-pub struct Doubts {
+pub struct RoundDoubts {
     pub unconfirmed: Unconfirmed,
     /// The meters that have undated updates in several partitions, which only their timestamps put in order.
     scattered: HashSet<u64>,
     read_ms: u64,
 }
 
-impl Doubts {
+impl RoundDoubts {
     /// `undated` has each partition with each meter that has undated updates there.
     pub fn new(unconfirmed: Unconfirmed, undated: impl Iterator<Item = (u64, u64)>, read_ms: u64) -> Self {
         let mut seen = HashSet::new();

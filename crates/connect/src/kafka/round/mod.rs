@@ -17,7 +17,7 @@ use crate::moment::now_ms;
 use crate::route::Route;
 use crate::row::{Row, Rows, meter_hash};
 use anyhow::{Context, Result};
-use doubts::Doubts;
+use doubts::RoundDoubts;
 use serde::{Deserialize, Serialize};
 use spill::{Shelf, Sorter};
 use std::collections::HashMap;
@@ -121,7 +121,7 @@ impl<'a> Round<'a> {
     }
 
     pub fn sort(self, folds: &mut Folds) -> Result<SortedRound<'a>> {
-        let doubts = Doubts::new(folds.take_unconfirmed(), self.undated_ms.into_keys(), now_ms());
+        let doubts = RoundDoubts::new(folds.take_unconfirmed(), self.undated_ms.into_keys(), now_ms());
         Ok(SortedRound::new(self.routes, self.sorter.finish()?, self.shelf, doubts, self.records, self.saved_to))
     }
 }

@@ -1,7 +1,7 @@
 //! Cuts a sorted round into batches. A row is judged only here, so each is either counted or listed by the batch that
 //! passes it, however the graph changes meanwhile.
 
-use super::doubts::Doubts;
+use super::doubts::RoundDoubts;
 use super::spill::{Merged, Shelf};
 use super::{Rank, Ranked, SavedTo, Shelved, rivals};
 use crate::aside::Entry;
@@ -37,7 +37,7 @@ pub struct SortedRound<'a> {
 struct List<'a> {
     routes: &'a [Route],
     shelf: Shelf,
-    doubts: Doubts,
+    doubts: RoundDoubts,
     /// What earlier processes had saved.
     inherited_to: Option<Rank>,
     /// By their places on the shelf, the graphs by which saved batches have listed records, and the batch under way.
@@ -50,7 +50,7 @@ impl<'a> SortedRound<'a> {
         routes: &'a [Route],
         rest: Merged,
         shelf: Shelf,
-        doubts: Doubts,
+        doubts: RoundDoubts,
         read: u64,
         saved_to: Option<SavedTo>,
     ) -> Self {

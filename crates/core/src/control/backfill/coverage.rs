@@ -3,21 +3,26 @@
 //! A wave is *covered* if one cut of it keeps `k` fragments whichever minority of either side is lost. It is *thin* once
 //! the next member that lacked it would take over half of the slack beyond that. Only thin waves are repaired.
 
-use crate::protocol::cuts::{Cut, Runs, hold};
+mod chapters;
+
+use crate::protocol::cuts::{CutId, Runs, hold};
 use crate::protocol::repair::Stock;
 use crate::protocol::view::Footing;
 use crate::types::roster::Slot;
 use crate::types::rules::{holders_needed, is_covered, is_thin};
 use crate::types::{NodeId, Wave};
+use chapters::{Chapter, Chapters};
 use fixedbitset::FixedBitSet;
+use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// All that a judgement rests on.
 #[derive(Clone, Default, PartialEq)]
-pub struct Roll {
-    pub rows: Vec<Row>,
+pub struct CoverageRoll {
+    pub rows: Vec<CoverageRow>,
     /// The waves that are judged.
     pub first: Wave,
     pub last: Wave,
@@ -35,7 +40,7 @@ pub struct Roll {
 }
 
 #[derive(Clone, Default, PartialEq)]
-pub struct Row {
+pub struct CoverageRow {
     pub id: NodeId,
     pub slot: Slot,
     pub sides: [bool; 2],
@@ -64,10 +69,11 @@ pub struct Coverage {
     /// Up to here those that stay and are up cover the history by themselves, and up to the second by their audits.
     pub held_through: Wave,
     pub audited_through: Wave,
+    chapters: Chapters,
 }
 
 /// Waves that some members are to get.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Due {
     pub first: Wave,
     pub last: Wave,
@@ -82,22 +88,25 @@ pub struct Due {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Word {
     Whole,
-    Coded(Cut, u16),
+    Coded(CutId, u16),
     Contested,
     Dropped,
     Untold,
     Sound,
 }
 
+/// The rows that say each word, with their waves.
+type Sayings<'a> = BTreeMap<Word, Vec<(usize, Cow<'a, Runs>)>>;
+
 /// Sets of members, by their rows.
-struct Members {
+#[derive(PartialEq)]
+struct MemberSets {
     /// The old side, the new one, and those that stay.
     sides: [FixedBitSet; 3],
     up: FixedBitSet,
     /// Down, and perhaps not for long.
     away: FixedBitSet,
     takers: FixedBitSet,
-    audited: FixedBitSet,
     /// They have no stock that counts.
     silent: FixedBitSet,
 }
@@ -105,7 +114,7 @@ struct Members {
 /// One way to rebuild a wave. Whole copies are among the holders of each.
 struct Holders {
     /// `None` for the whole copies by themselves.
-    cut: Option<Cut>,
+    cut: Option<CutId>,
     k: usize,
     members: FixedBitSet,
     /// Whether all of their fragments are known to fit together.
@@ -121,100 +130,156 @@ struct Shortfall {
     holders: [usize; 2],
 }
 
-impl Row {
+impl CoverageRow {
     fn footing(&self) -> Footing {
         self.stock.as_ref().map(|stock| stock.footing).unwrap_or_default()
     }
 }
 
-impl Roll {
+impl CoverageRoll {
     /// A member that has yet to hear of a smaller `k_max` is about to tell which of its waves still count.
-    fn told<'a>(&self, row: &'a Row) -> Option<&'a Stock> {
+    fn told<'a>(&self, row: &'a CoverageRow) -> Option<&'a Stock> {
         row.stock.as_deref().filter(|stock| !row.is_up || stock.coded.values().all(|&(k, _)| k <= self.k_max))
     }
 
-    fn set(&self, test: impl Fn(&Row) -> bool) -> FixedBitSet {
+    fn set(&self, test: impl Fn(&CoverageRow) -> bool) -> FixedBitSet {
         let mut set = FixedBitSet::with_capacity(self.rows.len());
         set.extend((0..self.rows.len()).filter(|&at| test(&self.rows[at])));
         set
     }
 
-    /// The waves at which a member begins or ends to say something.
-    fn changes(&self) -> BTreeMap<Wave, Vec<(Word, usize)>> {
-        let mut changes = BTreeMap::from([(self.first, vec![]), (self.last + 1, vec![])]);
-        let bounds = [self.steady_from, self.awaited_from].into_iter();
-        changes.extend(bounds.filter(|wave| (self.first..=self.last).contains(wave)).map(|wave| (wave, vec![])));
-        for (at, row) in self.rows.iter().enumerate() {
-            let mut say = |word, runs: &Runs| {
-                let within = runs.iter().map(|(&first, &last)| (first.max(self.first), last.min(self.last)));
-                for wave in within.filter(|(first, last)| first <= last).flat_map(|(first, last)| [first, last + 1]) {
-                    changes.entry(wave).or_default().push((word, at));
-                }
-            };
-            let stock = self.told(row);
-            say(Word::Untold, &[(stock.map_or(0, |it| it.through.saturating_add(1)), Wave::MAX)].into());
-            say(Word::Sound, &[(row.sound_from, Wave::MAX)].into());
-            let Some(stock) = stock else { continue };
-            say(Word::Dropped, &[(0, stock.dropped_through)].into());
-            say(Word::Whole, &stock.whole);
-            say(Word::Contested, &stock.contested);
+    /// All that a member says, and of which waves.
+    fn words<'a>(&self, row: &'a CoverageRow) -> BTreeMap<Word, Cow<'a, Runs>> {
+        let (stock, run) = (self.told(row), |first, last| Cow::Owned([(first, last)].into()));
+        let untold = run(stock.map_or(0, |it| it.through.saturating_add(1)), Wave::MAX);
+        let mut words = BTreeMap::from([(Word::Untold, untold), (Word::Sound, run(row.sound_from, Wave::MAX))]);
+        if let Some(stock) = stock {
+            words.insert(Word::Dropped, run(0, stock.dropped_through));
+            words.extend([
+                (Word::Whole, Cow::Borrowed(&stock.whole)),
+                (Word::Contested, Cow::Borrowed(&stock.contested)),
+            ]);
             let coded = stock.coded.iter().filter(|(_, (k, _))| *k <= self.k_max);
-            coded.for_each(|(&cut, (k, runs))| say(Word::Coded(cut, *k), runs));
+            words.extend(coded.map(|(&cut, (k, runs))| (Word::Coded(cut, *k), Cow::Borrowed(runs))));
         }
-        changes
+        words
+    }
+
+    fn sayings(&self) -> Sayings<'_> {
+        let mut sayings = Sayings::new();
+        for (at, row) in self.rows.iter().enumerate() {
+            self.words(row).into_iter().for_each(|(word, runs)| sayings.entry(word).or_default().push((at, runs)));
+        }
+        sayings
+    }
+
+    fn members(&self) -> MemberSets {
+        MemberSets {
+            sides: [self.set(|it| it.sides[0]), self.set(|it| it.sides[1]), self.set(|it| it.is_staying)],
+            up: self.set(|it| it.is_up),
+            away: self.set(|it| !it.is_up && !it.is_gone),
+            takers: self.set(|it| it.can_take),
+            silent: self.set(|it| self.told(it).is_none()),
+        }
     }
 }
 
 impl Coverage {
-    pub fn new(roll: &Roll) -> Self {
-        let members = Members {
-            sides: [roll.set(|it| it.sides[0]), roll.set(|it| it.sides[1]), roll.set(|it| it.is_staying)],
-            up: roll.set(|it| it.is_up),
-            away: roll.set(|it| !it.is_up && !it.is_gone),
-            takers: roll.set(|it| it.can_take),
-            audited: roll.set(|it| it.is_audited),
-            silent: roll.set(|it| roll.told(it).is_none()),
-        };
-        let mut coverage = Self { held_through: roll.last, audited_through: roll.last, ..Self::default() };
+    /// Takes the roll that it rests on, and a newer one.
+    pub fn revise(&mut self, old: &CoverageRoll, roll: &CoverageRoll) {
+        let (members, audited, sayings) =
+            (roll.members(), roll.set(|it| it.is_audited), LazyCell::new(|| roll.sayings()));
+        let mut known = std::mem::take(&mut self.chapters);
+        chapters::forget_changed(&mut known, old, roll);
+        *self = Self { held_through: roll.last, audited_through: roll.last, ..Self::default() };
         let mut excused = roll.set(|it| it.footing() > Footing::Voteless && roll.told(it).is_some());
         excused.union_with(&roll.set(|it| it.footing() == Footing::Whole));
-        let mut words = BTreeMap::<Word, FixedBitSet>::new();
-        let (changes, mut shortfalls) = (roll.changes(), vec![]);
-        for ((&first, changed), &end) in changes.range(..=roll.last).zip(changes.keys().skip(1)) {
-            for &(word, at) in changed {
-                words.entry(word).or_insert_with(|| FixedBitSet::with_capacity(roll.rows.len())).toggle(at);
-            }
-            words.retain(|_, members| !members.is_clear());
-            let span = Span::new(roll, &members, first, &words);
-            if let Some(shortfall) = span.shortfall() {
-                shortfall.lacking.difference(&span.sound).for_each(|at| excused.remove(at));
-                shortfalls.push(shortfall);
-                if first >= roll.awaited_from {
-                    hold(&mut coverage.uncovered, first, end - 1);
+        for (first, last) in chapters::bounds(roll) {
+            // Members finish an audit one by one, and only the first wave that it leaves open matters.
+            let is_current = |it: &Chapter| self.audited_through < first || it.stands_for(&audited);
+            let chapter = known.remove(&(first, last)).filter(is_current);
+            let chapter = chapter.unwrap_or_else(|| Chapter::new(roll, (&members, &audited), &sayings, (first, last)));
+            excused.difference_with(&chapter.unexcused);
+            chapter.uncovered.iter().for_each(|(&first, &last)| hold(&mut self.uncovered, first, last));
+            chapter.due.iter().for_each(|due| add(&mut self.due, due.clone()));
+            self.held_through = self.held_through.min(chapter.held_through);
+            self.audited_through = self.audited_through.min(chapter.audited_through);
+            self.chapters.insert((first, last), chapter);
+        }
+        leave_out(&mut excused, &members, &Vec::from_iter(self.chapters.values().flat_map(|it| &it.shortfalls)));
+        self.excused = excused.ones().map(|at| roll.rows[at].id).collect();
+    }
+}
+
+impl Chapter {
+    fn new(
+        roll: &CoverageRoll,
+        (members, audited): (&MemberSets, &FixedBitSet),
+        sayings: &Sayings,
+        (first, last): (Wave, Wave),
+    ) -> Self {
+        let (held_through, audited_through) = (Wave::MAX, Wave::MAX);
+        let mut chapter = Self { held_through, audited_through, audited: audited.clone(), ..Self::default() };
+        // With each wave, who begins or ends to say which word.
+        let mut changes = vec![vec![]; (last - first) as usize + 2];
+        for (word, sayers) in sayings.values().enumerate() {
+            for (at, runs) in sayers {
+                for (&from, &through) in runs.range(..=last).rev().take_while(|&(_, &through)| through >= first) {
+                    changes[(from.max(first) - first) as usize].push((word as u32, *at as u32));
+                    changes[(through.min(last) + 1 - first) as usize].push((word as u32, *at as u32));
                 }
             }
-            let [is_held, is_audited] = [&members.up, &members.audited].map(|among| span.is_handed_to(among));
-            coverage.held_through = coverage.held_through.min(if is_held { Wave::MAX } else { first - 1 });
-            coverage.audited_through = coverage.audited_through.min(if is_audited { Wave::MAX } else { first - 1 });
-            span.due(end - 1).into_iter().for_each(|due| coverage.add(due));
         }
-        leave_out(&mut excused, &members, &shortfalls);
-        Self { excused: excused.ones().map(|at| roll.rows[at].id).collect(), ..coverage }
+        let is_start = |&wave: &Wave| {
+            [first, roll.steady_from, roll.awaited_from].contains(&wave) || !changes[(wave - first) as usize].is_empty()
+        };
+        let starts = Vec::from_iter((first..=last).filter(is_start).chain([last + 1]));
+        let mut words = Vec::from_iter(sayings.keys().map(|&word| (word, FixedBitSet::with_capacity(roll.rows.len()))));
+        let plenty = Plenty::new(members, audited);
+        for (&start, &end) in starts.iter().zip(&starts[1..]) {
+            changes[(start - first) as usize].iter().for_each(|&(word, at)| words[word as usize].1.toggle(at as usize));
+            let span = || CoveredSpan::new(roll, members, start, &words);
+            if plenty.is_in(&words, chapter.audited_through == Wave::MAX) {
+                debug_assert!(span().is_covered() && span().is_handed_to(&members.up) && span().due(end - 1).is_none());
+                debug_assert!(chapter.audited_through < Wave::MAX || span().is_handed_to(audited));
+            } else {
+                chapter.note(&span(), end - 1);
+            }
+        }
+        chapter
     }
 
-    fn add(&mut self, due: Due) {
-        match self.due.last_mut() {
-            Some(known) if *known == Due { first: known.first, last: due.first - 1, ..due.clone() } => {
-                known.last = due.last
+    fn note(&mut self, span: &CoveredSpan, last: Wave) {
+        if let Some(shortfall) = span.shortfall() {
+            self.unexcused.extend(shortfall.lacking.difference(&span.sound));
+            self.shortfalls.push(shortfall);
+            if span.first >= span.roll.awaited_from {
+                hold(&mut self.uncovered, span.first, last);
             }
-            _ => self.due.push(due),
         }
+        for (through, among) in [(&mut self.held_through, &span.members.up), (&mut self.audited_through, &self.audited)]
+        {
+            if *through == Wave::MAX && !span.is_handed_to(among) {
+                *through = span.first - 1;
+            }
+        }
+        span.due(last).into_iter().for_each(|due| add(&mut self.due, due));
+    }
+}
+
+fn add(all: &mut Vec<Due>, due: Due) {
+    let goes_on = |known: &Due| {
+        (known.last + 1, known.k, known.is_urgent, &known.takers) == (due.first, due.k, due.is_urgent, &due.takers)
+    };
+    match all.last_mut() {
+        Some(known) if goes_on(known) => known.last = due.last,
+        _ => all.push(due),
     }
 }
 
 /// Takes as many that lack a wave off the replicas as it is short of holders, so that `can_lose` is true. Under load each
 /// member misses some wave, so to take all of them would leave none.
-fn leave_out(excused: &mut FixedBitSet, members: &Members, shortfalls: &[Shortfall]) {
+fn leave_out(excused: &mut FixedBitSet, members: &MemberSets, shortfalls: &[&Shortfall]) {
     let mut order = Vec::from_iter(excused.ones());
     order.sort_by_cached_key(|&at| Reverse(shortfalls.iter().filter(|it| it.lacking[at]).count()));
     for Shortfall { lacking, others, holders } in shortfalls {
@@ -227,10 +292,48 @@ fn leave_out(excused: &mut FixedBitSet, members: &Members, shortfalls: &[Shortfa
     }
 }
 
+/// Tells by counts alone that nothing is amiss with a wave, which is so for nearly all.
+struct Plenty {
+    /// The members of each side, and of those that stay.
+    sides: [usize; 3],
+    gone: usize,
+    /// Of those that stay.
+    up: usize,
+    audited: usize,
+}
+
+impl Plenty {
+    fn new(MemberSets { sides, up, away, .. }: &MemberSets, audited: &FixedBitSet) -> Self {
+        let [gone, audited] = [up.len() - up.union_count(away), audited.intersection_count(&sides[2])];
+        Self {
+            sides: sides.each_ref().map(|it| it.count_ones(..)),
+            gone,
+            up: up.intersection_count(&sides[2]),
+            audited,
+        }
+    }
+
+    fn is_in(&self, words: &[(Word, FixedBitSet)], needs_audit: bool) -> bool {
+        let counted = if needs_audit { self.up.min(self.audited) } else { self.up };
+        let largest_k = |cut| {
+            let mut said = words.iter().rev().filter(|it| !it.1.is_clear());
+            said.find_map(|it| if let Word::Coded(own, k) = it.0 { (own == cut).then_some(k) } else { None })
+                .unwrap_or(1)
+        };
+        let is_enough = |(word, holders): &(Word, FixedBitSet)| {
+            let &Word::Coded(cut, _) = word else { return false };
+            let (lacking, k) = (holders.count_zeroes(..), largest_k(cut).into());
+            let is_ample = |&n: &usize| n >= lacking + holders_needed(n, k) && !is_thin(n, lacking + self.gone, k);
+            self.sides.iter().all(is_ample) && counted >= lacking + holders_needed(self.sides[2], k)
+        };
+        words.iter().any(is_enough) && words.iter().all(|(word, sayers)| *word != Word::Contested || sayers.is_clear())
+    }
+}
+
 /// Waves of which every member says the same throughout.
-struct Span<'a> {
-    roll: &'a Roll,
-    members: &'a Members,
+struct CoveredSpan<'a> {
+    roll: &'a CoverageRoll,
+    members: &'a MemberSets,
     first: Wave,
     ways: Vec<Holders>,
     dropped: FixedBitSet,
@@ -238,15 +341,16 @@ struct Span<'a> {
     sound: FixedBitSet,
 }
 
-impl<'a> Span<'a> {
-    fn new(roll: &'a Roll, members: &'a Members, first: Wave, words: &BTreeMap<Word, FixedBitSet>) -> Self {
-        let who = |word| words.get(&word).cloned().unwrap_or_else(|| FixedBitSet::with_capacity(roll.rows.len()));
+impl<'a> CoveredSpan<'a> {
+    fn new(roll: &'a CoverageRoll, members: &'a MemberSets, first: Wave, words: &[(Word, FixedBitSet)]) -> Self {
+        let nobody = || FixedBitSet::with_capacity(roll.rows.len());
+        let who = |word| words.iter().find(|it| it.0 == word).map_or_else(nobody, |it| it.1.clone());
         let mut ways = vec![Holders { cut: None, k: 1, members: who(Word::Whole), is_sure: true }];
-        for (word, holders) in words {
+        for (word, holders) in words.iter().filter(|it| !it.1.is_clear()) {
             let &Word::Coded(cut, k) = word else { continue };
             // A cut's words come together, with the largest `k` last.
             let known = ways.pop_if(|way| way.cut == Some(cut)).map_or_else(|| who(Word::Whole), |way| way.members);
-            let is_sure = cut != Cut::FIRST || !words.contains_key(&Word::Contested);
+            let is_sure = cut != CutId::FIRST || who(Word::Contested).is_clear();
             ways.push(Holders { cut: Some(cut), k: k.into(), members: &known | holders, is_sure });
         }
         let [dropped, untold, sound] = [Word::Dropped, Word::Untold, Word::Sound].map(who);
@@ -270,7 +374,7 @@ impl<'a> Span<'a> {
         let best = self.ways.iter().max_by_key(|way| way.members.intersection_count(&self.members.up))?;
         let mut excused = &(&self.dropped | &self.members.silent) | &best.members;
         // What a member merely missed, enough of the others saved. But they may have given that up for a later cut.
-        let has_no_later_cut = self.ways.iter().all(|way| way.cut.is_none_or(|cut| cut == Cut::FIRST));
+        let has_no_later_cut = self.ways.iter().all(|way| way.cut.is_none_or(|cut| cut == CutId::FIRST));
         if self.first >= self.roll.steady_from && has_no_later_cut {
             excused.union_with(&self.sound);
         }
@@ -293,7 +397,7 @@ impl<'a> Span<'a> {
 
     /// A reboot moves nothing, so here a member that may soon tell of its fragment counts as a holder.
     fn is_ample(&self, way: &Holders) -> bool {
-        let Members { sides, up, away, .. } = self.members;
+        let MemberSets { sides, up, away, .. } = self.members;
         let hoped = &(&(&way.members | &self.untold) & up) | away;
         // Which code is the saved one is unknown, so that must stay with all who had it.
         let is_ample = |side: &FixedBitSet| match way.is_sure {
@@ -344,7 +448,7 @@ impl<'a> Span<'a> {
         let has_one_cut = self.ways.len() == 2;
         let known = self.ways.iter().filter_map(|way| match way.cut {
             None => Some((Some(1), way)),
-            Some(Cut::FIRST) => (has_one_cut && way.is_sure).then_some((None, way)),
+            Some(CutId::FIRST) => (has_one_cut && way.is_sure).then_some((None, way)),
             Some(cut) => cut.k_by_slot().map(|k| (Some(k), way)),
         });
         let known = known.map(|(k, way)| (bytes(&way.members, way.k), k, &way.members));

@@ -3,7 +3,7 @@
 use super::bursts::Bursts;
 use super::recode::{Cutting, Recoded};
 use super::relayed;
-use super::stretch::{News, Stretch};
+use super::stretch::{Stretch, StretchNews};
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::protocol::backfill::Portion;
@@ -16,12 +16,12 @@ use crate::types::roster::Roster;
 
 #[derive(Default)]
 pub struct Cutter {
-    work: Option<(RepairOrder, Step)>,
+    work: Option<(RepairOrder, CutterStep)>,
     bursts: Bursts,
-    pub relayed: relayed::Cutter,
+    pub relayed: relayed::RelayedCutter,
 }
 
-enum Step {
+enum CutterStep {
     Waiting,
     Cutting(Stretch),
     /// The leader hears of it once all is sent.
@@ -34,19 +34,19 @@ impl Cutter {
     pub fn on_order(&mut self, order: RepairOrder) {
         match &mut self.work {
             Some((known, step)) if (known.roster, known.token) == (order.roster, order.token) => {
-                if let Step::Told(outcome) = *step {
-                    *step = Step::Sending(outcome);
+                if let CutterStep::Told(outcome) = *step {
+                    *step = CutterStep::Sending(outcome);
                 }
             }
             _ => {
                 self.bursts.queue.clear();
-                self.work = Some((order, Step::Waiting));
+                self.work = Some((order, CutterStep::Waiting));
             }
         }
     }
 
     fn stretch(&self) -> Option<&Stretch> {
-        if let Some((_, Step::Cutting(stretch))) = &self.work { Some(stretch) } else { None }
+        if let Some((_, CutterStep::Cutting(stretch))) = &self.work { Some(stretch) } else { None }
     }
 
     pub fn is_fetching(&self, token: u64) -> bool {
@@ -58,18 +58,18 @@ impl Cutter {
     }
 
     pub fn on_fetched(&mut self, view: &View, from: NodeId, fragments: Vec<Fragment>) {
-        if let Some((_, Step::Cutting(stretch))) = &mut self.work {
+        if let Some((_, CutterStep::Cutting(stretch))) = &mut self.work {
             stretch.on_fetched(view, from, fragments);
         }
     }
 
     pub fn on_recoded(&mut self, cx: &mut Context, recoded: Recoded) {
         let Some((order, step)) = &mut self.work else { return };
-        let Step::Cutting(stretch) = step else { return };
+        let CutterStep::Cutting(stretch) = step else { return };
         let Some(cut) = stretch.on_recoded(recoded) else { return };
         cx.repair.spend(cut.bytes + cut.portions.iter().map(Portion::weight).sum::<usize>());
         self.bursts.queue = cut.portions.into();
-        *step = Step::Sending(match cut.waves {
+        *step = CutterStep::Sending(match cut.waves {
             0 => RepairOutcome::Missing { wave: order.first, for_good: false, has_timed_out: false },
             waves => RepairOutcome::Sent { waves, bytes: cut.bytes },
         });
@@ -84,20 +84,24 @@ impl Cutter {
         self.work.take_if(|(order, _)| order.roster.0 < view.term);
         let Some((order, step)) = &mut self.work else { return };
         // Only a search among the leader's members can show a wave to be lost.
-        if matches!(step, Step::Waiting) && roster.version >= order.roster && (order.is_urgent || cx.repair.is_open()) {
-            *step = Step::Cutting(Stretch::start(cx, view, order.first, order.last));
+        if matches!(step, CutterStep::Waiting)
+            && roster.version >= order.roster
+            && (order.is_urgent || cx.repair.is_open())
+        {
+            *step = CutterStep::Cutting(Stretch::start(cx, view, order.first, order.last));
         }
-        if let Step::Cutting(stretch) = step
-            && let News::NoBlock { wave, lost, has_timed_out } | News::NoBlob { wave, lost, has_timed_out } =
+        if let CutterStep::Cutting(stretch) = step
+            && let StretchNews::NoBlock { wave, lost, has_timed_out }
+            | StretchNews::NoBlob { wave, lost, has_timed_out } =
                 stretch.poll(cx, view, |_| Cutting::BySlot(order.clone()))
         {
-            *step = Step::Sending(RepairOutcome::Missing { wave, for_good: lost.for_good, has_timed_out });
+            *step = CutterStep::Sending(RepairOutcome::Missing { wave, for_good: lost.for_good, has_timed_out });
         }
-        if let Step::Sending(outcome) = *step {
+        if let CutterStep::Sending(outcome) = *step {
             self.bursts.flush(cx, view);
             if self.bursts.is_done() {
                 cx.send(view.leader, Message::ToLeader(view.term, FollowerMessage::Repaired(order.token, outcome)));
-                *step = Step::Told(outcome);
+                *step = CutterStep::Told(outcome);
             }
         }
     }

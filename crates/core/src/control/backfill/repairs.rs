@@ -1,6 +1,6 @@
 //! Deals the repairs that are due to the members, a stretch to each. No byte of them passes through the leader.
 
-use super::coverage::{Coverage, Due, Roll};
+use super::coverage::{Coverage, CoverageRoll, Due};
 use super::stretch::STRETCH_BYTES;
 use crate::context::Context;
 use crate::control::members::peers::Peers;
@@ -23,9 +23,9 @@ const DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Default)]
 pub struct Repairs {
-    errands: Vec<Errand>,
+    errands: Vec<RepairErrand>,
     /// Through the waves that are not covered, and through the others.
-    passes: [Pass; 2],
+    passes: [RepairPass; 2],
     /// How many waves a member has lately got through in good time.
     stretch_waves: Option<Wave>,
     turn: usize,
@@ -39,15 +39,15 @@ pub struct Repairs {
 }
 
 #[derive(Clone)]
-struct Errand {
+struct RepairErrand {
     /// With the waves that are left.
     order: RepairOrder,
-    cutter: Option<Cutter>,
+    cutter: Option<BusyCutter>,
     failures: u32,
 }
 
 #[derive(Clone, Copy)]
-struct Cutter {
+struct BusyCutter {
     id: NodeId,
     since_us: Micros,
     told_us: Micros,
@@ -55,7 +55,7 @@ struct Cutter {
 
 /// Goes once through what is due, and then rests until the takers have told what they got.
 #[derive(Default)]
-struct Pass {
+struct RepairPass {
     /// It has dealt with the waves before this one.
     cursor: Wave,
     resume_us: Micros,
@@ -76,7 +76,13 @@ impl Repairs {
         self.passes[0].failures >= 2
     }
 
-    pub fn review(&mut self, cx: &mut Context, peers: &Peers, roster: RosterVersion, judged: (&Roll, &Coverage)) {
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        roster: RosterVersion,
+        judged: (&CoverageRoll, &Coverage),
+    ) {
         // Sinks may be waiting to learn whether the member that is back has what the others lack.
         if std::mem::replace(&mut self.members_up, peers.up().count()) < self.members_up {
             for pass in &mut self.passes {
@@ -85,13 +91,13 @@ impl Repairs {
             }
         }
         for errand in &mut self.errands {
-            let is_lost = |it: &mut Cutter| !peers.is_up(it.id) || cx.since(it.since_us) > OPERATION_US / 2;
+            let is_lost = |it: &mut BusyCutter| !peers.is_up(it.id) || cx.since(it.since_us) > OPERATION_US / 2;
             errand.failures += u32::from(errand.cutter.take_if(is_lost).is_some());
         }
         self.errands.retain(|it| it.failures < TRIES_MAX && it.order.last >= judged.0.first);
         while self.deal(cx, peers, roster, judged) {}
         // The order or its answer may have been lost, or the member may have restarted.
-        for Errand { order, cutter, .. } in &mut self.errands {
+        for RepairErrand { order, cutter, .. } in &mut self.errands {
             if let Some(cutter) = cutter.as_mut().filter(|it| it.told_us == 0 || cx.is_past(it.told_us, BEHIND)) {
                 cutter.told_us = cx.mono_us();
                 cx.send(cutter.id, Message::FromLeader(roster.0, LeaderMessage::Repair(order.clone().into())));
@@ -100,10 +106,16 @@ impl Repairs {
     }
 
     /// Returns whether it has given out a stretch.
-    fn deal(&mut self, cx: &mut Context, peers: &Peers, roster: RosterVersion, judged: (&Roll, &Coverage)) -> bool {
+    fn deal(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        roster: RosterVersion,
+        judged: (&CoverageRoll, &Coverage),
+    ) -> bool {
         let busy = self.errands.iter().filter(|it| it.cutter.is_some()).count();
         for (is_urgent, members) in [true, false].into_iter().zip(MEMBERS_PER_ERRAND) {
-            let is_waiting = |it: &Errand| it.cutter.is_none() && it.order.is_urgent == is_urgent;
+            let is_waiting = |it: &RepairErrand| it.cutter.is_none() && it.order.is_urgent == is_urgent;
             if busy <= self.members_up / members
                 && let Some(place) =
                     self.errands.iter().position(is_waiting).or_else(|| self.begin(cx, is_urgent, judged))
@@ -113,7 +125,7 @@ impl Repairs {
                 let (mut rest, order) = (errand.clone(), &mut errand.order);
                 (order.token, order.roster, order.last) = (cx.token(), roster, order.last.min(order.first + waves - 1));
                 (errand.cutter, rest.order.first) =
-                    (Some(Cutter { id, since_us: cx.mono_us(), told_us: 0 }), order.last + 1);
+                    (Some(BusyCutter { id, since_us: cx.mono_us(), told_us: 0 }), order.last + 1);
                 self.errands.extend((rest.order.first <= rest.order.last).then_some(rest));
                 self.turn += 1;
                 return true;
@@ -139,7 +151,7 @@ impl Repairs {
     }
 
     /// Adds an errand for the next stretch of a pass, and gives its place.
-    fn begin(&mut self, cx: &Context, is_urgent: bool, (roll, coverage): (&Roll, &Coverage)) -> Option<usize> {
+    fn begin(&mut self, cx: &Context, is_urgent: bool, (roll, coverage): (&CoverageRoll, &Coverage)) -> Option<usize> {
         let pass = &mut self.passes[usize::from(!is_urgent)];
         let is_outranked = || self.is_change_waiting || coverage.due.iter().any(|due| due.is_urgent);
         if cx.mono_us() < pass.resume_us || (!is_urgent && is_outranked()) {
@@ -173,7 +185,7 @@ impl Repairs {
         let (token, roster, keeps_code, k, k_max) =
             (0, Default::default(), k.is_none(), k.unwrap_or(roll.k), roll.k_max);
         let order = RepairOrder { token, roster, first, last, keeps_code, k, k_max, takers, is_urgent };
-        self.errands.push(Errand { order, cutter: None, failures: 0 });
+        self.errands.push(RepairErrand { order, cutter: None, failures: 0 });
         Some(self.errands.len() - 1)
     }
 
@@ -223,7 +235,7 @@ impl Repairs {
     }
 }
 
-impl Pass {
+impl RepairPass {
     fn end(&mut self, cx: &Context) {
         let failures = if self.has_failed && !self.has_timed_out { self.failures + 1 } else { 0 };
         let rest_us = (cx.allow(RETRY) << self.repeats.min(DOUBLINGS_MAX)).max(self.longest_us.min(PROMISE.base_us));

@@ -4,7 +4,7 @@
 //! safe once these waves are covered, and the repair of history sees to that. A renewal is left for where it cannot.
 //! `crates/model` checks the rule.
 
-use super::coverage::{Coverage, Roll};
+use super::coverage::{Coverage, CoverageRoll};
 use crate::context::Context;
 use crate::types::rules::keeps_minority;
 use crate::types::timeout::{BEHIND, LASTING_US};
@@ -46,7 +46,7 @@ impl Settling {
     pub fn review(
         &mut self,
         cx: &Context,
-        (roll, coverage): (&Roll, &Coverage),
+        (roll, coverage): (&CoverageRoll, &Coverage),
         took_us: Option<Micros>,
     ) -> Option<Wave> {
         let uncovered = coverage.uncovered.iter().map(|(first, last)| last + 1 - first).sum();
@@ -54,7 +54,8 @@ impl Settling {
         if before == 0 || uncovered < before || took_us.is_none() {
             self.advanced_us = cx.mono_us();
         }
-        if before == 0 || coverage.due.last().is_some_and(|due| due.last >= roll.awaited_from) {
+        // Only urgent repairs are made while a change waits, so no other gives hope.
+        if before == 0 || coverage.due.iter().any(|due| due.is_urgent && due.last >= roll.awaited_from) {
             self.hopeful_us = cx.mono_us();
         }
         let patience_us = LASTING_US.max(PATIENCE * took_us.unwrap_or(0));
@@ -64,9 +65,9 @@ impl Settling {
     }
 }
 
-impl Roll {
+impl CoverageRoll {
     fn can_trust_stocks(&self) -> bool {
-        let count = |test: fn(&super::coverage::Row) -> bool| self.rows.iter().filter(|row| test(row)).count();
+        let count = |test: fn(&super::coverage::CoverageRow) -> bool| self.rows.iter().filter(|row| test(row)).count();
         let silent_leavers = count(|it| it.sides[0] && !it.is_staying && !it.is_up);
         keeps_minority(count(|it| it.sides[0]), count(|it| it.is_staying), silent_leavers)
             && self.rows.iter().flat_map(|row| &row.stock).all(|stock| stock.exact_from <= self.awaited_from)

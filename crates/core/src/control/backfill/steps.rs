@@ -2,7 +2,7 @@
 //!
 //! Only this file chooses between the way of version 6 and [that of version 5](super::relayed).
 
-use super::coverage::{Coverage, Roll, Row};
+use super::coverage::{CoverageRoll, CoverageRow};
 use super::{Backfill, can_take, history_k};
 use crate::context::Context;
 use crate::control::Leader;
@@ -18,7 +18,7 @@ fn is_relayed(cx: &Context) -> bool {
 }
 
 impl Leader {
-    fn history_roll(&self, cx: &Context, told_through: Wave) -> Roll {
+    fn history_roll(&self, cx: &Context, told_through: Wave) -> CoverageRoll {
         let (roster, peers) = (&self.membership.roster, &self.peers);
         let audit = (self.term, self.stripes.audit_number());
         let row = |member: &Member| {
@@ -26,7 +26,7 @@ impl Leader {
             let peer = peers.get(id);
             let is = |test: &dyn Fn(&Peer) -> bool| peer.is_some_and(test);
             let stock = self.backfill.stocks.get(&id).filter(|stock| is(&|it| it.incarnation == stock.incarnation));
-            Row {
+            CoverageRow {
                 id,
                 slot,
                 sides: member.sides(),
@@ -44,7 +44,7 @@ impl Leader {
         let changed = if crate::types::planted!(cx, OldBlobsNotRenewed) { 0 } else { changed };
         let floor = self.checkpoints.floor();
         let k_max = history_k(roster, peers).unwrap_or(roster.k_max());
-        Roll {
+        CoverageRoll {
             rows: roster.members.iter().map(row).collect(),
             first: self.checkpoints.kept() + 1,
             last: floor.max(changed).min(told_through),
@@ -71,7 +71,7 @@ impl Leader {
         let (roll, backfill) = (self.history_roll(cx, told_through), &mut self.backfill);
         backfill.stocks.retain(|&id, _| self.peers.get(id).is_some());
         if roll != backfill.judged.0 {
-            backfill.judged.1 = Coverage::new(&roll);
+            backfill.judged.1.revise(&backfill.judged.0, &roll);
             backfill.judged.0 = roll;
         }
         let (roll, coverage) = &backfill.judged;
@@ -142,7 +142,7 @@ impl Leader {
 
     /// Whether the history lets this run of a node be a replica.
     pub(in crate::control) fn history_excuses(&self, cx: &Context, id: NodeId, peer: &Peer) -> bool {
-        let (Roll { rows, .. }, coverage) = &self.backfill.judged;
+        let (CoverageRoll { rows, .. }, coverage) = &self.backfill.judged;
         let stock = rows.binary_search_by_key(&id, |row| row.id).ok().and_then(|at| rows[at].stock.as_ref());
         match stock.is_some_and(|it| it.incarnation == peer.incarnation) {
             _ if !is_relayed(cx) && self.backfill.inherited.0.contains(&(id, peer.incarnation)) => true,

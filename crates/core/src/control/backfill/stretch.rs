@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::context::blob_cache::{BlobFetch, Lost};
 use crate::context::job::JobId;
 use crate::log::block_fetch::{BlockFetch, FetchState};
-use crate::protocol::backfill::Cut;
+use crate::protocol::backfill::StretchStart;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::view::View;
 use crate::types::timeout::TICK_US;
@@ -15,20 +15,20 @@ use crate::types::{Micros, NodeId, Wave};
 pub const STRETCH_BYTES: usize = 2 << 20;
 
 pub struct Stretch {
-    step: Step,
+    step: StretchStep,
     first: Wave,
     pub last: Wave,
     bytes: usize,
     pub began_us: Micros,
 }
 
-enum Step {
+enum StretchStep {
     Reading(BlockFetch),
     Recoding(JobId),
     Fetching(Vec<Rebuilt>, BlobFetch),
 }
 
-pub enum News {
+pub enum StretchNews {
     Nothing,
     /// The blocks have come.
     Read,
@@ -47,68 +47,71 @@ pub enum News {
 
 impl Stretch {
     pub fn start(cx: &mut Context, view: &View, first: Wave, last: Wave) -> Self {
-        let step = Step::Reading(BlockFetch::start(cx, view, first, last));
+        let step = StretchStep::Reading(BlockFetch::start(cx, view, first, last));
         Self { step, first, last, bytes: 0, began_us: cx.mono_us() }
     }
 
     pub fn is_fetching(&self, token: u64) -> bool {
-        matches!(&self.step, Step::Reading(block_fetch) if block_fetch.token == token)
+        matches!(&self.step, StretchStep::Reading(block_fetch) if block_fetch.token == token)
     }
 
     pub fn has_job(&self, job: JobId) -> bool {
-        matches!(self.step, Step::Recoding(own) if own == job)
+        matches!(self.step, StretchStep::Recoding(own) if own == job)
     }
 
     pub fn on_fetched(&mut self, view: &View, from: NodeId, fragments: Vec<Fragment>) {
-        if let Step::Reading(block_fetch) = &mut self.step {
+        if let StretchStep::Reading(block_fetch) = &mut self.step {
             block_fetch.on_fetched(view, from, fragments);
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, view: &View, cutting: impl FnOnce(&Context) -> Cutting) -> News {
+    pub fn poll(&mut self, cx: &mut Context, view: &View, cutting: impl FnOnce(&Context) -> Cutting) -> StretchNews {
         match &mut self.step {
             // Fragments are slower to rebuild from, so a slower node's whole blocks get a moment.
-            Step::Reading(block_fetch) if block_fetch.is_answered() || cx.since(self.began_us) > TICK_US => {
+            StretchStep::Reading(block_fetch) if block_fetch.is_answered() || cx.since(self.began_us) > TICK_US => {
                 match block_fetch.poll(cx, view) {
                     FetchState::Waiting => {}
                     FetchState::Missing { all_answered } => {
                         // A member that is down may hold the wave, so it is waited for as long as it is a member.
                         let for_good = all_answered && cx.bus.net.members.iter().all(|&id| block_fetch.has_asked(id));
-                        return News::NoBlock {
+                        return StretchNews::NoBlock {
                             wave: self.first,
                             lost: Lost { for_good },
                             has_timed_out: !all_answered,
                         };
                     }
                     FetchState::Blocks(piles) => {
-                        self.step = Step::Recoding(cx.work(Recode::Rebuild(piles, view.term)));
-                        return News::Read;
+                        self.step = StretchStep::Recoding(cx.work(Recode::Rebuild(piles, view.term)));
+                        return StretchNews::Read;
                     }
                 }
             }
-            Step::Fetching(blocks, blob_fetch) => match blob_fetch.poll_coded(&mut cx.blob_cache, cx.now.mono_us) {
-                Ok(None) => {}
-                Ok(Some(blobs)) => {
-                    let recode = Recode::Cut(std::mem::take(blocks), blobs, cutting(cx));
-                    self.step = Step::Recoding(cx.work(recode));
+            StretchStep::Fetching(blocks, blob_fetch) => {
+                match blob_fetch.poll_coded(&mut cx.blob_cache, cx.now.mono_us) {
+                    Ok(None) => {}
+                    Ok(Some(blobs)) => {
+                        let recode = Recode::Cut(std::mem::take(blocks), blobs, cutting(cx));
+                        self.step = StretchStep::Recoding(cx.work(recode));
+                    }
+                    Err(lost) => {
+                        let mut waves =
+                            blocks.iter().flat_map(|block| block.blob_refs.iter().map(|_| block.whole.wave));
+                        let wave = waves.nth(blob_fetch.found()).expect("a fetch that fails lacks a blob");
+                        let has_timed_out = !lost.for_good && !blob_fetch.is_in_doubt(&cx.blob_cache);
+                        return StretchNews::NoBlob { wave, lost, has_timed_out };
+                    }
                 }
-                Err(lost) => {
-                    let mut waves = blocks.iter().flat_map(|block| block.blob_refs.iter().map(|_| block.whole.wave));
-                    let wave = waves.nth(blob_fetch.found()).expect("a fetch that fails lacks a blob");
-                    let has_timed_out = !lost.for_good && !blob_fetch.is_in_doubt(&cx.blob_cache);
-                    return News::NoBlob { wave, lost, has_timed_out };
-                }
-            },
+            }
             _ => {}
         }
-        News::Nothing
+        StretchNews::Nothing
     }
 
     /// Takes the outcome of its job. It is over once it gives a cut.
-    pub fn on_recoded(&mut self, recoded: Recoded) -> Option<Cut> {
+    pub fn on_recoded(&mut self, recoded: Recoded) -> Option<StretchStart> {
         let mut blocks = match recoded {
             Recoded::Cut(portions) => {
-                return Some(Cut { waves: self.last + 1 - self.first, bytes: self.bytes, portions });
+                return Some(StretchStart { waves: self.last + 1 - self.first, bytes: self.bytes, portions });
             }
             Recoded::Rebuilt(blocks) => blocks,
         };
@@ -117,10 +120,10 @@ impl Stretch {
             self.bytes += if fits { block.bytes() } else { 0 };
             fits
         });
-        let Some(last) = blocks.last() else { return Some(Cut::default()) };
+        let Some(last) = blocks.last() else { return Some(StretchStart::default()) };
         self.last = last.whole.wave;
         let blob_fetch = BlobFetch::new(blocks.iter().flat_map(|block| block.blob_refs.iter().cloned()).collect());
-        self.step = Step::Fetching(blocks, blob_fetch);
+        self.step = StretchStep::Fetching(blocks, blob_fetch);
         None
     }
 }

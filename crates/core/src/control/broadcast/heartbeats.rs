@@ -3,11 +3,12 @@
 use crate::context::Context;
 use crate::control::Leader;
 use crate::control::overview::overview;
+use crate::control::sequencing::pace::SHARDS_BEHIND;
 use crate::control::sequencing::replicator::audience;
 use crate::protocol::message::{Heartbeat, IDLE_WAVE_US, LeaderMessage, Message, Tempo};
 use crate::protocol::view::{DiskGrant, Marks};
 use crate::types::roster::bolder_k;
-use crate::types::timeout::{BEHIND, BULK_GAP_US, OVERDUE, TICK_US, Timeout};
+use crate::types::timeout::{BULK_GAP_US, OVERDUE, TICK_US, Timeout};
 use crate::types::{Micros, NodeId, Wave};
 
 const START_UP: Timeout = Timeout::with_slack_percent(0, 1600);
@@ -117,7 +118,7 @@ impl Leader {
         // A wave takes so long to reach the last cells and be reported, with no queue on its way.
         let way_us = if cx.spares_live_path() { 2 * self.peers.round_trip_max_us() + BULK_GAP_US } else { 0 };
         let full = [
-            (backlogs.behind(cx.allow(BEHIND), true) | backlogs.falling_behind(overdue_us * 3 / 2))
+            (backlogs.behind(cx.allow(SHARDS_BEHIND), true) | backlogs.falling_behind(overdue_us * 3 / 2))
                 - backlogs.blameless,
             backlogs.behind(overdue_us + way_us, false) | backlogs.falling_behind(overdue_us),
         ];

@@ -39,13 +39,13 @@ pub struct Hold {
     asked: BTreeMap<usize, (NodeId, usize)>,
     /// Those of the transfers and the patches.
     blob_refs: Vec<BlobRef>,
-    step: Step,
+    step: HoldStep,
     /// When it began, and when it last saved or fetched a blob.
     began_us: Micros,
     advanced_us: Micros,
 }
 
-enum Step {
+enum HoldStep {
     Collecting,
     Collected(Pack),
     Fetching(Pack, Box<StateFetch>),
@@ -64,7 +64,7 @@ impl Hold {
             transfers,
             asked: BTreeMap::new(),
             blob_refs: vec![],
-            step: Step::Collecting,
+            step: HoldStep::Collecting,
             began_us: advanced_us,
             advanced_us,
         }
@@ -72,12 +72,12 @@ impl Hold {
 
     /// Since when it has got no further. Transfers do not count while a cell is behind.
     pub fn stalled_us(&self) -> Micros {
-        if matches!(self.step, Step::Collecting) { self.began_us } else { self.advanced_us }
+        if matches!(self.step, HoldStep::Collecting) { self.began_us } else { self.advanced_us }
     }
 
     pub fn on_collected(&mut self, mut pack: Pack) {
         pack.dedup_table.lift_quarantines(&self.bridge, self.wave);
-        self.step = Step::Collected(pack);
+        self.step = HoldStep::Collected(pack);
     }
 
     /// Returns whether the size of every transfer is known with that, and not before.
@@ -108,19 +108,19 @@ impl Hold {
     }
 
     pub fn job(&self) -> Option<JobId> {
-        if let Step::Carrying(job) = self.step { Some(job) } else { None }
+        if let HoldStep::Carrying(job) = self.step { Some(job) } else { None }
     }
 
     /// Returns whether the disks have room for the patches, and for what those add to each whole checkpoint.
     pub fn on_carried(&mut self, carried: Carried, allowance: &mut Allowance) -> bool {
         let bytes: usize = carried.patches.iter().map(|patch| patch.deposits.bytes).sum();
         let replaced = self.transfers.iter().flatten().map(|state| state.bytes).sum();
-        self.step = Step::Writing(carried.into());
+        self.step = HoldStep::Writing(carried.into());
         allowance.draw(bytes + bytes.saturating_sub(replaced))
     }
 
     pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) {
-        let Step::Writing(carried) = &mut self.step else { return };
+        let HoldStep::Writing(carried) = &mut self.step else { return };
         if carried.patches.iter_mut().any(|patch| patch.deposits.on_kept(cx, from, kept)) {
             self.advanced_us = cx.mono_us();
         }
@@ -128,18 +128,18 @@ impl Hold {
 
     /// Takes the next steps, and tells whether the new program's first checkpoint is ready.
     pub fn advance(&mut self, cx: &mut Context, view: &View, roster: &Arc<Roster>) -> bool {
-        self.step = match replace(&mut self.step, Step::Collecting) {
-            Step::Collected(pack) if self.transfers.iter().all(Option::is_some) => {
+        self.step = match replace(&mut self.step, HoldStep::Collecting) {
+            HoldStep::Collected(pack) if self.transfers.iter().all(Option::is_some) => {
                 let reshared = pack.draft.deduplicators.iter().filter(|_| pack.sharding() != self.sharding);
                 let read = self.read_transfers().filter(|(_, is_read)| *is_read).map(|(state, _)| state);
                 let home = Home { states: read.chain(reshared.cloned()).collect(), wave: self.wave, owner: None };
                 let fetch = StateFetch::hot(cx, home.into(), Found::default());
                 self.fetch(cx, pack, fetch.into())
             }
-            Step::Fetching(pack, fetch) => self.fetch(cx, pack, fetch),
+            HoldStep::Fetching(pack, fetch) => self.fetch(cx, pack, fetch),
             step => step,
         };
-        let Step::Writing(carried) = &mut self.step else { return false };
+        let HoldStep::Writing(carried) = &mut self.step else { return false };
         let under_way = carried.patches.iter().map(|patch| patch.deposits.bytes_under_way()).sum();
         let mut room = COPIED_BYTES_MAX.saturating_sub(under_way);
         carried.patches.iter_mut().for_each(|patch| _ = patch.deposits.flush(cx, view, roster, &mut room));
@@ -160,14 +160,14 @@ impl Hold {
             .map(|(state, transfer)| (state.clone(), self.is_always_read(transfer) || !state.has_blobs()))
     }
 
-    fn fetch(&mut self, cx: &mut Context, pack: Pack, mut fetch: Box<StateFetch>) -> Step {
+    fn fetch(&mut self, cx: &mut Context, pack: Pack, mut fetch: Box<StateFetch>) -> HoldStep {
         let Ok(Some(found)) = fetch.poll(cx) else {
             self.advanced_us = self.advanced_us.max(fetch.advanced_us);
-            return Step::Fetching(pack, fetch);
+            return HoldStep::Fetching(pack, fetch);
         };
         let (bridge, transfers, packer) =
             (self.bridge.clone(), self.read_transfers().collect(), StatePacker::new(cx, self.wave));
-        Step::Carrying(cx.work(CarryOver {
+        HoldStep::Carrying(cx.work(CarryOver {
             pack,
             bridge,
             sharding: self.sharding,
@@ -180,7 +180,7 @@ impl Hold {
 
     /// Gives the checkpoint that is ready, and the blobs that it adds to those of the old cells.
     pub fn finish(mut self) -> Option<(Box<Carried>, Vec<BlobRef>)> {
-        let Step::Writing(mut carried) = self.step else { return None };
+        let HoldStep::Writing(mut carried) = self.step else { return None };
         self.blob_refs.extend(carried.patches.iter_mut().flat_map(|patch| take(&mut patch.blob_refs)));
         Some((carried, self.blob_refs))
     }

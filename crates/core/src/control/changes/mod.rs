@@ -21,7 +21,7 @@ use crate::dataflow::outlet::Outlet;
 use crate::program::change::Bridge;
 use crate::program::moves::Evidence;
 use crate::program::plan::CellId;
-use crate::program::prepare::{Goal, Prepare, STALE_PLAN};
+use crate::program::prepare::{Intent, Prepare, STALE_PLAN};
 use crate::program::{Apply, Program, cell_state};
 use crate::protocol::blob::Kept;
 use crate::protocol::checkpoint::Checkpoint;
@@ -52,7 +52,7 @@ const UNSAVED_US_MAX: Micros = 40_000;
 const EDITS_REMEMBERED: usize = 1_000;
 
 pub struct Changes {
-    stage: Stage,
+    stage: ChangeStage,
     /// When the stage began.
     since_us: Micros,
     /// When the nodes were last told what is on offer.
@@ -82,7 +82,7 @@ pub struct Changes {
 }
 
 #[derive(Default)]
-enum Stage {
+enum ChangeStage {
     #[default]
     Idle,
     /// Fetches the heads of the cells that are to be split, for their signals' sizes.
@@ -102,6 +102,8 @@ struct Next {
     holds: u32,
     /// How old the latest checkpoint was when the last one before the hold began.
     unsaved_us: Micros,
+    /// How many checkpoints were begun while it was on offer.
+    saves: u32,
     /// The job of a hold that was given up. The next hold waits for it, and allows for its time.
     late_job: Option<JobId>,
     /// Whether a hold was given up for a whole checkpoint.
@@ -133,30 +135,36 @@ impl Changes {
     }
 
     pub fn is_holding(&self) -> bool {
-        matches!(self.stage, Stage::Holding(..))
+        matches!(self.stage, ChangeStage::Holding(..))
     }
 
     /// Whether a checkpoint is about to come for a change.
     pub fn is_near(&self) -> bool {
-        matches!(self.stage, Stage::Preparing(_) | Stage::Offering(_))
+        matches!(self.stage, ChangeStage::Preparing(_) | ChangeStage::Offering(_))
+    }
+
+    /// Whether the checkpoint under way only has to add what has changed during the last.
+    pub fn is_closing_in(&self) -> bool {
+        self.is_holding() || matches!(self.stage, ChangeStage::Offering(Next { holds: 0, saves: 2.., .. }))
     }
 
     pub fn on_checkpoint(&mut self, unsaved_us: Micros) {
-        if let Stage::Offering(next) = &mut self.stage {
+        if let ChangeStage::Offering(next) = &mut self.stage {
             next.unsaved_us = next.unsaved_us.min(unsaved_us);
+            next.saves += 1;
         }
     }
 
     /// The change that this job starts signals for.
     fn next_for(&mut self, job: JobId) -> Option<&mut Next> {
         match &mut self.stage {
-            Stage::Holding(next, hold) if hold.job() == Some(job) => Some(next),
-            Stage::Offering(next) if next.late_job == Some(job) => Some(next),
+            ChangeStage::Holding(next, hold) if hold.job() == Some(job) => Some(next),
+            ChangeStage::Offering(next) if next.late_job == Some(job) => Some(next),
             _ => None,
         }
     }
 
-    fn enter(&mut self, cx: &Context, stage: Stage) {
+    fn enter(&mut self, cx: &Context, stage: ChangeStage) {
         (self.stage, self.since_us) = (stage, cx.mono_us());
     }
 }
@@ -176,7 +184,7 @@ impl Leader {
         holder: Option<String>,
     ) {
         self.send(cx, from, LeaderMessage::Working { ticket });
-        let is_busy = !matches!(self.changes.stage, Stage::Idle) || !self.has_newest_rules();
+        let is_busy = !matches!(self.changes.stage, ChangeStage::Idle) || !self.has_newest_rules();
         let (changes, is_in_force) = (&mut self.changes, apply.is_in_force(&self.program));
         if changes.apply.as_ref() == Some(&apply) {
             return changes.askers.push((from, ticket));
@@ -187,7 +195,7 @@ impl Leader {
         }
         changes.askers.push((from, ticket));
         if is_in_force {
-            changes.enter(cx, Stage::Announcing);
+            changes.enter(cx, ChangeStage::Announcing);
         } else if apply.base != self.program.edition() {
             // Only the last edit that was begun on a base can have followed it.
             let followed = changes.begun.iter().find(|(base, _)| *base == apply.base);
@@ -200,26 +208,26 @@ impl Leader {
             changes.begun.truncate(EDITS_REMEMBERED);
             changes.begun.push_front((apply.base, apply.edition()));
             changes.apply = Some(apply.clone());
-            self.prepare(cx, Goal::Edit { apply, holder, log: self.checkpoints.latest.changes.clone() });
+            self.prepare(cx, Intent::Edit { apply, holder, log: self.checkpoints.latest.changes.clone() });
         }
     }
 
-    fn prepare(&mut self, cx: &mut Context, goal: Goal) {
+    fn prepare(&mut self, cx: &mut Context, goal: Intent) {
         let (old, nodes, leader) = (self.program.clone(), self.membership.cluster_size(), cx.profile.name.clone());
         let may_cut_anew = self.checkpoints.latest.bytes() <= cx.settings.cell_state_bytes / 2
             && self.placement.has_room_for_a_new_cut(&self.peers);
         let entropy = cx.rng.random();
         let job = cx.work(Prepare { old, goal, nodes, may_cut_anew, entropy, leader });
-        self.changes.enter(cx, Stage::Preparing(job));
+        self.changes.enter(cx, ChangeStage::Preparing(job));
     }
 
     fn raise_rules(&mut self, cx: &mut Context, recollections: Recollections) {
         if !self.program.graph().rule_set().is_past() {
-            return self.prepare(cx, Goal::NewestVersion(recollections));
+            return self.prepare(cx, Intent::NewestVersion(recollections));
         }
         let stopped_ms = self.clock.inherited_ms;
         let edited_ms = self.checkpoints.latest.last_change_ms(stopped_ms);
-        self.prepare(cx, Goal::NewestRules { stopped_ms, edited_ms, recollections });
+        self.prepare(cx, Intent::NewestRules { stopped_ms, edited_ms, recollections });
     }
 
     fn sharding_for(&self, cx: &Context, program: &Program) -> Sharding {
@@ -233,7 +241,7 @@ impl Leader {
     }
 
     pub fn on_prepared(&mut self, cx: &mut Context, job: JobId, bridge: Result<Arc<Bridge>, String>, took_us: Micros) {
-        if !matches!(self.changes.stage, Stage::Preparing(preparing) if preparing == job) {
+        if !matches!(self.changes.stage, ChangeStage::Preparing(preparing) if preparing == job) {
             return;
         }
         match bridge {
@@ -246,18 +254,19 @@ impl Leader {
                     && bridge.new.has_the_cut_of(&bridge.old)
                     && self.sharding_for(cx, &bridge.new) == self.sharding() =>
             {
-                (self.changes.cut_for, self.changes.stage) = (bridge.new.nodes, Stage::Idle);
+                (self.changes.cut_for, self.changes.stage) = (bridge.new.nodes, ChangeStage::Idle);
             }
             Ok(bridge) if let Some(cause) = self.foreseen_refusal(cx, &bridge) => {
                 self.refuse_change(cx, Refusal::Invalid(cause))
             }
             Ok(bridge) => {
-                self.changes.stage = Stage::Offering(Next {
+                self.changes.stage = ChangeStage::Offering(Next {
                     bridge,
                     work_us: took_us,
                     offers: [].into(),
                     holds: 0,
                     unsaved_us: Micros::MAX,
+                    saves: 0,
                     late_job: None,
                     has_made_room: false,
                 });
@@ -274,7 +283,7 @@ impl Leader {
 
     /// Code that hangs or crashes as it is checked, started or migrated costs only the change.
     pub fn on_stuck(&mut self, cx: &mut Context, job: JobId, reactor: Option<SignalId>, cause: &str) {
-        let is_preparing = matches!(self.changes.stage, Stage::Preparing(preparing) if preparing == job);
+        let is_preparing = matches!(self.changes.stage, ChangeStage::Preparing(preparing) if preparing == job);
         let cause = match (self.changes.next_for(job), reactor) {
             (Some(next), Some(id)) => {
                 let graph = next.bridge.new.graph();
@@ -300,7 +309,7 @@ impl Leader {
         epoch: u64,
         verdict: Result<(), String>,
     ) {
-        let Stage::Offering(next) = &mut self.changes.stage else { return };
+        let ChangeStage::Offering(next) = &mut self.changes.stage else { return };
         match (verdict, self.membership.roster.member(from)) {
             _ if epoch != next.bridge.new.epoch() => {}
             (Ok(()), _) => _ = next.offers.insert(from, None),
@@ -323,20 +332,21 @@ impl Leader {
     }
 
     pub(in crate::control) fn change_wants_checkpoint(&self, cx: &Context) -> bool {
-        (matches!(self.changes.stage, Stage::Offering(_)) && self.checkpoints.is_exports_turn())
+        (matches!(self.changes.stage, ChangeStage::Offering(_)) && self.checkpoints.is_exports_turn())
             || (self.is_worth_saving_first(cx) && self.could_hold(cx))
     }
 
     /// Each checkpoint leaves less to write for the next, and so for the hold. They go on for as long as that gains a third.
     fn is_worth_saving_first(&self, cx: &Context) -> bool {
-        let Stage::Offering(Next { holds: 0, unsaved_us, .. }) = self.changes.stage else { return false };
+        let ChangeStage::Offering(Next { holds: 0, unsaved_us, saves, .. }) = self.changes.stage else { return false };
         self.checkpoints.latest.cells.iter().any(CellState::has_blobs)
             && (UNSAVED_US_MAX..unsaved_us / 3 * 2).contains(&self.checkpoints.age_us(cx))
+            && (saves == 0 || !self.checkpoints.has_written_little(cx))
             && self.may_begin_checkpoint(cx)
     }
 
     fn could_hold(&self, cx: &Context) -> bool {
-        let Stage::Offering(next) = &self.changes.stage else { return false };
+        let ChangeStage::Offering(next) = &self.changes.stage else { return false };
         let waited_us = cx.since(self.changes.since_us);
         let is_passed_over =
             |node| waited_us > MEMORY_US + next.work_us && self.peers.is_slow(node) && self.changes.raise.is_none();
@@ -352,7 +362,7 @@ impl Leader {
     }
 
     pub(in crate::control) fn hold_waves(&mut self, cx: &mut Context) {
-        let Stage::Offering(next) = take(&mut self.changes.stage) else { return };
+        let ChangeStage::Offering(next) = take(&mut self.changes.stage) else { return };
         let (Bridge { new, moves, .. }, wave) = (&*next.bridge, self.sequencer.last + 1);
         cx.debug("change_started", format!("after wave {wave}"));
         // Both twins are asked, so that the death of one is not waited for.
@@ -363,7 +373,7 @@ impl Leader {
             }
         }
         let hold = Hold::new(cx, (wave, self.clock.last()), next.bridge.clone(), self.sharding_for(cx, new));
-        self.changes.enter(cx, Stage::Holding(next, hold.into()));
+        self.changes.enter(cx, ChangeStage::Holding(next, hold.into()));
     }
 
     fn order_transfer(&self, cx: &mut Context, bridge: &Bridge, wave: Wave, number: usize, to: (NodeId, usize)) {
@@ -383,7 +393,7 @@ impl Leader {
         number: usize,
         news: TransferNews,
     ) {
-        let Stage::Holding(next, hold) = &mut self.changes.stage else { return };
+        let ChangeStage::Holding(next, hold) = &mut self.changes.stage else { return };
         if hold.wave == wave && hold.on_transfer(cx, from, number, news) {
             let bridge = next.bridge.clone();
             match hold.allow(&mut self.checkpoints.allowance) {
@@ -397,13 +407,13 @@ impl Leader {
 
     /// The change is tried once more after a whole checkpoint, if that would free anything.
     pub(in crate::control) fn on_hold_too_large(&mut self, cx: &mut Context) {
-        let Stage::Holding(next, _) = take(&mut self.changes.stage) else { return };
+        let ChangeStage::Holding(next, _) = take(&mut self.changes.stage) else { return };
         self.peers.excuse_hold(cx, self.changes.since_us);
         if next.has_made_room || !self.space().has_garbage() {
             return self.refuse_change(cx, self.refusal_of_change());
         }
         self.checkpoints.make_room(cx);
-        self.changes.enter(cx, Stage::Offering(Next { has_made_room: true, ..next }));
+        self.changes.enter(cx, ChangeStage::Offering(Next { has_made_room: true, ..next }));
     }
 
     /// Every cell's state has come, for an ordinary checkpoint or for the change.
@@ -413,7 +423,7 @@ impl Leader {
         mut draft: Box<Checkpoint>,
         dedup_table: DedupTable,
     ) {
-        if let Stage::Holding(_, hold) = &mut self.changes.stage {
+        if let ChangeStage::Holding(_, hold) = &mut self.changes.stage {
             hold.on_collected(Pack { draft, dedup_table });
         } else if self.catalogue(cx, &mut draft) {
             self.checkpoints.pack(cx, draft, dedup_table);
@@ -430,7 +440,7 @@ impl Leader {
                 self.peers.excuse_hold(cx, self.changes.since_us);
                 self.raise_rules(cx, carried.recollections);
             }
-            (Ok(carried), Stage::Holding(_, hold)) => {
+            (Ok(carried), ChangeStage::Holding(_, hold)) => {
                 if !hold.on_carried(carried, &mut self.checkpoints.allowance) {
                     self.on_hold_too_large(cx);
                 }
@@ -444,7 +454,7 @@ impl Leader {
     }
 
     pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) {
-        if let Stage::Holding(_, hold) = &mut self.changes.stage {
+        if let ChangeStage::Holding(_, hold) = &mut self.changes.stage {
             hold.on_kept(cx, from, kept);
         }
     }
@@ -453,16 +463,16 @@ impl Leader {
     pub(in crate::control) fn advance_change(&mut self, cx: &mut Context) {
         self.review_raise(cx);
         match &mut self.changes.stage {
-            Stage::Weighing(cells, fetch) => match fetch.poll(cx) {
+            ChangeStage::Weighing(cells, fetch) => match fetch.poll(cx) {
                 Ok(Some(found)) => {
                     let sizes = |state: &CellState| Some(cell_state::sizes(&state.head(&found).ok()?.root));
                     let cells = cells.iter().filter_map(|(&cell, state)| Some((cell, sizes(state)?))).collect();
-                    self.prepare(cx, Goal::Split(cells, self.part_bytes(cx) as u64));
+                    self.prepare(cx, Intent::Split(cells, self.part_bytes(cx) as u64));
                 }
                 Ok(None) => {}
-                Err(_) => self.changes.stage = Stage::Idle,
+                Err(_) => self.changes.stage = ChangeStage::Idle,
             },
-            Stage::Holding(_, hold) => {
+            ChangeStage::Holding(_, hold) => {
                 let is_ready =
                     self.announced.view.as_ref().is_some_and(|it| hold.advance(cx, it, &self.membership.roster));
                 // With the old program's waves all saved, no later leader needs to run that program again.
@@ -474,7 +484,7 @@ impl Leader {
                     self.switch(cx, time);
                 }
             }
-            Stage::Announcing if self.replicator.saved > self.checkpoints.latest.since => {
+            ChangeStage::Announcing if self.replicator.saved > self.checkpoints.latest.since => {
                 let is_known = self.peers.up().all(|(_, peer)| peer.generation == Some(self.program.generation()));
                 if is_known || cx.since(self.changes.since_us) > PROMISE.base_us {
                     let settlement = self.program.graph().settlement().cloned();
@@ -487,11 +497,11 @@ impl Leader {
     }
 
     fn switch(&mut self, cx: &mut Context, time: WaveTime) {
-        let Stage::Holding(next, hold) = take(&mut self.changes.stage) else { return };
+        let ChangeStage::Holding(next, hold) = take(&mut self.changes.stage) else { return };
         if time.clock_ms() < hold.time.clock_ms() {
             // An edit would hold from an earlier time than it was judged for, so the next hold judges it again.
             self.peers.excuse_hold(cx, self.changes.since_us);
-            return self.changes.enter(cx, Stage::Offering(next));
+            return self.changes.enter(cx, ChangeStage::Offering(next));
         }
         let (Next { bridge, .. }, sharding @ Sharding { shards, .. }) = (next, hold.sharding);
         let (carried, blob_refs) = hold.finish().expect("it is ready");
@@ -538,13 +548,14 @@ impl Leader {
         self.placement = placement.weighed_like(&self.placement, &bridge);
         self.inspector = Inspector::new(&program, &[]);
         self.builds.on_change();
+        self.interims = Default::default();
         self.seeding = self.seeding.for_change(cx, &program, self.sequencer.last);
         self.pace.restart(cells + shards, self.sequencer.last);
         self.turns.restart(cx);
         self.peers.excuse_hold(cx, self.changes.since_us);
         self.peers.forget_runners();
         (self.changes.bridge, self.changes.cut_for, self.program) = (Some(bridge), program.nodes, program);
-        self.changes.enter(cx, Stage::Announcing);
+        self.changes.enter(cx, ChangeStage::Announcing);
         self.publish(cx);
         self.review_pace(cx);
         self.close_wave(cx);
@@ -557,7 +568,7 @@ impl Leader {
             // The graph is cut anew only for a size that stands.
             self.changes.size = (size, cx.mono_us() + PROMISE.base_us);
         }
-        if let Stage::Offering(next) | Stage::Holding(next, _) = &self.changes.stage
+        if let ChangeStage::Offering(next) | ChangeStage::Holding(next, _) = &self.changes.stage
             && !next.offers.is_empty()
             && cx.since(self.changes.confirmed_us) > PROMISE.base_us / 4
         {
@@ -587,29 +598,31 @@ impl Leader {
         // Only a loss that an operator has accepted takes a saved raise out of the log.
         let has_lost_raise = Version::of(self.program.graph()) < cx.bus.version();
         match &mut self.changes.stage {
-            Stage::Idle if has_earlier_rules && cx.mono_us() >= self.changes.rules_due_us => {
+            ChangeStage::Idle if has_earlier_rules && cx.mono_us() >= self.changes.rules_due_us => {
                 self.raise_rules(cx, [].into())
             }
-            Stage::Idle if has_lost_raise && cx.mono_us() >= self.changes.rules_due_us => {
+            ChangeStage::Idle if has_lost_raise && cx.mono_us() >= self.changes.rules_due_us => {
                 cx.warn("raise_lost", "the log has lost a raise of the version, which is now made again".into());
-                self.prepare(cx, Goal::NewestVersion([].into()))
+                self.prepare(cx, Intent::NewestVersion([].into()))
             }
-            Stage::Idle if lacks_a_shard && cx.mono_us() >= self.changes.size.1 => {
-                self.prepare(cx, Goal::Split([].into(), 1))
+            ChangeStage::Idle if lacks_a_shard && cx.mono_us() >= self.changes.size.1 => {
+                self.prepare(cx, Intent::Split([].into(), 1))
             }
-            Stage::Idle if wants_resize && cx.mono_us() >= self.changes.size.1 => {
+            ChangeStage::Idle if wants_resize && cx.mono_us() >= self.changes.size.1 => {
                 self.changes.size.1 = cx.mono_us() + OPERATION_US / 2;
-                self.prepare(cx, Goal::Resize);
+                self.prepare(cx, Intent::Resize);
             }
-            Stage::Idle if cx.mono_us() >= self.changes.size.1 => self.weigh_heavy_cells(cx),
+            ChangeStage::Idle if cx.mono_us() >= self.changes.size.1 => self.weigh_heavy_cells(cx),
             // A migration has its own limit, which grows with the state. The next hold is timed from its end.
-            Stage::Offering(Next { late_job: Some(_), .. }) if waited_us > OPERATION_US / 2 => {
+            ChangeStage::Offering(Next { late_job: Some(_), .. }) if waited_us > OPERATION_US / 2 => {
                 self.changes.since_us = cx.mono_us() - OPERATION_US / 2;
             }
-            Stage::Weighing(..) | Stage::Preparing(_) | Stage::Offering(_) if waited_us > OPERATION_US => {
+            ChangeStage::Weighing(..) | ChangeStage::Preparing(_) | ChangeStage::Offering(_)
+                if waited_us > OPERATION_US =>
+            {
                 self.refuse_change(cx, Refusal::Unavailable("the nodes did not get ready for the change".into()));
             }
-            Stage::Offering(Next { bridge, offers, work_us, .. }) => {
+            ChangeStage::Offering(Next { bridge, offers, work_us, .. }) => {
                 let is_due = |sent_us: &Micros| cx.since(*sent_us) > BEHIND.base_us + *work_us;
                 let is_owed = |node: &NodeId| offers.get(node).is_none_or(|sent| sent.as_ref().is_some_and(is_due));
                 let owed: Vec<NodeId> = self.peers.up().map(|(node, _)| node).filter(is_owed).collect();
@@ -625,8 +638,8 @@ impl Leader {
                 }
             }
             // Only a new wave can quarantine the reactor, or enrol the runner.
-            Stage::Holding(..) if needs_wave => self.give_up_hold(cx),
-            Stage::Holding(next, hold) => {
+            ChangeStage::Holding(..) if needs_wave => self.give_up_hold(cx),
+            ChangeStage::Holding(next, hold) => {
                 let work_us = next.work_us + self.checkpoints.writing_us() + 2 * self.peers.round_trip_max_us();
                 // The last hold waits for a slow save, or else no change could ever be made beside it.
                 let is_patient = next.holds + 1 == HOLDS_MAX && waited_us < OPERATION_US;
@@ -657,18 +670,18 @@ impl Leader {
         if !cells.is_empty() {
             unsplit.extend(cells.iter().map(|(&cell, state)| (cell, state.bytes)));
             let fetch = StateFetch::new(cx, cells.values().cloned().collect(), Reach::Head, Found::default());
-            self.changes.enter(cx, Stage::Weighing(cells, fetch.into()));
+            self.changes.enter(cx, ChangeStage::Weighing(cells, fetch.into()));
         }
     }
 
     fn give_up_hold(&mut self, cx: &mut Context) {
-        let Stage::Holding(next, hold) = take(&mut self.changes.stage) else { return };
+        let ChangeStage::Holding(next, hold) = take(&mut self.changes.stage) else { return };
         cx.debug("change_put_off", format!("after wave {}", self.sequencer.last));
         self.checkpoints.abandon();
         self.peers.excuse_hold(cx, self.changes.since_us);
         match next.holds + 1 {
             HOLDS_MAX => self.refuse_change(cx, Refusal::Unavailable("the cells are too far behind to change".into())),
-            holds => self.changes.enter(cx, Stage::Offering(Next { holds, late_job: hold.job(), ..next })),
+            holds => self.changes.enter(cx, ChangeStage::Offering(Next { holds, late_job: hold.job(), ..next })),
         }
     }
 
@@ -694,7 +707,7 @@ impl Leader {
     }
 
     fn end_change(&mut self, answer: Answer) {
-        (self.changes.stage, self.changes.apply, self.changes.raise) = (Stage::Idle, None, None);
+        (self.changes.stage, self.changes.apply, self.changes.raise) = (ChangeStage::Idle, None, None);
         for (node, ticket) in take(&mut self.changes.askers) {
             self.questions.answer_after(self.sequencer.last + 1, node, ticket, vec![answer.clone()]);
         }

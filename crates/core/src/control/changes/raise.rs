@@ -1,9 +1,9 @@
 //! Raises the cluster's version. That is a change of the program, so one block of the log decides it.
 
-use super::Stage;
+use super::ChangeStage;
 use crate::context::Context;
 use crate::control::Leader;
-use crate::program::prepare::Goal;
+use crate::program::prepare::Intent;
 use crate::protocol::message::{Answer, LeaderMessage};
 use crate::types::roster::Member;
 use crate::types::{NodeId, Refusal, Version};
@@ -21,12 +21,12 @@ impl Leader {
             _ if self.changes.raise == Some(version) => return self.changes.askers.push((from, ticket)),
             Err(refusal) => Answer::Refused(refusal),
             Ok(()) => {
-                let is_busy = !matches!(self.changes.stage, Stage::Idle) || !self.has_newest_rules();
+                let is_busy = !matches!(self.changes.stage, ChangeStage::Idle) || !self.has_newest_rules();
                 // The roster may not yet show what this node itself runs.
                 if cx.release.newest == version && self.changes.editors.take_turn(cx, from, is_busy) {
                     self.changes.raise = Some(version);
                     self.changes.askers.push((from, ticket));
-                    self.prepare(cx, Goal::NewestVersion([].into()));
+                    self.prepare(cx, Intent::NewestVersion([].into()));
                 }
                 return;
             }

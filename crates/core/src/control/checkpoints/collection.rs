@@ -41,7 +41,7 @@ pub struct Collection {
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
-enum Turn {
+enum WritingTurn {
     #[default]
     NotNeeded,
     Awaited,
@@ -58,14 +58,14 @@ struct Missing {
     /// The runner that was allowed more than others, and how much.
     granted: Option<(NodeId, usize)>,
     is_order_owed: bool,
-    turn: Turn,
+    turn: WritingTurn,
     /// When the first holder spoke, or the writer was last asked or heard.
     since_us: Micros,
 }
 
 /// Who may be asked to write.
 #[derive(Clone, Copy)]
-pub struct Runners<'a> {
+pub struct StateWriters<'a> {
     pub peers: &'a Peers,
     pub assignments: &'a [Vec<NodeId>],
 }
@@ -91,7 +91,7 @@ impl Collection {
         for ((&cell, missing), state) in self.missing.iter_mut().zip(latest.states()) {
             let bytes = state.bytes + if is_large(&state) { growth } else { 0 };
             if bytes > cx.settings.blob_bytes.saturating_mul(HEAVY_BLOBS) {
-                missing.turn = Turn::Awaited;
+                missing.turn = WritingTurn::Awaited;
                 // In a smaller cluster each cell has a near runner, which speaks first and holds an edit's waves least.
                 self.unplanned.extend(cx.spares_live_path().then_some(cell));
             }
@@ -114,7 +114,7 @@ impl Collection {
 
     /// Whether it lacks only cells that are on their way to its wave, or have a runner at work on one long job, such as a
     /// slow save, or wait for a turn.
-    pub fn awaits_slow_runners(&self, Runners { peers, assignments }: Runners, pace: &Pace) -> bool {
+    pub fn awaits_slow_runners(&self, StateWriters { peers, assignments }: StateWriters, pace: &Pace) -> bool {
         let is_slow = |cell: &CellId| {
             let nodes = assignments[*cell as usize].iter().filter(|&&node| peers.is_up(node));
             pace.is_approaching(*cell, self.draft.wave)
@@ -122,14 +122,14 @@ impl Collection {
                     .filter_map(|&node| peers.runner(node, *cell))
                     .any(|it| it.is_sealing || it.busy_us > SLOW_JOB_US)
         };
-        let is_queued = |missing: &Missing| missing.turn == Turn::Awaited && self.free_turns == 0;
+        let is_queued = |missing: &Missing| missing.turn == WritingTurn::Awaited && self.free_turns == 0;
         !self.is_complete() && self.missing.iter().all(|(cell, missing)| is_queued(missing) || is_slow(cell))
     }
 
     /// Returns whether it is the cell's first.
     pub fn on_state(&mut self, cell: CellId, state: CellState, blobs: Vec<BlobRef>) -> bool {
         let Some(missing) = self.missing.remove(&cell) else { return false };
-        self.free_turns += usize::from(missing.turn == Turn::Taken);
+        self.free_turns += usize::from(missing.turn == WritingTurn::Taken);
         self.draft.set_state(cell, state);
         self.blobs.extend(blobs);
         true
@@ -172,7 +172,7 @@ impl Collection {
     pub fn order(
         &mut self,
         cx: &Context,
-        Runners { peers, assignments }: Runners,
+        StateWriters { peers, assignments }: StateWriters,
         (cell, usual): (CellId, Option<NodeId>),
         previous: impl FnOnce() -> Vec<CellState>,
     ) -> Option<(NodeId, WriteOrder)> {
@@ -188,8 +188,8 @@ impl Collection {
         let able = missing.holders.iter().copied().filter(|node| is_due && is_able(node));
         let next = able.min_by_key(|&node| (Some(node) == missing.writer, Some(node) != usual));
         let writer = missing.writer.filter(|_| std::mem::take(&mut missing.is_order_owed)).or(next)?;
-        if missing.turn == Turn::Awaited {
-            (self.free_turns, missing.turn) = (self.free_turns.checked_sub(1)?, Turn::Taken);
+        if missing.turn == WritingTurn::Awaited {
+            (self.free_turns, missing.turn) = (self.free_turns.checked_sub(1)?, WritingTurn::Taken);
         }
         // Whoever was asked goes to the back of the line.
         missing.holders.sort_by_key(|&node| node == writer);

@@ -4,6 +4,7 @@
 mod bookmarks;
 pub mod collection;
 mod expiry;
+pub mod interims;
 pub mod pack;
 pub mod renewal;
 mod states;
@@ -29,7 +30,7 @@ use crate::types::timeout::Timeout;
 use crate::types::{Micros, NodeId, Wave};
 use bookmarks::Bookmarks;
 use bytes::Bytes;
-use collection::{Collection, Runners};
+use collection::{Collection, StateWriters};
 use expiry::Expiry;
 use pack::Pack;
 use renewal::Renewer;
@@ -69,6 +70,8 @@ const NAMED_BYTES: (usize, usize) = (2 << 20, 16 << 20);
 const NAMED_BYTES_PER_US: usize = 256;
 /// So many times as fast, if something waits for it.
 const HURRY: Micros = 4;
+/// In a large cluster, writing this much for each member takes less than a checkpoint's round trips.
+const LITTLE_BYTES_PER_MEMBER: usize = 64 << 10;
 
 pub struct Checkpoints {
     /// From which runners start. It is saved, unless it is the first of a new program, or an earlier leader's last.
@@ -76,7 +79,7 @@ pub struct Checkpoints {
     /// Some of those that history can start from, ending with the latest that is saved.
     bookmarks: VecDeque<Bookmark>,
     expiry: Expiry,
-    stage: Stage,
+    stage: CheckpointStage,
     /// The last that was whole in the log as the term began.
     inherited: Wave,
     started: (Wave, Micros),
@@ -112,7 +115,7 @@ pub struct Checkpoints {
     next_pinned: Option<(Wave, Wave)>,
 }
 
-enum Stage {
+enum CheckpointStage {
     Idle,
     Collecting(Box<Collection>),
     Packing(JobId),
@@ -152,7 +155,7 @@ impl Checkpoints {
             latest: Box::new(latest),
             bookmarks,
             expiry: Expiry::new(blocks),
-            stage: if is_saved { Stage::Idle } else { Stage::InForce(bookmark.end) },
+            stage: if is_saved { CheckpointStage::Idle } else { CheckpointStage::InForce(bookmark.end) },
             inherited: Checkpoint::whole_in(blocks).max().unwrap_or(0),
             started,
             bytes_since: 0,
@@ -196,16 +199,16 @@ impl Checkpoints {
 
     /// The last that is all in the log, saved or not.
     pub fn last_written(&self) -> &Checkpoint {
-        if let Stage::Saving { draft, .. } = &self.stage { draft } else { &self.latest }
+        if let CheckpointStage::Saving { draft, .. } = &self.stage { draft } else { &self.latest }
     }
 
     pub fn is_idle(&self) -> bool {
-        matches!(self.stage, Stage::Idle)
+        matches!(self.stage, CheckpointStage::Idle)
     }
 
     /// The wave of the latest that has all its states. No quarantine can reach back past it.
     pub fn collected(&self) -> Wave {
-        if matches!(self.stage, Stage::Idle | Stage::Collecting(_)) {
+        if matches!(self.stage, CheckpointStage::Idle | CheckpointStage::Collecting(_)) {
             self.latest.wave
         } else {
             self.latest.wave.max(self.started.0)
@@ -232,17 +235,22 @@ impl Checkpoints {
         (self.written.0 / BYTES_PER_US_MAX) as Micros
     }
 
+    /// Whether the last would have been no quicker with less to write.
+    pub fn has_written_little(&self, cx: &Context) -> bool {
+        cx.spares_live_path() && self.written.0 <= LITTLE_BYTES_PER_MEMBER * cx.bus.net.members.len()
+    }
+
     /// How long the last took to collect.
     pub fn took_us(&self) -> Micros {
         self.written.1
     }
 
     pub fn is_collecting(&self) -> bool {
-        matches!(self.stage, Stage::Collecting(_))
+        matches!(self.stage, CheckpointStage::Collecting(_))
     }
 
     pub fn has_chunks(&self) -> bool {
-        matches!(self.stage, Stage::Writing { .. })
+        matches!(self.stage, CheckpointStage::Writing { .. })
     }
 
     pub fn count(&mut self, batch_bytes: usize, work_us: Micros, apart_us: Micros) {
@@ -331,20 +339,20 @@ impl Checkpoints {
         if nodes > LINKS_MAX && !holds_waves {
             collection.stagger(cx, &self.latest, nodes, self.bytes_since);
         }
-        self.stage = Stage::Collecting(collection.into());
+        self.stage = CheckpointStage::Collecting(collection.into());
         self.started = (block.wave, cx.mono_us());
         (self.bytes_since, self.work_since_us, self.apart_since_us) = (0, 0, 0);
     }
 
     pub fn collection(&mut self, wave: Wave) -> Option<&mut Collection> {
-        let Stage::Collecting(collection) = &mut self.stage else { return None };
+        let CheckpointStage::Collecting(collection) = &mut self.stage else { return None };
         (collection.draft.wave == wave).then_some(collection)
     }
 
     /// Has all states written at once if an export waits for them, or something else does.
     pub fn hurry(&mut self, is_awaited: bool) {
         self.is_hurried = is_awaited || self.wanted > 0;
-        if let Stage::Collecting(collection) = &mut self.stage
+        if let CheckpointStage::Collecting(collection) = &mut self.stage
             && self.is_hurried
         {
             collection.end_turns();
@@ -352,8 +360,8 @@ impl Checkpoints {
     }
 
     /// The order to write this cell's state, if one is due.
-    pub fn order(&mut self, cx: &Context, runners: Runners, cell: CellId) -> Option<(NodeId, WriteOrder)> {
-        let Stage::Collecting(collection) = &mut self.stage else { return None };
+    pub fn order(&mut self, cx: &Context, runners: StateWriters, cell: CellId) -> Option<(NodeId, WriteOrder)> {
+        let CheckpointStage::Collecting(collection) = &mut self.stage else { return None };
         writers::spread(&mut self.writers, collection.take_unplanned(), runners.assignments);
         let previous = || self.latest.stored(cell).iter().flat_map(StoredCell::states).cloned().collect();
         collection.order(cx, runners, (cell, self.writers.get(&cell).copied()), previous)
@@ -361,7 +369,7 @@ impl Checkpoints {
 
     /// Returns whether the disks have room for what a runner asks to write.
     pub fn on_needs(&mut self, (from, cell): (NodeId, CellId), bytes: usize) -> bool {
-        let Stage::Collecting(collection) = &mut self.stage else { return true };
+        let CheckpointStage::Collecting(collection) = &mut self.stage else { return true };
         collection.on_needs(from, cell, bytes, &mut self.allowance)
     }
 
@@ -369,7 +377,7 @@ impl Checkpoints {
     pub fn give_up(&mut self, cx: &mut Context) {
         if self.is_collecting() {
             cx.debug("checkpoint_too_large", format!("wave {}", self.started.0));
-            self.stage = Stage::Idle;
+            self.stage = CheckpointStage::Idle;
             self.renewer.count(self.allowance.drawn);
         }
     }
@@ -393,7 +401,8 @@ impl Checkpoints {
         let is_writer = state.is_stored();
         let (is_first, is_complete) = (collection.on_state(cell, state, blobs), collection.is_complete());
         self.writers.extend((is_first && is_writer).then_some((cell, from)));
-        if is_complete && let Stage::Collecting(collection) = replace(&mut self.stage, Stage::Idle) {
+        if is_complete && let CheckpointStage::Collecting(collection) = replace(&mut self.stage, CheckpointStage::Idle)
+        {
             let Collection { draft, dedup_table, blobs, .. } = *collection;
             self.written = (blobs.iter().map(|blob_ref| blob_ref.len).sum(), cx.since(self.started.1));
             let bytes = self.written.0 + draft.log_bytes() + draft.program.bytes();
@@ -405,28 +414,33 @@ impl Checkpoints {
     }
 
     pub fn pack(&mut self, cx: &mut Context, draft: Box<Checkpoint>, dedup_table: DedupTable) {
-        self.stage = Stage::Packing(cx.work(Pack { draft, dedup_table }));
+        self.stage = CheckpointStage::Packing(cx.work(Pack { draft, dedup_table }));
     }
 
     /// Runners start from a new program's first checkpoint at once, as they run any wave before it is saved.
     pub fn switch(&mut self, first: Box<Checkpoint>, bytes: Bytes, blob_refs: Vec<BlobRef>) {
         self.unnamed.extend(blob_refs);
-        (self.latest, self.stage) = (first, Stage::Switching(bytes));
+        (self.latest, self.stage) = (first, CheckpointStage::Switching(bytes));
         self.writers.clear();
     }
 
     pub fn on_packed(&mut self, job: JobId, draft: Box<Checkpoint>, bytes: Bytes) {
-        if matches!(self.stage, Stage::Packing(packing) if packing == job) {
-            self.stage =
-                Stage::Writing { draft, chunk_bytes: (bytes.len() / CHUNKS_MAX).max(CHUNK_BYTES_MIN), rest: bytes };
+        if matches!(self.stage, CheckpointStage::Packing(packing) if packing == job) {
+            self.stage = CheckpointStage::Writing {
+                draft,
+                chunk_bytes: (bytes.len() / CHUNKS_MAX).max(CHUNK_BYTES_MIN),
+                rest: bytes,
+            };
         }
     }
 
     /// The blobs that the next block names. Call it before [`Self::next_chunk`].
     pub fn next_names(&mut self, gap_us: Micros) -> Vec<BlobRef> {
         match self.stage {
-            Stage::Writing { .. } => take_names(&mut self.unnamed, gap_us * if self.is_hurried { HURRY } else { 1 }),
-            Stage::Switching(_) => self.unnamed.drain(..).collect(),
+            CheckpointStage::Writing { .. } => {
+                take_names(&mut self.unnamed, gap_us * if self.is_hurried { HURRY } else { 1 })
+            }
+            CheckpointStage::Switching(_) => self.unnamed.drain(..).collect(),
             _ => vec![],
         }
     }
@@ -440,19 +454,20 @@ impl Checkpoints {
         batch_bytes: usize,
         copies: usize,
     ) -> Option<CheckpointChunk> {
-        if let Stage::Switching(bytes) = &self.stage {
+        if let CheckpointStage::Switching(bytes) = &self.stage {
             let chunk =
                 CheckpointChunk { checkpoint: self.latest.wave, is_last: true, is_change: true, bytes: bytes.clone() };
-            self.stage = Stage::InForce(wave);
+            self.stage = CheckpointStage::InForce(wave);
             return Some(chunk);
         }
-        let Stage::Writing { draft, rest, chunk_bytes } = &mut self.stage else { return None };
+        let CheckpointStage::Writing { draft, rest, chunk_bytes } = &mut self.stage else { return None };
         // A checkpoint is saved only with the names of all its blobs.
         if !self.unnamed.is_empty() {
             return None;
         }
         let gentle = (*chunk_bytes).min(GENTLE_CHUNK_BYTES.max(gap_us as usize * GENTLE_BYTES_PER_US));
-        let mut len = gentle.max(gap_us as usize * BYTES_PER_US_MAX / 16).max(batch_bytes / 2).min(rest.len());
+        let paced_us = gap_us * if self.is_hurried { HURRY } else { 1 };
+        let mut len = gentle.max(paced_us as usize * BYTES_PER_US_MAX / 16).max(batch_bytes / 2).min(rest.len());
         if copies > COPIES_MAX {
             if saved < self.chunk_wave {
                 return None;
@@ -463,9 +478,9 @@ impl Checkpoints {
         let bytes = rest.split_to(len);
         let chunk = CheckpointChunk { checkpoint: draft.wave, is_last: rest.is_empty(), is_change: false, bytes };
         if chunk.is_last
-            && let Stage::Writing { draft, .. } = replace(&mut self.stage, Stage::Idle)
+            && let CheckpointStage::Writing { draft, .. } = replace(&mut self.stage, CheckpointStage::Idle)
         {
-            self.stage = Stage::Saving { draft, end: wave };
+            self.stage = CheckpointStage::Saving { draft, end: wave };
         }
         Some(chunk)
     }
@@ -474,10 +489,10 @@ impl Checkpoints {
     pub fn on_saved(&mut self, cx: &mut Context, saved: Wave) -> bool {
         self.on_expiry_saved(saved);
         let end = match self.stage {
-            Stage::Saving { end, .. } | Stage::InForce(end) if end <= saved => end,
+            CheckpointStage::Saving { end, .. } | CheckpointStage::InForce(end) if end <= saved => end,
             _ => return false,
         };
-        if let Stage::Saving { draft, .. } = replace(&mut self.stage, Stage::Idle) {
+        if let CheckpointStage::Saving { draft, .. } = replace(&mut self.stage, CheckpointStage::Idle) {
             self.latest = draft;
         }
         let (Checkpoint { wave, floor, .. }, written) = (&*self.latest, self.latest.log_bytes() + self.written.0);
@@ -491,16 +506,16 @@ impl Checkpoints {
         true
     }
 
-    pub fn tick(&mut self, cx: &mut Context, runners: Runners, pace: &Pace) {
+    pub fn tick(&mut self, cx: &mut Context, runners: StateWriters, pace: &Pace) {
         self.ended_us = if self.is_idle() { self.ended_us } else { cx.mono_us() };
         // Another checkpoint would only give them the same work again.
-        if let Stage::Collecting(collection) = &mut self.stage
+        if let CheckpointStage::Collecting(collection) = &mut self.stage
             && collection.awaits_slow_runners(runners, pace)
         {
             (collection.advanced_us, self.slow_us) = (cx.mono_us(), cx.mono_us());
         }
         let patience_us = cx.allow(COLLECTING) + (self.latest.log_bytes() / BYTES_PER_US_MAX) as Micros;
-        if matches!(&self.stage, Stage::Collecting(it) if cx.since(it.advanced_us) > patience_us << self.abandoned.min(4))
+        if matches!(&self.stage, CheckpointStage::Collecting(it) if cx.since(it.advanced_us) > patience_us << self.abandoned.min(4))
         {
             cx.debug("checkpoint_abandoned", format!("wave {}", self.started.0));
             self.abandon();
@@ -508,7 +523,7 @@ impl Checkpoints {
     }
 
     pub fn abandon(&mut self) {
-        (self.stage, self.abandoned, self.work_since_us) = (Stage::Idle, self.abandoned + 1, IDLE_US_MAX);
+        (self.stage, self.abandoned, self.work_since_us) = (CheckpointStage::Idle, self.abandoned + 1, IDLE_US_MAX);
     }
 
     pub fn bookmarks(&self, max: usize) -> Bookmarks<'_> {

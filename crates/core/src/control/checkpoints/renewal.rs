@@ -64,6 +64,8 @@ pub struct Quota {
     urgent_bytes: usize,
     /// Of each state, in millionths.
     share: usize,
+    /// Whether it writes only what it must.
+    is_awaited: bool,
     pub allowance: Allowance,
 }
 
@@ -117,7 +119,7 @@ impl Renewer {
             cx.debug("checkpoint_whole", String::new());
             (self.owed_bytes, self.renewed_bytes) = (0, usize::MAX);
             let allowance = Allowance::exact(space.for_checkpoint());
-            return Quota { floor_min: Wave::MAX, wanted: 0, urgent_bytes: 0, share: 0, allowance };
+            return Quota { floor_min: Wave::MAX, wanted: 0, urgent_bytes: 0, share: 0, is_awaited: false, allowance };
         }
         let may_renew = !self.is_put_off
             && !self.is_in_vain
@@ -141,7 +143,8 @@ impl Renewer {
         let allowed = if holds_waves { space.for_change() } else { slack.min(space.for_checkpoint()) };
         let allowance =
             Allowance::new(if self.is_in_vain { allowed.min(space.beside_sink_backlog()) } else { allowed });
-        let quota = Quota { floor_min: self.floor_min, wanted, urgent_bytes, share, allowance };
+        let is_awaited = (self.is_awaited || holds_waves) && !is_crowded && !space.is_tight();
+        let quota = Quota { floor_min: self.floor_min, wanted, urgent_bytes, share, is_awaited, allowance };
         self.renewed_bytes = in_blobs().map(|it| quota.for_cell(std::slice::from_ref(it)).bytes.min(it.bytes)).sum();
         quota
     }
@@ -153,7 +156,7 @@ impl Quota {
         let (bytes, urgent_bytes) = ((all * self.share).div_ceil(1_000_000), self.urgent_bytes.max(all / URGENT_PART));
         match previous.iter().any(|state| state.floor < self.wanted) && bytes < urgent_bytes {
             true => Renewal { floor: self.floor_min, before: self.wanted, bytes: urgent_bytes },
-            false => Renewal { floor: self.floor_min, before: Wave::MAX, bytes },
+            false => Renewal { floor: self.floor_min, before: if self.is_awaited { 0 } else { Wave::MAX }, bytes },
         }
     }
 }

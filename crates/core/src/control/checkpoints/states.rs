@@ -1,6 +1,6 @@
 //! What runners say of their states at a checkpoint, and the leader's answers.
 
-use super::collection::Runners;
+use super::collection::StateWriters;
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::control::Leader;
@@ -93,7 +93,7 @@ impl Leader {
     }
 
     pub(in crate::control) fn order_write(&mut self, cx: &mut Context, cell: CellId) {
-        let runners = Runners { peers: &self.peers, assignments: &self.placement.assignments };
+        let runners = StateWriters { peers: &self.peers, assignments: &self.placement.assignments };
         if let Some((writer, mut order)) = self.checkpoints.order(cx, runners, cell) {
             order.sealing = self.sealing(cx, cell, order.wave);
             cx.bus.send_by(Route::Tree, writer, Message::FromLeader(self.term, LeaderMessage::Write(order)));

@@ -44,6 +44,7 @@ impl Credit {
     /// Takes every block after the checkpoint that the term began with.
     pub fn count(&mut self, block: &Block, batch_bytes: usize) {
         self.logged += batch_bytes + block.blobs.batches.iter().map(|(_, blob_ref)| blob_ref.len).sum::<usize>();
+        self.logged += block.interim_bytes();
         if block.checkpoint {
             self.begun = Mark { wave: block.wave, logged: self.logged, state: 0 };
         }

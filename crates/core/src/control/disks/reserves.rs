@@ -12,23 +12,23 @@ use crate::types::roster::Member;
 
 #[derive(Default)]
 pub struct Reserves {
-    stage: Stage,
+    stage: ReserveStage,
     /// The last wave that was made while they were needed. A disk may have room for a later block, and none for this.
     needed_through: Wave,
 }
 
 impl Reserves {
     pub fn are_in_use(&self) -> bool {
-        self.stage != Stage::Spared
+        self.stage != ReserveStage::Spared
     }
 
     pub fn are_low(&self) -> bool {
-        self.stage == Stage::Low
+        self.stage == ReserveStage::Low
     }
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
-enum Stage {
+enum ReserveStage {
     #[default]
     Spared,
     /// Writes are refused.
@@ -52,16 +52,18 @@ impl Leader {
         }
         let is_in_use = is_needed || self.replicator.saved < self.reserves.needed_through;
         let stage = match (is_in_use, is_low) {
-            (false, _) => Stage::Spared,
-            (true, false) => Stage::InUse,
-            (true, true) => Stage::Low,
+            (false, _) => ReserveStage::Spared,
+            (true, false) => ReserveStage::InUse,
+            (true, true) => ReserveStage::Low,
         };
         if std::mem::replace(&mut self.reserves.stage, stage) != stage {
             self.heartbeats.hasten();
             match stage {
-                Stage::Spared => {}
-                Stage::InUse => cx.warn("reserves_in_use", "too few disks have room, so writes are refused".into()),
-                Stage::Low => {
+                ReserveStage::Spared => {}
+                ReserveStage::InUse => {
+                    cx.warn("reserves_in_use", "too few disks have room, so writes are refused".into())
+                }
+                ReserveStage::Low => {
                     let text = "too few disks have room, so waves are made only to commit or drop a named sink";
                     cx.warn("reserves_low", text.into())
                 }

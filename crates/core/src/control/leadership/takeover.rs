@@ -7,6 +7,7 @@ use crate::control::Leader;
 use crate::control::broadcast::heartbeats::Heartbeats;
 use crate::control::changes::Changes;
 use crate::control::checkpoints::Checkpoints;
+use crate::control::checkpoints::interims::Interims;
 use crate::control::members::membership::Membership;
 use crate::control::members::peers::Peers;
 use crate::control::runners::homes::Homes;
@@ -185,7 +186,7 @@ impl Leader {
             if Some(block.wave) == first_unsaved {
                 dedup_table.sinks.values().for_each(|&position| checkpoints.hold(position));
             }
-            dedup_table.replay(block);
+            dedup_table.replay(block, crate::types::Version::of(program.graph()));
             lineage.extend(block.wave, block.origin);
         }
         dedup_table.sinks.values().for_each(|&position| checkpoints.hold(position));
@@ -214,6 +215,7 @@ impl Leader {
             pace: Pace::new(&blocks),
             clock: Clock::new(cx, (last, time), &clocks, &roster),
             checkpoints,
+            interims: Interims::new(&blocks),
             changes: Changes::new(&program),
             membership: Membership::new(roster, last + 1, cx.mono_us()),
             peers,

@@ -12,9 +12,9 @@ pub struct Timeline {
     elected_us: Micros,
     /// When its node next ran. The time between went into reading the log.
     leading_us: Option<Micros>,
-    first: Progress,
+    first: WaveProgress,
     /// The last wave so far with a write that had waited long, and when that was closed.
-    backlog: Progress,
+    backlog: WaveProgress,
     closed_us: Micros,
     backlog_bytes: usize,
     /// Whether such a write waits for a wave.
@@ -22,13 +22,13 @@ pub struct Timeline {
 }
 
 #[derive(Clone, Copy)]
-struct Progress {
+struct WaveProgress {
     wave: Wave,
     saved_us: Option<Micros>,
     output_us: Option<Micros>,
 }
 
-impl Progress {
+impl WaveProgress {
     fn of(wave: Wave) -> Self {
         Self { wave, saved_us: None, output_us: None }
     }
@@ -43,8 +43,8 @@ impl Timeline {
             asked_us: campaign.tally.since_us,
             elected_us: cx.mono_us(),
             leading_us: None,
-            first: Progress::of(first_wave),
-            backlog: Progress::of(first_wave),
+            first: WaveProgress::of(first_wave),
+            backlog: WaveProgress::of(first_wave),
             closed_us: cx.mono_us(),
             backlog_bytes: 0,
             has_backlog: false,
@@ -61,7 +61,7 @@ impl Timeline {
 
     pub fn on_closed(&mut self, cx: &Context, wave: Wave, has_leftovers: bool) {
         if self.has_backlog {
-            (self.backlog, self.closed_us, self.has_backlog) = (Progress::of(wave), cx.mono_us(), has_leftovers);
+            (self.backlog, self.closed_us, self.has_backlog) = (WaveProgress::of(wave), cx.mono_us(), has_leftovers);
         }
     }
 
@@ -69,7 +69,7 @@ impl Timeline {
     pub fn review(&mut self, cx: &mut Context, saved: Wave, released: Wave) -> bool {
         let now_us = cx.mono_us();
         self.leading_us.get_or_insert(now_us);
-        for Progress { wave, saved_us, output_us } in [&mut self.first, &mut self.backlog] {
+        for WaveProgress { wave, saved_us, output_us } in [&mut self.first, &mut self.backlog] {
             *saved_us = saved_us.or((saved >= *wave).then_some(now_us));
             *output_us = output_us.or((saved.min(released) >= *wave).then_some(now_us));
         }

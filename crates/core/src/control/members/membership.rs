@@ -250,7 +250,7 @@ impl Membership {
         };
         self.call_evicted(cx);
         let mut changes_sides = false;
-        let mut draft = Draft { members: Cow::Borrowed(&self.roster.members), next_wave, is_waiting: false };
+        let mut draft = MembersDraft { members: Cow::Borrowed(&self.roster.members), next_wave, is_waiting: false };
         draft.greet(cx, std::mem::take(&mut self.hellos));
         draft.follow_incarnations(cx, peers, self.settled, &mut self.restarted_us);
 
@@ -315,14 +315,14 @@ fn is_sound(member: &Member, peers: &Peers) -> bool {
 }
 
 /// The next roster's members, copied only if something changes.
-struct Draft<'a> {
+struct MembersDraft<'a> {
     members: Cow<'a, [Member]>,
     next_wave: Wave,
     /// Whether a change waits for a checkpoint.
     is_waiting: bool,
 }
 
-impl Draft<'_> {
+impl MembersDraft<'_> {
     fn greet(&mut self, cx: &mut Context, hellos: BTreeMap<NodeId, Hello>) {
         for (id, Hello { profile, release, incarnation, .. }) in hellos {
             match self.members.to_mut().iter_mut().find(|member| member.id == id) {

@@ -6,7 +6,7 @@ use crate::protocol::message::Failure;
 use crate::protocol::quarantine::{Extent, Quarantine};
 use crate::types::Wave;
 use std::collections::BTreeSet;
-use wavefront_graph::{BarMark, BarredKeys, PriceBar, RuleSet, SignalId};
+use wavefront_graph::{BarMark, BarredKeys, PriceBar, RuleSet, SignalId, Stoppage};
 
 /// Each key that hangs holds up its cell for a time-out. Past this many of one reactor, all keys of that cell stop.
 const KEYS_MAX: usize = 32;
@@ -24,7 +24,7 @@ pub struct Scene<'a> {
 /// A quarantine without its waves.
 pub struct Blame {
     reactor: String,
-    cause: String,
+    cause: Stoppage,
     extent: Extent,
     bars: Vec<PriceBar>,
 }
@@ -55,9 +55,7 @@ impl<'a> Scene<'a> {
     /// What has made the cell's runner give up.
     pub fn extent(self, failure: &Failure) -> Extent {
         match failure {
-            Failure::Unfinished { key: Some(key), cause, .. } if PriceBar::blamed_by(cause).is_none() => {
-                Extent::Key(*key)
-            }
+            Failure::Unfinished { key: Some(key), cause, .. } if cause.price().is_none() => Extent::Key(*key),
             _ => self.in_cell(),
         }
     }
@@ -67,7 +65,7 @@ impl<'a> Scene<'a> {
         let Failure::Unfinished { cause, .. } = failure else {
             return self.differing_prices(wave).unwrap_or_else(|| self.whole_reactor(DISAGREED));
         };
-        if let Some(mut bar) = PriceBar::blamed_by(cause) {
+        if let Some(mut bar) = cause.price().cloned() {
             if self.bars().filter(|it| it.shares_price(&bar) && matches!(it.keys, BarredKeys::One(_))).count()
                 >= KEYS_MAX
             {
@@ -79,8 +77,8 @@ impl<'a> Scene<'a> {
         }
         let name = self.program.graph().name(self.reactor);
         match self.quarantines.iter().filter(|it| it.stands() && it.key().is_some() && it.reactor == name).count() {
-            ..KEYS_MAX => self.reactor_in(self.extent(failure), cause),
-            _ => self.whole_reactor(cause),
+            ..KEYS_MAX => self.reactor_in(self.extent(failure), cause.clone()),
+            _ => self.whole_reactor(cause.clone()),
         }
     }
 
@@ -93,7 +91,7 @@ impl<'a> Scene<'a> {
             BTreeSet::from_iter(owned.into_iter().map(|id| graph.visible(id)).filter(|&it| graph.runs_own_code(it)));
         match suspects.first().filter(|_| suspects.len() == 1) {
             Some(&reactor) => Self { reactor, ..self }.blame(&Failure::Disagreed, wave).dated(wave, logged, true),
-            None => Quarantine::of_nobody(wave, logged, String::new(), true),
+            None => Quarantine::of_nobody(wave, logged, true),
         }
     }
 
@@ -109,20 +107,20 @@ impl<'a> Scene<'a> {
     }
 
     /// Stops all that the cell runs of the reactor.
-    pub fn whole_reactor(self, cause: &str) -> Blame {
-        self.reactor_in(self.in_cell(), cause)
+    pub fn whole_reactor(self, cause: impl Into<Stoppage>) -> Blame {
+        self.reactor_in(self.in_cell(), cause.into())
     }
 
     /// Whoever has the reactor in a price, now or after an edit, must not run it either.
-    fn reactor_in(self, extent: Extent, cause: &str) -> Blame {
+    fn reactor_in(self, extent: Extent, cause: Stoppage) -> Blame {
         let (graph, reactor) = (self.program.graph(), self.reactor);
         let may_be_a_price =
             graph.rule_set() >= RuleSet::Five && graph.has_own_kind(reactor) && graph.is_stateless(reactor);
         let bar = may_be_a_price.then(|| PriceBar::new(graph.name(reactor), graph.kind(reactor), keys_of(&extent)));
-        Blame { reactor: graph.name(reactor).into(), cause: cause.into(), extent, bars: Vec::from_iter(bar) }
+        Blame { reactor: graph.name(reactor).into(), cause, extent, bars: Vec::from_iter(bar) }
     }
 
-    fn only_prices(self, cause: String, bars: Vec<PriceBar>) -> Blame {
+    fn only_prices(self, cause: Stoppage, bars: Vec<PriceBar>) -> Blame {
         Blame { reactor: self.program.graph().name(self.reactor).into(), cause, extent: self.in_cell(), bars }
     }
 
@@ -141,7 +139,7 @@ impl<'a> Scene<'a> {
             steps.into_iter().find(|bar| !known.iter().any(|known| covers(known, bar)))
         };
         let bars = Vec::from_iter(prices.map(|it| self.for_cell(it)).filter_map(next));
-        Some(self.only_prices(format!("{} gave other values in other copies", bars.first()?), bars))
+        Some(self.only_prices(Stoppage::of_price(bars.first()?.clone(), " gave other values in other copies"), bars))
     }
 
     /// For all keys for which the cell's reactor runs that price.
@@ -219,7 +217,7 @@ mod tests {
     /// Who gets a bar in this wave.
     fn barred<'a>(program: &'a Program, quarantine: &Quarantine, wave: Wave) -> Vec<&'a str> {
         let saved: Quarantine = postcard::from_bytes(&encode(quarantine)).unwrap();
-        let bars = saved.blows(program, wave, 0).into_iter().filter(|it| PriceBar::blamed_by(&it.cause).is_some());
+        let bars = saved.blows(program, wave, 0).into_iter().filter(|it| it.cause.price().is_some());
         let names = bars.flat_map(|it| it.struck).map(|id| program.graph().name(program.graph().visible(id)));
         BTreeSet::from_iter(names).into_iter().collect()
     }

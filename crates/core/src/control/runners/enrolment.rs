@@ -12,12 +12,12 @@ use crate::types::rules::{AGREEING, JURORS, keeps_jurors, keeps_other_jurors, lo
 
 pub struct Enrolment {
     /// For each cell, since the checkpoint.
-    cells: Vec<Vec<Entry>>,
+    cells: Vec<Vec<EnrolledRunners>>,
 }
 
 /// A cell's runners from one wave on.
 #[derive(Clone)]
-struct Entry {
+struct EnrolledRunners {
     from: Wave,
     runners: Runners,
     /// As in [`Jury`].
@@ -64,7 +64,7 @@ impl Enrolment {
             }
             Some(_) => (wave, wave),
         };
-        entries.push(Entry { from: wave, runners, number, since, retired });
+        entries.push(EnrolledRunners { from: wave, runners, number, since, retired });
     }
 
     pub fn latest(&self, cell: CellId) -> Option<&Runners> {
@@ -76,14 +76,16 @@ impl Enrolment {
     }
 
     /// The entry that was in force in this wave, and all later ones. `None` if the log does not reach back so far.
-    fn since(&self, cell: CellId, wave: Wave) -> Option<&[Entry]> {
+    fn since(&self, cell: CellId, wave: Wave) -> Option<&[EnrolledRunners]> {
         let entries = &self.cells[cell as usize];
         Some(&entries[entries.iter().rposition(|entry| entry.from <= wave)?..])
     }
 
     /// By the log up to this wave. It has no seats before the cell's first entry.
     pub fn jury(&self, cell: CellId, wave: Wave, find: impl Fn(Incarnation) -> Option<Juror>) -> Jury {
-        let Some([Entry { runners, number, since, .. }, ..]) = self.since(cell, wave) else { return Jury::default() };
+        let Some([EnrolledRunners { runners, number, since, .. }, ..]) = self.since(cell, wave) else {
+            return Jury::default();
+        };
         let seats = runners.processes.iter().copied().take(JURORS).map(find).collect();
         Jury { seats, number: *number, since: *since }
     }

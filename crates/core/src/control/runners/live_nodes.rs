@@ -18,6 +18,8 @@ pub struct LiveNodes {
     wanted: Option<usize>,
     /// When they were last all needed, or one was given up.
     needed_us: Micros,
+    /// How many run nothing else.
+    dedicated: usize,
 }
 
 /// Marks the cells that rest on no keys, but for those that only feed keyed ones, as prices do.
@@ -67,6 +69,13 @@ impl LiveNodes {
         let demand = LiveDemand { members, runners, nodes, is_shared: members < cx.settings.live_nodes_from };
         self.wanted = plan::dedicate(shapes, hosts, assignments, demand).map(|count| count.min(members));
     }
+
+    pub fn report(&mut self, cx: &mut Context, hosts: &[Host]) {
+        let dedicated = hosts.iter().filter(|host| host.purpose == plan::NodePurpose::Live).count();
+        if std::mem::replace(&mut self.dedicated, dedicated) != dedicated {
+            cx.info("live_nodes_changed", format!("{dedicated} nodes"));
+        }
+    }
 }
 
 fn nodes_for(work_us: Micros, gap_us: Micros) -> usize {
@@ -79,7 +88,7 @@ mod tests {
 
     #[test]
     fn their_number_rises_in_seconds_and_falls_in_minutes() {
-        let (cx, mut nodes) = (&mut Context::for_tests(), LiveNodes { wanted: Some(32), needed_us: 0 });
+        let (cx, mut nodes) = (&mut Context::for_tests(), LiveNodes { wanted: Some(32), ..LiveNodes::default() });
         let mut after = |seconds, work_us| {
             for _ in 0..seconds {
                 cx.now.mono_us += 1_000_000;

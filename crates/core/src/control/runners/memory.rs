@@ -5,7 +5,7 @@
 
 use crate::context::Context;
 use crate::control::members::peers::Peers;
-use crate::program::plan::{CellId, CellShape, Room};
+use crate::program::plan::{CellId, CellShape, MemoryRoom};
 use crate::types::timeout::REVIEW_US;
 use crate::types::{Memory, Micros, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -93,10 +93,10 @@ impl Occupancy {
     }
 
     /// What is left once its runners have started. Before version 5, nodes tell only their levels.
-    pub fn room(&self, peers: &Peers, shapes: &[CellShape], node: NodeId) -> Option<Room> {
+    pub fn room(&self, peers: &Peers, shapes: &[CellShape], node: NodeId) -> Option<MemoryRoom> {
         let peer = peers.get(node)?;
         let starting = self.starting_on(node).map(|cell| shapes[cell].memory_bytes).sum();
-        let unmeasured = (peer.symptoms.memory > Memory::Ample).then(Room::default);
+        let unmeasured = (peer.symptoms.memory > Memory::Ample).then(MemoryRoom::default);
         peer.memory_use.map(|it| it.room.less(starting)).or(unmeasured)
     }
 
@@ -154,7 +154,8 @@ mod tests {
         let mut peers = Peers::default();
         for (id, &level) in (0..).map(NodeId).zip(levels) {
             peers.insert(id, 1, true, 0);
-            let (peer, room) = (peers.get_mut(id).unwrap(), Room { before_low: 100 * MB, before_exhausted: 150 * MB });
+            let (peer, room) =
+                (peers.get_mut(id).unwrap(), MemoryRoom { before_low: 100 * MB, before_exhausted: 150 * MB });
             (peer.symptoms.memory, peer.memory_use) = (level, Some(MemoryUse { taken: (id.0 + 1) * 80 * MB, room }));
         }
         peers

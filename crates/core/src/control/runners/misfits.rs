@@ -4,7 +4,7 @@ use super::quarantine::is_left_alone;
 use crate::context::Context;
 use crate::control::Leader;
 use crate::control::overview::overview;
-use crate::protocol::message::{Difference, Failure, LeaderMessage};
+use crate::protocol::message::{Failure, LeaderMessage, TwinDifference};
 use crate::types::NodeId;
 use crate::types::roster::Incarnation;
 use crate::types::timeout::PROMISE;
@@ -15,7 +15,7 @@ impl Leader {
         cx: &mut Context,
         from: NodeId,
         (process, build): (Incarnation, u64),
-        difference: Option<Difference>,
+        difference: Option<TwinDifference>,
     ) {
         self.builds.on_told(from, process, build);
         let mut runners = self.peers.get(from).into_iter().flat_map(|peer| &peer.runners).filter(|it| it.is_paired);
@@ -24,7 +24,7 @@ impl Leader {
         {
             self.checkpoints.seal(self.sequencer.last);
         }
-        if let Some(Difference { cell, stuck, .. }) = difference.filter(|it| it.epoch == self.program.epoch())
+        if let Some(TwinDifference { cell, stuck, .. }) = difference.filter(|it| it.epoch == self.program.epoch())
             && self.builds.is_alone(from, &self.placement.assignments[cell as usize])
             && is_left_alone(overview!(self), &self.seeding, cell, &stuck)
         {

@@ -34,11 +34,11 @@ pub struct Moving {
     reviewed_us: Micros,
     /// The cell that the budget is offered to first.
     turn: usize,
-    absences: Vec<Absence>,
+    absences: Vec<LostRunner>,
 }
 
 /// A large cell has lost a runner with its node, whose disk may still have the pages.
-struct Absence {
+struct LostRunner {
     cell: usize,
     home: NodeId,
     stand_in: NodeId,
@@ -103,8 +103,8 @@ impl Moving {
 
     /// Starts to move large cells back to the nodes that have returned.
     pub fn bring_home(&mut self, shapes: &mut [CellShape], hosts: &[Host], assignments: &mut [Vec<NodeId>]) {
-        let is_back = |it: &mut Absence| hosts.iter().any(|host| host.id == it.home && !host.draining);
-        for Absence { cell, home, stand_in, .. } in self.absences.extract_if(.., is_back) {
+        let is_back = |it: &mut LostRunner| hosts.iter().any(|host| host.id == it.home && !host.draining);
+        for LostRunner { cell, home, stand_in, .. } in self.absences.extract_if(.., is_back) {
             let runners = &mut assignments[cell];
             if runners.contains(&stand_in) && !runners.contains(&home) {
                 runners.push(home);
@@ -132,7 +132,7 @@ impl Moving {
                 let Some(&home) = lost.next().filter(|_| is_large(shape)) else { continue };
                 match self.absences.iter_mut().find(|it| (it.cell, it.stand_in) == (cell, home)) {
                     Some(earlier) => earlier.stand_in = stand_in,
-                    None => self.absences.push(Absence { cell, home, stand_in, since_us: cx.mono_us() }),
+                    None => self.absences.push(LostRunner { cell, home, stand_in, since_us: cx.mono_us() }),
                 }
             }
         }

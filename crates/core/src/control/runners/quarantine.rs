@@ -25,11 +25,11 @@ use crate::types::timeout::{BEHIND, LAG};
 use crate::types::{Micros, NodeId, Wave, planted};
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use wavefront_graph::{PriceBar, RuleSet, SignalId};
+use wavefront_graph::{RuleSet, SignalId};
 
 /// What is known of one cell's state at a checkpoint.
 #[derive(Clone, Default)]
-struct Evidence {
+struct StateEvidence {
     wave: Wave,
     hash: u128,
     root: Option<Bytes>,
@@ -38,7 +38,7 @@ struct Evidence {
 }
 
 pub struct Inspector {
-    states: Vec<Evidence>,
+    states: Vec<StateEvidence>,
     /// The wave of the last whole checkpoint that an earlier leader left in the log. Some node may yet start from it.
     inherited_checkpoint: Wave,
     /// Whether a runner has given up since the last wave.
@@ -70,7 +70,7 @@ impl Inspector {
         let inherited_checkpoint =
             chunks.filter(|chunk| chunk.is_last).map(|chunk| chunk.checkpoint).fold(0, Wave::max);
         Self {
-            states: vec![Evidence::default(); program.cells.len()],
+            states: vec![StateEvidence::default(); program.cells.len()],
             inherited_checkpoint,
             has_news: false,
             voids_states: false,
@@ -96,7 +96,7 @@ impl Inspector {
     ) -> bool {
         let Some(known) = self.states.get_mut(cell as usize).filter(|known| known.wave <= wave) else { return false };
         if known.wave < wave {
-            *known = Evidence { wave, hash, ..Evidence::default() };
+            *known = StateEvidence { wave, hash, ..StateEvidence::default() };
         }
         let is_same = known.hash == hash;
         if !is_same && !std::mem::replace(&mut known.has_differed, true) {
@@ -261,7 +261,7 @@ impl Inspector {
         };
         let unsaved = runners().find_map(|(node, cell)| {
             let mut unsaved = overview.peers.runner(node, cell)?.unsaved.iter();
-            unsaved.find_map(|(reactor, cause)| Some(still_running(*reactor, cell)?.whole_reactor(cause)))
+            unsaved.find_map(|(reactor, cause)| Some(still_running(*reactor, cell)?.whole_reactor(&**cause)))
         });
         // A price comes before the bills that it has made differ.
         let outvoted = || {
@@ -420,8 +420,7 @@ impl Inspector {
         let stuck =
             runner.stuck.as_ref().filter(|stuck| seeding.is_report_current(overview, node, cell, stuck.wave))?;
         let (graph, extent) = (overview.program.graph(), scene(overview, stuck.reactor, cell).extent(&stuck.failure));
-        let price =
-            if let Failure::Unfinished { cause, .. } = &stuck.failure { PriceBar::blamed_by(cause) } else { None };
+        let price = if let Failure::Unfinished { cause, .. } = &stuck.failure { cause.price() } else { None };
         let is_remedy = |known: &Quarantine| known.stands() || (!known.is_lifted() && known.faulty_price() == price);
         let is_answered = |known: &Quarantine| {
             known.covers(graph, graph.visible(stuck.reactor), &extent) && known.from <= stuck.wave && is_remedy(known)

@@ -10,14 +10,14 @@ use crate::types::{NodeId, Wave};
 use std::collections::{BTreeMap, VecDeque};
 
 pub struct Register {
-    cells: BTreeMap<CellId, Entry>,
+    cells: BTreeMap<CellId, RegisterEntry>,
     /// The last wave that a client may be waiting for, and the last that was not closed just for fingerprints.
     awaited: Wave,
     regular: Wave,
     pub wants_wave: bool,
 }
 
-struct Entry {
+struct RegisterEntry {
     known: Fingerprints,
     /// The last of those that each runner has released in this course.
     released: BTreeMap<NodeId, Wave>,
@@ -36,7 +36,7 @@ struct Entry {
 impl Register {
     /// `blocks` are those after the checkpoint.
     pub fn new(program: &Program, checkpoint: Wave, blocks: &[Block]) -> Self {
-        let entry = |cell| Entry {
+        let entry = |cell| RegisterEntry {
             known: Fingerprints::new(cell, checkpoint),
             released: BTreeMap::new(),
             agreed: checkpoint,
@@ -126,7 +126,8 @@ impl Register {
 
     /// The last wave of each cell whose fingerprint is in the blocks up to this one.
     pub fn saved(&self, saved: Wave) -> impl Iterator<Item = Wave> {
-        let last = move |it: &Entry| it.unsaved.iter().rfind(|(block, _)| *block <= saved).map_or(it.saved, |it| it.1);
+        let last =
+            move |it: &RegisterEntry| it.unsaved.iter().rfind(|(block, _)| *block <= saved).map_or(it.saved, |it| it.1);
         self.cells.values().map(last)
     }
 
@@ -148,7 +149,7 @@ impl Register {
     }
 }
 
-impl Entry {
+impl RegisterEntry {
     fn log_through(&mut self, last: Wave, block: Wave) -> Fingerprints {
         self.agreed = last;
         self.unsaved.push_back((block, last));

@@ -268,7 +268,7 @@ impl Seeding {
         };
         let reruns = Vec::from_iter(reseated.drain(..).filter_map(rerun));
         let from = reruns.iter().map(|&(_, from)| from).min().filter(|_| !crate::types::planted!(cx, NoRetrial))?;
-        Some(Quarantine::of_nobody(from, wave, String::new(), false).rerunning(reruns))
+        Some(Quarantine::of_nobody(from, wave, false).rerunning(reruns))
     }
 
     pub fn on_released(&mut self, from: NodeId, news: &Fingerprints) {
@@ -385,32 +385,23 @@ impl Seeding {
             && self.candidates(overview, cell, wave).is_none_or(|candidates| candidates.processes.iter().any(is_own))
     }
 
-    /// Returns whether the node has to wait for [`Self::send_seeds`].
-    pub fn on_want_seed(
-        &mut self,
-        cx: &mut Context,
-        overview: &Overview,
-        node: NodeId,
-        cell: CellId,
-        process: Incarnation,
-    ) -> bool {
+    /// Returns whether the node has to wait for [`Self::take_due_seeds`].
+    pub fn on_want_seed(&mut self, overview: &Overview, node: NodeId, cell: CellId, process: Incarnation) -> bool {
         let is_enrolled = self.enrolment_of(overview, cell).is_some();
         if is_enrolled {
             self.wanted.insert((cell, node), process);
-        } else {
-            self.send_seed(cx, overview, node, cell);
         }
         is_enrolled
     }
 
     /// `is_verdict_due` tells whether a coming wave will quarantine a reactor of the cell.
-    pub fn send_seeds(
+    pub fn take_due_seeds(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
         overview: &Overview,
         is_verdict_due: impl Fn(&Context, &Self, CellId) -> bool,
-    ) {
-        let mut wanted = std::mem::take(&mut self.wanted);
+    ) -> Vec<(CellId, NodeId)> {
+        let (mut wanted, mut due) = (std::mem::take(&mut self.wanted), vec![]);
         wanted.retain(|&(cell, node), &mut process| {
             let has_given_up = overview.peers.runner(node, cell).is_some_and(|runner| runner.stuck.is_some());
             let must_wait = if has_given_up {
@@ -419,12 +410,11 @@ impl Seeding {
                 self.may_hang(cx, overview, cell)
             };
             let is_due = self.admits(overview, node, cell, process) && !must_wait;
-            if is_due {
-                self.send_seed(cx, overview, node, cell);
-            }
+            due.extend(is_due.then_some((cell, node)));
             !is_due && overview.assignments[cell as usize].contains(&node)
         });
         self.wanted = wanted;
+        due
     }
 
     /// A verdict needs the runners to have given up at the same time. If they tried again in turns, it would never come.
@@ -472,7 +462,9 @@ impl Seeding {
             self.served.insert((cell, peer.incarnation), cx.mono_us());
             self.patient.insert(cell, overview.last);
             self.relieved.entry(cell).or_default().entry((node, peer.incarnation)).or_insert(Overrun::Once);
-            self.send_seed(cx, overview, node, cell);
+            if let Some(seed) = self.seed(overview, cell) {
+                cx.send(node, Message::FromLeader(overview.term, LeaderMessage::Seed(seed)));
+            }
             self.overrunning.push(node);
         }
     }
@@ -508,18 +500,13 @@ impl Seeding {
         self.patient.get(&cell).copied().unwrap_or(at_first)
     }
 
-    fn seed(&self, overview: &Overview, cell: CellId) -> Option<Seed> {
+    /// From the latest checkpoint.
+    pub fn seed(&self, overview: &Overview, cell: CellId) -> Option<Seed> {
         let latest = &overview.checkpoints.latest;
         let (generation, wave, time_ms) = (overview.program.generation(), latest.wave, latest.time_ms);
         let stored = latest.stored(cell)?;
         let (patient_through, jury) = (self.patient_through(overview, cell), self.jury_number(overview, cell));
         Some(Seed { generation, cell, wave, time_ms, stored, patient_through, jury })
-    }
-
-    fn send_seed(&self, cx: &mut Context, overview: &Overview, node: NodeId, cell: CellId) {
-        if let Some(seed) = self.seed(overview, cell) {
-            cx.send(node, Message::FromLeader(overview.term, LeaderMessage::Seed(seed)));
-        }
     }
 
     pub fn send_latest(&self, cx: &mut Context, overview: &Overview, node: NodeId, cell: CellId) {

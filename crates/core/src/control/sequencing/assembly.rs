@@ -4,7 +4,7 @@
 
 use crate::context::Context;
 use crate::context::job::{JobId, Task};
-use crate::dataflow::record::Record;
+use crate::dataflow::record::WaveRecord;
 use crate::dataflow::shares;
 use crate::program::Program;
 use crate::protocol::block::Block;
@@ -17,6 +17,8 @@ use std::sync::Arc;
 
 /// About what an empty block takes, and a blob's reference.
 const PRIMARY_BYTES: usize = 32;
+/// A checkpoint's bytes are not dealt to cells, so it takes this many times as many to make a block bulky.
+const CHUNK_TIMES: usize = 4;
 
 pub struct Assemble {
     pub block: Block,
@@ -33,7 +35,7 @@ pub struct Assembled {
     /// The whole, and its fragments.
     pub fragments: Option<(Fragment, Vec<Fragment>)>,
     /// As they are unless a quarantine starts in this wave.
-    pub shares: Record,
+    pub shares: WaveRecord,
 }
 
 impl Task for Assemble {
@@ -56,6 +58,7 @@ impl Assemble {
         let Block { chunk, blobs, .. } = &self.block;
         PRIMARY_BYTES
             + self.bytes()
+            + self.block.interim_bytes()
             + chunk.as_ref().map_or(0, |it| it.bytes.len())
             + PRIMARY_BYTES * blobs.blob_refs().count()
     }
@@ -76,11 +79,11 @@ impl Assemble {
 /// Blocks leave in the order in which they came.
 #[derive(Default)]
 pub struct Assembly {
-    line: VecDeque<(usize, Stage)>,
+    line: VecDeque<(usize, AssemblyStage)>,
     pub bytes: usize,
 }
 
-enum Stage {
+enum AssemblyStage {
     Working(JobId),
     Done(Box<Assembled>),
 }
@@ -92,23 +95,25 @@ impl Assembly {
 
     pub fn push(&mut self, cx: &mut Context, assemble: Assemble) {
         let bytes = assemble.bytes();
-        let stage = match bytes < cx.settings.bulky_block_bytes {
-            true => Stage::Done(assemble.make()),
-            false => Stage::Working(cx.work(assemble)),
+        let bulky_bytes = cx.settings.bulky_block_bytes;
+        let stage = match bytes < bulky_bytes && assemble.block_bytes() / CHUNK_TIMES < bulky_bytes {
+            true => AssemblyStage::Done(assemble.make()),
+            false => AssemblyStage::Working(cx.work(assemble)),
         };
         self.bytes += bytes;
         self.line.push_back((bytes, stage));
     }
 
     pub fn on_done(&mut self, job: JobId, assembled: Box<Assembled>) {
-        let is_its = |stage: &&mut Stage| matches!(stage, Stage::Working(working) if *working == job);
+        let is_its = |stage: &&mut AssemblyStage| matches!(stage, AssemblyStage::Working(working) if *working == job);
         if let Some(stage) = self.line.iter_mut().map(|(_, stage)| stage).find(is_its) {
-            *stage = Stage::Done(assembled);
+            *stage = AssemblyStage::Done(assembled);
         }
     }
 
     pub fn pop(&mut self) -> Option<Assembled> {
-        let (bytes, Stage::Done(assembled)) = self.line.pop_front_if(|(_, stage)| matches!(stage, Stage::Done(_)))?
+        let (bytes, AssemblyStage::Done(assembled)) =
+            self.line.pop_front_if(|(_, stage)| matches!(stage, AssemblyStage::Done(_)))?
         else {
             return None;
         };

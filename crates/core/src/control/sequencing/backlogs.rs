@@ -6,7 +6,7 @@
 
 use crate::context::Context;
 use crate::ingest::admission::{BySize, Size};
-use crate::ingest::gauge::{Gauge, Progress, Turn};
+use crate::ingest::gauge::{Gauge, GaugeProgress, Turn};
 use crate::ingest::inflows::Inflows;
 use crate::ingest::valve::Scale;
 use crate::program::Program;
@@ -20,7 +20,7 @@ const YIELDING_RATIO: Micros = 4;
 
 /// What the runners have lately told of a region. Each figure is that of its worst cell.
 #[derive(Clone, Copy, Default)]
-pub struct Standing {
+pub struct RegionStanding {
     /// The last wave that it has released, and how long ago the next was closed.
     pub reached: Wave,
     pub lag_us: Micros,
@@ -62,7 +62,7 @@ pub struct Backlogs {
 
 #[derive(Default)]
 struct Backlog {
-    standing: Standing,
+    standing: RegionStanding,
     /// It counts the bytes of whole batches.
     bytes: Gauge,
     fed_us: Option<Micros>,
@@ -72,7 +72,7 @@ struct Backlog {
 }
 
 impl Backlog {
-    fn review(&mut self, cx: &Context, standing: Standing, elapsed_us: Micros, round_trip_us: Micros) {
+    fn review(&mut self, cx: &Context, standing: RegionStanding, elapsed_us: Micros, round_trip_us: Micros) {
         if standing.reached > self.standing.reached {
             self.moved_us = cx.mono_us();
         }
@@ -92,9 +92,9 @@ impl Backlog {
         }
     }
 
-    fn progress(&self, cx: &Context) -> Progress {
+    fn progress(&self, cx: &Context) -> GaugeProgress {
         let stalled_us = self.standing.lag_us.min(cx.since(self.moved_us)).max(self.excused_us);
-        Progress { reached: self.standing.reached, moved_us: self.moved_us, stalled_us }
+        GaugeProgress { reached: self.standing.reached, moved_us: self.moved_us, stalled_us }
     }
 
     fn longest_us(&self) -> Micros {
@@ -117,7 +117,7 @@ impl Backlogs {
         };
     }
 
-    pub fn review(&mut self, cx: &Context, program: &Program, standings: &[Standing], round_trip_us: Micros) {
+    pub fn review(&mut self, cx: &Context, program: &Program, standings: &[RegionStanding], round_trip_us: Micros) {
         let elapsed_us = cx.since(std::mem::replace(&mut self.reviewed_us, cx.mono_us()));
         self.regions.resize_with(standings.len(), || Backlog { moved_us: cx.mono_us(), ..Backlog::default() });
         for (backlog, &standing) in self.regions.iter_mut().zip(standings) {

@@ -12,13 +12,13 @@ use std::collections::BTreeMap;
 const FENCES_MAX: usize = 10_000;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Subject {
+enum FenceSubject {
     Sink(String),
     Member(String),
     Evicted(String),
 }
 
-impl Subject {
+impl FenceSubject {
     fn of(command: &Command) -> Option<Self> {
         Some(match command {
             Command::CommitSink { sink, .. } | Command::DropSink { sink } => Self::Sink(sink.clone()),
@@ -32,7 +32,7 @@ impl Subject {
 
 pub struct Fences {
     for_all: Wave,
-    by_subject: BTreeMap<Subject, Wave>,
+    by_subject: BTreeMap<FenceSubject, Wave>,
     latest: Wave,
 }
 
@@ -44,7 +44,7 @@ impl Fences {
 
     /// Whether a command that was sent once `as_of` was saved may take effect in this wave.
     pub fn pass(&mut self, command: &Command, as_of: Wave, wave: Wave) -> bool {
-        let Some(subject) = Subject::of(command) else { return true };
+        let Some(subject) = FenceSubject::of(command) else { return true };
         if !(self.by_subject.get(&subject).map_or(self.for_all, |&own| own)..wave).contains(&as_of) {
             return false;
         }

@@ -8,11 +8,11 @@ use crate::ingest::admission::{BySize, Size};
 use crate::program::batch;
 use crate::protocol::block::LogCommand;
 use crate::protocol::dedup_table::DedupTable;
-use crate::protocol::loans::{ByWriter, Handover, Loan, LoanNews, Step, Tally, Traffic};
+use crate::protocol::loans::{ByWriter, Handover, Loan, LoanNews, Step, Traffic, WriterTally};
 use crate::protocol::message::Question;
-use crate::protocol::sharding::Shard;
+use crate::protocol::sharding::{Shard, shard_of};
 use crate::types::timeout::{MEMORY_US, OPERATION_US, OVERDUE, RETRY, REVIEW_US, TICK_US};
-use crate::types::{Micros, Wave, planted};
+use crate::types::{Micros, NodeId, Wave, planted};
 use bytes::Bytes;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,7 +39,7 @@ const SETTLING_US: Micros = 3 * REVIEW_US / 2;
 
 /// Which ways the batches take.
 #[derive(Clone, Copy, Default)]
-pub struct Lanes {
+pub struct WriterLanes {
     /// Whether the leader takes none.
     pub is_hashed: bool,
     /// Whether any shard is awake.
@@ -48,7 +48,9 @@ pub struct Lanes {
 
 #[derive(Default)]
 pub struct Lender {
-    span: Span,
+    /// After a restart, the backlog of alarms looks like a load. In a shard it would wait for the replay of all bulk.
+    pub keeps_small_writers: bool,
+    span: LendingSpan,
     /// The leader's own bytes a second, in the last span.
     own: BySize<u64>,
     /// Whether that was more than its lane.
@@ -60,6 +62,12 @@ pub struct Lender {
     /// The writers that are to be lent, each with its shard if that is chosen.
     leaving: ByWriter<(Traffic, Option<Shard>)>,
     returning: ByWriter<Handover>,
+    /// What the gateways that are past their shares are offered in a second, each with when it said so.
+    offered: BTreeMap<NodeId, (u64, Micros)>,
+    /// The writers that those have asked about since the last wave, each with the size of a batch.
+    crowd: ByWriter<usize>,
+    /// When that was last more than the lane.
+    flooded_us: Option<Micros>,
     /// When each shard's primary last refused batches, and when it last got or lost a writer.
     pressed_us: BTreeMap<Shard, Micros>,
     changed_us: BTreeMap<Shard, Micros>,
@@ -72,15 +80,15 @@ pub struct Lender {
 
 /// The batches that have come for the leader's own writers since some time. One that is sent again counts again.
 #[derive(Default)]
-struct Span {
+struct LendingSpan {
     since_us: Micros,
-    tally: Tally,
+    tally: WriterTally,
     bytes: u64,
     large_bytes: u64,
     large_batches: usize,
 }
 
-impl Span {
+impl LendingSpan {
     fn ms(&self, cx: &Context) -> u64 {
         cx.since(self.since_us).max(TICK_US) / 1000
     }
@@ -179,6 +187,9 @@ impl Lender {
             let lent = self.lent.swap_remove(&writer).filter(|lent| lent.next.is_some());
             self.leaving.extend(lent.map(|lent| (writer, (lent.traffic, lent.next))));
         }
+        if !self.crowd.is_empty() {
+            self.weigh_crowd(cx);
+        }
         if !self.leaving.is_empty() {
             self.lend(cx, &mut books);
         }
@@ -188,13 +199,37 @@ impl Lender {
         }
     }
 
+    /// Their batches wait at the gateways, so the leader need not have seen the load to hand it on.
+    fn weigh_crowd(&mut self, cx: &Context) {
+        self.offered.retain(|_, (_, told_us)| cx.since(*told_us) < REVIEW_US);
+        let offered = self.offered.values().map(|&(bytes, _)| bytes).fold(0, u64::saturating_add);
+        let crowd = take(&mut self.crowd);
+        if offered > self.lane_bytes(cx) {
+            self.flooded_us = Some(cx.mono_us());
+            for (writer, batch_bytes) in crowd {
+                let traffic = Traffic { bytes: BULK_BATCHES_PER_S * batch_bytes as u64, batch_bytes };
+                self.leaving.entry(writer).or_insert((traffic, None));
+            }
+        }
+    }
+
+    /// Whether it is to be lent in a later wave.
+    pub fn is_leaving(&self, writer: &[u8]) -> bool {
+        self.leaving.contains_key(writer)
+    }
+
     /// Counts batches as they come, since what a full leader lets in would hide the need.
-    pub fn on_asked(&mut self, cx: &Context, loans: &ByWriter<Loan>, question: &Question) {
+    pub fn on_asked(&mut self, cx: &Context, loans: &ByWriter<Loan>, from: NodeId, question: &Question) {
         let is_own = |writer: &[u8]| loans.is_empty() || !loans.contains_key(writer);
-        if let Question::Owner(writer, bytes) = question
-            && is_own(writer)
-        {
-            self.on_large(cx, writer, (*bytes).min(u32::MAX as usize));
+        match *question {
+            Question::Owner(ref writer, bytes) if is_own(writer) => {
+                self.on_large(cx, writer, bytes.min(u32::MAX as usize))
+            }
+            Question::OwnerInCrowd { ref writer, batch_bytes, offered_bytes_per_s } if is_own(writer) => {
+                self.offered.insert(from, (offered_bytes_per_s, cx.mono_us()));
+                self.crowd.insert(Bytes::copy_from_slice(writer), batch_bytes.min(u32::MAX as usize));
+            }
+            _ => {}
         }
         for entry in batch::entries(question.entries()).filter(|entry| is_own(entry.writer)) {
             self.span.bytes += entry.whole.len() as u64;
@@ -220,7 +255,7 @@ impl Lender {
     }
 
     fn end_span(&mut self, cx: &Context, is_crowded: bool) {
-        let mut span = replace(&mut self.span, Span { since_us: cx.mono_us(), ..Span::default() });
+        let mut span = replace(&mut self.span, LendingSpan { since_us: cx.mono_us(), ..LendingSpan::default() });
         let mut all = Vec::from_iter(span.tally.take(span.ms(cx)));
         all.retain(|(writer, _)| !self.lent.contains_key(writer) && !self.leaving.contains_key(writer));
         all.sort_by_key(|(_, traffic)| Reverse(traffic.bytes));
@@ -266,7 +301,7 @@ impl Lender {
 
     /// Whether writers have lately sent less than they would like to, so that their rates say little.
     fn is_throttling(&self, cx: &Context) -> bool {
-        let full_us = self.capacity.iter().map(|(_, at_us)| at_us);
+        let full_us = self.capacity.iter().map(|(_, at_us)| at_us).chain(&self.flooded_us);
         self.pressed_us.values().chain(full_us).any(|&at_us| cx.since(at_us) < MEMORY_US)
     }
 
@@ -279,16 +314,21 @@ impl Lender {
     fn lend(&mut self, cx: &mut Context, books: &mut Books) {
         let (mut loads, mut receipts) = (self.loads(cx, books), 0);
         let (mut leaving, is_throttling) = (take(&mut self.leaving).into_iter(), self.is_throttling(cx));
+        let is_flood = self.flooded_us.is_some_and(|at_us| cx.since(at_us) < MEMORY_US);
         while receipts < RECEIPTS_MAX
             && let Some((writer, (traffic, chosen))) = leaving.next()
         {
-            if books.shard_of(&writer).is_some() {
+            let is_kept = self.keeps_small_writers && Size::of(traffic.batch_bytes) == Size::Small;
+            if is_kept || books.shard_of(&writer).is_some() {
                 continue;
             }
             let has_room =
                 |&shard: &usize| loads[shard] + traffic.bytes <= self.lane_bytes(cx) / 2 && !self.is_pressed(cx, shard);
             let first = || (0..loads.len()).find(has_room).filter(|_| !is_throttling);
             let fitting = || first().unwrap_or_else(|| self.lightest(cx, &loads)) as Shard;
+            // A flood's rates are unknown, and all shards that it has reached first are pressed.
+            let by_hash = || shard_of(&writer, loads.len()) as Shard;
+            let chosen = chosen.or_else(|| (is_flood && Size::of(traffic.batch_bytes) == Size::Small).then(by_hash));
             let (shard, mut row) = (chosen.unwrap_or_else(fitting), books.dedup_table.row(&writer));
             if planted!(cx, ReceiptsNotLent) {
                 row.writer.receipts.clear();
@@ -341,9 +381,12 @@ impl Lender {
         places.sort_by_key(|&place| self.lent[place].rate(cx));
         let under_way = self.lent.values().filter(|it| it.recalled_us.is_some()).count();
         let room = if self.lent.len() <= FEW_WRITERS { usize::MAX } else { room.saturating_sub(under_way) };
+        // Each recall stops its writer for a round trip, and among very many the leader has enough to do without a storm.
+        let is_storm = cx.bus.net.slack.is_large_cluster() && small > lane_bytes;
+        let own_max = lane_bytes / if is_storm { BULK_PARTS.1 } else { 2 };
         let fits = |&place: &usize| {
             let (rate, size) = (self.lent[place].rate(cx), self.lent[place].size());
-            let has_room = self.own.values().sum::<u64>() + rate <= lane_bytes / 2
+            let has_room = self.own.values().sum::<u64>() + rate <= own_max
                 && (size == Size::Small || self.own[size] + rate <= lane_bytes / BULK_PARTS.1);
             self.own[size] += if has_room { rate } else { 0 };
             has_room || rate == 0 || fixed_us.is_some()
@@ -358,6 +401,8 @@ impl Lender {
             let (to, load) = (self.lightest(cx, &loads), loads[shard]);
             let is_settled = self.changed_us.get(&(shard as Shard)).is_none_or(|&at_us| cx.since(at_us) > SETTLING_US);
             let is_full = load > self.lane_bytes(cx) || self.is_pressed(cx, shard);
+            // So many writers even out. A throttled shard only looks light, and each move stops a writer.
+            let is_full = is_full && !(cx.bus.net.slack.is_large_cluster() && self.lent.len() > FEW_WRITERS);
             if !is_settled || !is_full || 2 * loads[to] >= load || self.is_pressed(cx, to) {
                 continue;
             }
@@ -392,7 +437,7 @@ mod tests {
             cx.now.mono_us = wave * 20_000;
             let loans = dedup_table.loans().unwrap();
             for loader in 0..loaders {
-                lender.on_asked(cx, loans, &Question::Owner(format!("loader {loader}").into(), 300_000));
+                lender.on_asked(cx, loans, cx.me, &Question::Owner(format!("loader {loader}").into(), 300_000));
             }
             for name in (0..100).map(|it| format!("small {it}")).filter(|it| !loans.contains_key(it.as_bytes())) {
                 lender.span.tally.count(name.as_bytes(), 300);
@@ -404,6 +449,18 @@ mod tests {
             );
         }
         dedup_table.loans().unwrap().keys().filter(|name| name.starts_with(b"small")).count()
+    }
+
+    #[test]
+    fn only_bulk_is_lent_to_shards_that_still_replay() {
+        let mut lender = Lender { keeps_small_writers: true, ..Lender::default() };
+        let (cx, mut table) = (&mut Context::for_tests(), DedupTable::new(1000));
+        table.share_out(Sharding { shards: 4, lends: true });
+        for (writer, batch_bytes) in [("alarms", 300), ("bulk", 300_000)] {
+            lender.leaving.insert(writer.into(), (Traffic { bytes: 1 << 20, batch_bytes }, None));
+        }
+        lender.on_closing(cx, false, Books { wave: 1, shards: 4, dedup_table: &mut table, log_commands: &mut vec![] });
+        assert_eq!(Vec::from_iter(table.loans().unwrap().keys().map(|it| &it[..])), [b"bulk"]);
     }
 
     #[test]

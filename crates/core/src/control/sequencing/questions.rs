@@ -30,8 +30,8 @@ impl Questions {
         self.asked.iter().map(|(.., question)| question)
     }
 
-    pub fn pop(&mut self) -> Option<(NodeId, u64, Question)> {
-        self.asked.pop_front()
+    pub fn take(&mut self) -> VecDeque<(NodeId, u64, Question)> {
+        std::mem::take(&mut self.asked)
     }
 
     /// Whether a question or an answer waits for a wave after this one.

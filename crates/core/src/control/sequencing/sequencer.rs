@@ -4,7 +4,7 @@ use super::assembly::Assembly;
 use super::tail::Tail;
 use crate::context::Context;
 use crate::dataflow::outlet::Outlet;
-use crate::dataflow::record::Record;
+use crate::dataflow::record::WaveRecord;
 use crate::dataflow::shares;
 use crate::program::Program;
 use crate::protocol::block::{Block, TermLineage};
@@ -68,7 +68,7 @@ impl Sequencer {
         (program, shards): (&Program, usize),
         dedup_table: &DedupTable,
         saved: Wave,
-        mut ready: Option<(Wave, Record)>,
+        mut ready: Option<(Wave, WaveRecord)>,
     ) {
         let quarantines = dedup_table.quarantines_in_force(saved);
         ready.take_if(|(wave, _)| quarantines.iter().any(|quarantine| quarantine.strikes_in(program.graph(), *wave)));

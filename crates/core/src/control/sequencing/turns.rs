@@ -29,6 +29,8 @@ const POLL_US: Micros = 10_000;
 /// A batch that has no room by then is answered, since its gateway would soon ask again.
 const WAIT_MAX: Timeout = Timeout::one_way(800_000);
 const PLACES_MAX: usize = 1 << 16;
+/// A wave takes no further question apart after so many batches. Each costs a few microseconds, however small it is.
+const BATCHES_APART_MAX: usize = 8 << 10;
 
 /// A node, and the ticket of its question.
 pub type Asker = (NodeId, u64);
@@ -43,6 +45,9 @@ pub trait Intake {
     /// Of one batch, under the program in force.
     fn demand(&self, epoch: u64, entry: &[u8]) -> Demand;
 
+    /// Whether a shard has the writer of this batch.
+    fn is_lent(&self, entry: &[u8]) -> bool;
+
     /// Answers each batch, and says how many bytes went in. Without room, only those that were saved before get receipts.
     fn admit(&mut self, epoch: u64, entries: &Bytes, has_room: bool) -> (Vec<Answer>, usize);
 
@@ -51,13 +56,13 @@ pub trait Intake {
 
 #[derive(Default)]
 pub struct Turns {
-    /// Those since the last wave. They are taken apart only if they must wait longer.
-    fresh: Vec<Question>,
-    writers: IndexMap<u64, Writer, FxBuildHasher>,
+    /// Those since the last wave, and any that it had no time for. They are taken apart only if they must wait longer.
+    fresh: Vec<QueuedQuestion>,
+    writers: IndexMap<u64, QueuedWriter, FxBuildHasher>,
     /// The questions that were taken apart.
     unanswered: Unanswered<Asker>,
     /// The places of the writers that were refused and of the holders, each with when it was last used.
-    kept: FxHashMap<u64, (Place, Micros)>,
+    kept: FxHashMap<u64, (TurnPlace, Micros)>,
     holders: FxHashMap<u64, (u64, Micros)>,
     last_place: u64,
     swept_us: Micros,
@@ -69,7 +74,7 @@ pub struct Turns {
     pub has_leftovers: bool,
 }
 
-struct Question {
+struct QueuedQuestion {
     asker: Asker,
     epoch: u64,
     entries: Bytes,
@@ -80,36 +85,36 @@ struct Question {
 }
 
 #[derive(Clone, Copy)]
-struct Place {
+struct TurnPlace {
     /// The lowest goes first.
     number: u64,
     /// Whether the writer was passed over before it was refused.
     is_owed: bool,
 }
 
-struct Writer {
+struct QueuedWriter {
     holder: u64,
-    place: Place,
+    place: TurnPlace,
     /// Every wave looks at each writer's next batch, so that lies here. Most have no other.
-    next: Option<Batch>,
-    later: VecDeque<Batch>,
+    next: Option<QueuedBatch>,
+    later: VecDeque<QueuedBatch>,
 }
 
-impl Writer {
-    fn push(&mut self, batch: Batch) {
+impl QueuedWriter {
+    fn push(&mut self, batch: QueuedBatch) {
         if self.next.is_some() { self.later.push_back(batch) } else { self.next = Some(batch) }
     }
 
-    fn batches(&mut self) -> impl Iterator<Item = &mut Batch> {
+    fn batches(&mut self) -> impl Iterator<Item = &mut QueuedBatch> {
         self.next.iter_mut().chain(&mut self.later)
     }
 
-    fn pop(&mut self) -> Option<Batch> {
+    fn pop(&mut self) -> Option<QueuedBatch> {
         std::mem::replace(&mut self.next, self.later.pop_front())
     }
 }
 
-struct Batch {
+struct QueuedBatch {
     asker: Asker,
     /// Within its question.
     index: usize,
@@ -120,19 +125,19 @@ struct Batch {
     since_us: Micros,
 }
 
-impl Batch {
+impl QueuedBatch {
     fn size(&self) -> Size {
         Size::of(self.entry.len())
     }
 
-    fn is_shut_out(&self, place: Place, backlogs: &Backlogs, paused: Option<Size>) -> bool {
+    fn is_shut_out(&self, place: TurnPlace, backlogs: &Backlogs, paused: Option<Size>) -> bool {
         let (size, is_passed_over) = (self.size(), self.is_passed_over(place, backlogs));
         paused == Some(size)
             || !backlogs.admit(self.reach, size, is_passed_over)
             || !backlogs.inflows.admit(size, &self.demand, is_passed_over)
     }
 
-    fn is_passed_over(&self, place: Place, backlogs: &Backlogs) -> bool {
+    fn is_passed_over(&self, place: TurnPlace, backlogs: &Backlogs) -> bool {
         let (size, turn) = (self.size(), Turn { place: place.number, since_us: self.since_us });
         place.is_owed
             || backlogs.have_passed_over(self.reach, size, turn)
@@ -140,7 +145,7 @@ impl Batch {
     }
 
     /// One that was passed over goes as soon as it is let in, since its regions may not stay open together.
-    fn due_us(&self, place: Place, backlogs: &Backlogs) -> Micros {
+    fn due_us(&self, place: TurnPlace, backlogs: &Backlogs) -> Micros {
         if self.is_passed_over(place, backlogs) { 0 } else { backlogs.due_us(self.reach) }
     }
 }
@@ -174,14 +179,22 @@ impl Turns {
             let due_us = if entries.is_empty() { 0 } else { due_us };
             (self.bytes, self.due_us) =
                 (self.bytes + entries.len(), Some(self.due_us.map_or(due_us, |it| it.min(due_us))));
-            self.fresh.push(Question { asker, epoch, entries, reach, bytes, may_have_demand, since_us: cx.mono_us() });
+            self.fresh.push(QueuedQuestion {
+                asker,
+                epoch,
+                entries,
+                reach,
+                bytes,
+                may_have_demand,
+                since_us: cx.mono_us(),
+            });
         }
     }
 
     /// For a new program. The wait for it was no queue.
     pub fn restart(&mut self, cx: &Context) {
         let fresh = self.fresh.iter_mut().map(|it| (&mut it.reach, &mut it.since_us));
-        let batches = self.writers.values_mut().flat_map(Writer::batches);
+        let batches = self.writers.values_mut().flat_map(QueuedWriter::batches);
         for (reach, since_us) in fresh.chain(batches.map(|it| (&mut it.reach, &mut it.since_us))) {
             (*reach, *since_us) = (Regions::ALL, cx.mono_us());
         }
@@ -200,11 +213,11 @@ impl Turns {
         (self.due_us, self.has_leftovers) = (None, false);
         if take(&mut self.has_stale_demands) {
             self.fresh.iter_mut().for_each(|it| it.may_have_demand = !program.inflows().all.is_empty());
-            let batches = self.writers.values_mut().flat_map(Writer::batches);
+            let batches = self.writers.values_mut().flat_map(QueuedWriter::batches);
             batches.for_each(|batch| batch.demand = wave.demand(batch.epoch, &batch.entry));
         }
         if self.writers.is_empty() && paused.is_none() && self.does_all_fit(cx, wave) {
-            for Question { asker, epoch, entries, reach, bytes, .. } in self.fresh.drain(..) {
+            for QueuedQuestion { asker, epoch, entries, reach, bytes, .. } in self.fresh.drain(..) {
                 let (answers, mut taken) = wave.admit(epoch, &entries, true);
                 for (size, bytes) in bytes.into_iter().filter(|&(_, bytes)| bytes > 0) {
                     wave.backlogs().feed(cx, reach, (size, bytes.min(taken)), 0);
@@ -216,6 +229,7 @@ impl Turns {
             return (Regions::NONE, 0);
         }
         self.take_apart(program, wave);
+        self.send_on(cx, wave);
         self.serve(cx, wave, Size::Small, paused);
         self.serve(cx, wave, Size::Large, paused);
         let refused = self.shed(cx, wave);
@@ -234,6 +248,9 @@ impl Turns {
             }
         }
         self.has_leftovers = wave.room(Size::Small) == 0 && !hurried.is_empty();
+        if !self.fresh.is_empty() {
+            self.due_us = Some(0);
+        }
         (hurried, refused)
     }
 
@@ -245,17 +262,20 @@ impl Turns {
             && self.fresh.iter().all(|it| !it.may_have_demand && backlogs.due_us(it.reach) <= cx.mono_us())
     }
 
-    fn next_place(&mut self) -> Place {
+    fn next_place(&mut self) -> TurnPlace {
         self.last_place += 1;
-        Place { number: self.last_place, is_owed: false }
+        TurnPlace { number: self.last_place, is_owed: false }
     }
 
     fn take_apart(&mut self, program: &Program, wave: &mut impl Intake) {
-        for Question { asker, epoch, entries, since_us, .. } in take(&mut self.fresh) {
+        let (mut fresh, mut batches) = (take(&mut self.fresh).into_iter(), 0);
+        while batches < BATCHES_APART_MAX
+            && let Some(QueuedQuestion { asker, epoch, entries, since_us, .. }) = fresh.next()
+        {
             let mut count = 0;
             for entry in batch::entries(&entries) {
                 let (name, last) = (xxh3_64(entry.writer), self.next_place());
-                let writer = self.writers.entry(name).or_insert_with(|| Writer {
+                let writer = self.writers.entry(name).or_insert_with(|| QueuedWriter {
                     holder: xxh3_64(holder_of(entry.writer)),
                     place: self.kept.remove(&name).map_or(last, |(place, _)| place),
                     next: None,
@@ -263,19 +283,30 @@ impl Turns {
                 });
                 let (reach, entry) = (program.regions_reached(epoch, &entry), entries.slice_ref(entry.whole));
                 let demand = wave.demand(epoch, &entry);
-                writer.push(Batch { asker, index: count, epoch, entry, reach, demand, since_us });
+                writer.push(QueuedBatch { asker, index: count, epoch, entry, reach, demand, since_us });
                 count += 1;
             }
             match count {
                 0 => wave.answer(asker, vec![]),
                 _ => self.unanswered.expect(asker, count),
             }
+            batches += count;
+        }
+        self.fresh.extend(fresh);
+    }
+
+    /// The batches of lent writers need no room here, and their gateways hold all later ones until these are back.
+    fn send_on(&mut self, cx: &Context, wave: &mut impl Intake) {
+        for index in 0..self.writers.len() {
+            while self.writers[index].next.as_ref().is_some_and(|next| wave.is_lent(&next.entry)) {
+                self.settle_next(cx, wave, index, false);
+            }
         }
     }
 
     /// Gives turns for batches up to this size.
     fn serve<I: Intake>(&mut self, cx: &Context, wave: &mut I, size_max: Size, paused: Option<Size>) {
-        let may_go = |writer: &Writer, wave: &mut I| {
+        let may_go = |writer: &QueuedWriter, wave: &mut I| {
             writer.next.as_ref().is_some_and(|next| {
                 next.size() <= size_max
                     && wave.room(next.size()) > 0
@@ -353,7 +384,7 @@ impl Turns {
         let mut refused = 0;
         for (_, _, is_overdue, index) in queued.into_iter().rev() {
             if self.bytes > cx.settings.queue_bytes || is_overdue {
-                let &Writer { mut place, ref next, .. } = &self.writers[index];
+                let &QueuedWriter { mut place, ref next, .. } = &self.writers[index];
                 place.is_owed = next.as_ref().is_some_and(|next| next.is_passed_over(place, wave.backlogs()));
                 refused += 1;
                 while self.writers[index].next.is_some() {
@@ -364,5 +395,59 @@ impl Turns {
             }
         }
         refused
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::program::Genesis;
+    use wavefront_graph::{Graph, Kinds};
+
+    /// It has room for each batch by itself, and notes the tickets that it answers.
+    #[derive(Default)]
+    struct NarrowWave(Backlogs, Vec<u64>);
+
+    impl Intake for NarrowWave {
+        fn backlogs(&mut self) -> &mut Backlogs {
+            &mut self.0
+        }
+
+        fn room(&self, _: Size) -> usize {
+            1
+        }
+
+        fn demand(&self, _: u64, _: &[u8]) -> Demand {
+            vec![]
+        }
+
+        fn is_lent(&self, _: &[u8]) -> bool {
+            false
+        }
+
+        fn admit(&mut self, _: u64, _: &Bytes, _: bool) -> (Vec<Answer>, usize) {
+            (vec![Answer::Done], 0)
+        }
+
+        fn answer(&mut self, (_, ticket): Asker, _: Vec<Answer>) {
+            self.1.push(ticket);
+        }
+    }
+
+    #[test]
+    fn a_flood_of_tiny_batches_is_worked_off_over_many_waves_and_in_order() {
+        let spec = serde_json::from_str(r#"{"sources": [{"name": "a"}]}"#).unwrap();
+        let program = Genesis::new(Graph::new(&spec, &Kinds::standard()).unwrap(), 1).unwrap().program;
+        let (cx, mut turns, mut wave) = (&Context::for_tests(), Turns::default(), NarrowWave::default());
+        let entries = Bytes::from(crate::ingest::entry_of(0).repeat(BATCHES_APART_MAX / 8));
+        for ticket in 0..40 {
+            turns.push(cx, (&program, &mut wave.0), (cx.me, ticket), program.epoch(), entries.clone());
+        }
+        for waves in 1..=5 {
+            assert!(turns.due_us().is_some());
+            turns.fill(cx, &program, &mut wave, None);
+            assert_eq!(wave.1, Vec::from_iter(0..8 * waves));
+        }
+        assert_eq!((turns.due_us(), turns.bytes), (None, 0));
     }
 }

@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::context::bus::Route;
 use crate::control::members::peers::Peers;
 use crate::protocol::message::{LeaderMessage, Message};
-use crate::protocol::stripe::{Coding, Listing, StripeId, Verdict};
+use crate::protocol::stripe::{Coding, Listing, StripeId, StripeVerdict};
 use crate::types::roster::{Incarnation, Member, Roster, Slot};
 use crate::types::rules::{SideChange, holders_needed, is_covered};
 use crate::types::timeout::{LASTING_US, RETRY};
@@ -17,7 +17,7 @@ use std::sync::Arc;
 const FAILING_US_MAX: Micros = 2 * LASTING_US;
 
 #[derive(Default)]
-pub struct Census {
+pub struct StripeCensus {
     pub audit: Audit,
     /// Since when each failing disk has been so.
     failing_us: BTreeMap<NodeId, Micros>,
@@ -27,10 +27,10 @@ pub struct Census {
 
 /// The members at one moment.
 #[derive(Clone, Default, PartialEq)]
-pub struct Roll(pub Vec<Row>);
+pub struct Roll(pub Vec<CensusRow>);
 
 #[derive(Clone, PartialEq)]
-pub struct Row {
+pub struct CensusRow {
     pub id: NodeId,
     pub incarnation: Incarnation,
     pub slot: Slot,
@@ -60,7 +60,7 @@ pub enum Presence {
     Up,
 }
 
-impl Census {
+impl StripeCensus {
     pub fn is_empty(&self) -> bool {
         self.listings.is_empty()
     }
@@ -102,7 +102,7 @@ impl Census {
             };
             let (sides, listing) = (member.sides(), self.listings.get(&id).filter(counts).cloned());
             let has_long_failed = self.failing_us.get(&id).is_some_and(|&us| cx.since(us) > FAILING_US_MAX);
-            Row {
+            CensusRow {
                 id,
                 incarnation,
                 slot,
@@ -120,14 +120,28 @@ impl Census {
     }
 
     /// Answers a listing, or asks for one.
-    pub fn tell(&mut self, cx: &mut Context, term: Term, node: NodeId, serial: Option<u64>, verdict: Option<&Verdict>) {
+    pub fn tell(
+        &mut self,
+        cx: &mut Context,
+        term: Term,
+        node: NodeId,
+        serial: Option<u64>,
+        verdict: Option<&StripeVerdict>,
+    ) {
         self.told_us.insert(node, cx.mono_us());
         cx.bus.send_by(Route::Tree, node, Message::FromLeader(term, LeaderMessage::Heard(serial, verdict.cloned())));
     }
 
     /// Turns to those that lack the verdict, and with `needs_all` to those that have said nothing.
-    pub fn remind(&mut self, cx: &mut Context, term: Term, roll: &Roll, verdict: Option<&Verdict>, needs_all: bool) {
-        for Row { id, listing, .. } in roll.0.iter().filter(|row| row.is_up()) {
+    pub fn remind(
+        &mut self,
+        cx: &mut Context,
+        term: Term,
+        roll: &Roll,
+        verdict: Option<&StripeVerdict>,
+        needs_all: bool,
+    ) {
+        for CensusRow { id, listing, .. } in roll.0.iter().filter(|row| row.is_up()) {
             let verdict = verdict.filter(|verdict| listing.as_ref().is_some_and(|it| lacks_verdict(it, verdict)));
             let is_owed = verdict.is_some() || (needs_all && listing.is_none());
             if is_owed && self.told_us.get(id).is_none_or(|&told_us| cx.is_past(told_us, RETRY)) {
@@ -146,11 +160,11 @@ pub fn is_leaver(member: &Member, next: Option<&[NodeId]>) -> bool {
 }
 
 /// An empty listing needs it too, since it leaves out the files that have rotted.
-pub fn lacks_verdict(listing: &Listing, verdict: &Verdict) -> bool {
+pub fn lacks_verdict(listing: &Listing, verdict: &StripeVerdict) -> bool {
     listing.swept != verdict.wave
 }
 
-impl Row {
+impl CensusRow {
     pub fn is_up(&self) -> bool {
         self.presence >= Presence::Failing
     }
@@ -166,12 +180,12 @@ impl Row {
 }
 
 impl Roll {
-    pub fn count(&self, test: impl Fn(&Row) -> bool) -> usize {
+    pub fn count(&self, test: impl Fn(&CensusRow) -> bool) -> usize {
         self.0.iter().filter(|row| test(row)).count()
     }
 
     /// For the old side and the new: its size, and how many of its members pass the test.
-    pub fn sides(&self, test: impl Fn(&Row) -> bool) -> [(usize, usize); 2] {
+    pub fn sides(&self, test: impl Fn(&CensusRow) -> bool) -> [(usize, usize); 2] {
         [0, 1].map(|side| (self.count(|row| row.sides[side]), self.count(|row| row.sides[side] && test(row))))
     }
 
@@ -203,7 +217,7 @@ impl Roll {
         self.0.iter().filter(|row| row.takes_fragments() && !row.holds(name)).map(|row| (row.id, row.slot)).collect()
     }
 
-    pub fn get(&self, id: NodeId) -> Option<&Row> {
+    pub fn get(&self, id: NodeId) -> Option<&CensusRow> {
         self.0.binary_search_by_key(&id, |row| row.id).ok().map(|place| &self.0[place])
     }
 }

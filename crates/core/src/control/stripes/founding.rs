@@ -7,7 +7,7 @@ use super::Stripes;
 use crate::context::Context;
 use crate::protocol::catalog::{Catalog, Stripe};
 use crate::protocol::message::Message;
-use crate::protocol::state::Entry;
+use crate::protocol::state::ChunkEntry;
 use crate::protocol::stripe::{CodeOrder, Coding, Listing, StripeId};
 use crate::protocol::stripe_fragment::StripeMessage;
 use crate::store::sealing::{PlanStripes, Planned};
@@ -48,7 +48,7 @@ impl FirstStripes {
     }
 
     /// Gives the places that the state's sealed pages will have.
-    pub fn plan(&mut self, cx: &Context, roster: &Roster, saved: &SavedState) -> Vec<Entry> {
+    pub fn plan(&mut self, cx: &Context, roster: &Roster, saved: &SavedState) -> Vec<ChunkEntry> {
         let (saved, stripe_bytes, mut entries) = (saved.clone().into(), cx.settings.stripe_bytes, vec![]);
         for planned in (PlanStripes { saved, stored: vec![], lost: vec![], stripe_bytes }).plan(usize::MAX) {
             let (id, k, len) = (Stripes::grant(&mut self.next_name), stripe_k(roster.members.len()), planned.len);

@@ -1,6 +1,6 @@
 //! All that follows from the stripes that are needed and from what the members hold. `crates/model` checks the rule.
 
-use super::census::{Presence, Roll, Row};
+use super::census::{CensusRow, Presence, Roll};
 use crate::protocol::stripe::{Coding, Listing, StripeId, StripeSet};
 use crate::types::NodeId;
 use crate::types::roster::Incarnation;
@@ -23,14 +23,14 @@ pub struct Judgement {
 
 /// For each member, the places in a list of codings that one of its sets has. So a count takes no search for each.
 struct Spans<'a> {
-    rows: Vec<(&'a Row, Vec<Range<usize>>)>,
+    rows: Vec<(&'a CensusRow, Vec<Range<usize>>)>,
     len: usize,
 }
 
 impl<'a> Spans<'a> {
     fn new(needed: &[Coding], roll: &'a Roll, set: fn(&Listing) -> &StripeSet) -> Self {
         let place = |name| needed.partition_point(|coding| coding.name < name);
-        let spans = |row: &Row| {
+        let spans = |row: &CensusRow| {
             let runs = row.listing.iter().flat_map(|listing| set(listing).runs());
             runs.map(|run| place(run.start)..place(run.end)).collect()
         };
@@ -38,7 +38,7 @@ impl<'a> Spans<'a> {
     }
 
     /// For each coding: how many of the members that pass the test have it.
-    fn tally(&self, test: impl Fn(&Row) -> bool) -> Vec<usize> {
+    fn tally(&self, test: impl Fn(&CensusRow) -> bool) -> Vec<usize> {
         let mut steps = vec![0_isize; self.len + 1];
         for span in self.rows.iter().filter(|(row, _)| test(row)).flat_map(|(_, spans)| spans) {
             steps[span.start] += 1;
@@ -62,20 +62,21 @@ impl Judgement {
     /// `needed` is in order of name.
     pub fn new(needed: &[Coding], roll: &Roll) -> Self {
         let (held, present) = (Spans::new(needed, roll, |it| &it.held), Spans::new(needed, roll, |it| &it.present));
-        let is_on = |side: usize, row: &Row| row.sides.get(side).copied().unwrap_or(row.is_next);
+        let is_on = |side: usize, row: &CensusRow| row.sides.get(side).copied().unwrap_or(row.is_next);
         let sizes = [0, 1, 2].map(|side| roll.count(|row| is_on(side, row)));
         let holders = [0, 1, 2].map(|side| held.tally(|row| is_on(side, row)));
         let change = roll.change();
-        let is_excused = |row: &Row| row.is_next && row.is_unable && change.excuses(row.sides[0], row.is_given_up);
+        let is_excused =
+            |row: &CensusRow| row.is_next && row.is_unable && change.excuses(row.sides[0], row.is_given_up);
         // A failing disk may still hold some, and must not count twice for those.
         let (unable, unable_holders) = (roll.count(is_excused), held.tally(is_excused));
         let proven = held.tally(|row| row.is_next && (row.is_audited || !change.needs_audit()));
         // A reboot moves nothing, so for the pace of repair a node that is about to be heard counts as a holder.
-        let is_awaited = |row: &Row| row.listing.is_none() && row.presence != Presence::Gone;
+        let is_awaited = |row: &CensusRow| row.listing.is_none() && row.presence != Presence::Gone;
         let awaited = [0, 1, 2].map(|side| roll.count(|row| is_on(side, row) && is_awaited(row)));
-        let (takers, served) = (roll.count(Row::takes_fragments), held.tally(Row::takes_fragments));
+        let (takers, served) = (roll.count(CensusRow::takes_fragments), held.tally(CensusRow::takes_fragments));
         let (sources, have_all_answered) =
-            (present.tally(Row::is_up), roll.0.iter().all(|row| row.is_up() && row.listing.is_some()));
+            (present.tally(CensusRow::is_up), roll.0.iter().all(|row| row.is_up() && row.listing.is_some()));
 
         let (mut judgement, mut uncovered, mut due) =
             (Self { is_handed_over: true, ..Self::default() }, vec![], vec![]);
@@ -118,12 +119,12 @@ mod tests {
         Coding { name, id: name, k, len: 1000 * u32::from(k) }
     }
 
-    fn row(id: usize, held: Option<StripeSet>) -> Row {
+    fn row(id: usize, held: Option<StripeSet>) -> CensusRow {
         let listing = held.map(|held| Listing { present: held.clone(), held, ..Listing::default() }.into());
         let (sides, is_next, presence) = ([true; 2], true, Presence::Up);
         let (id, slot, (incarnation, is_draining, is_given_up, is_unable)) =
             (NodeId(id as u64), id as u16, Default::default());
-        Row {
+        CensusRow {
             id,
             incarnation,
             slot,
@@ -160,13 +161,15 @@ mod tests {
         let member = |(id, letter)| {
             let (holder, is_given_up) = (row(id, Some([coding(0, k).name].into_iter().collect())), letter != 's');
             match letter {
-                'h' | 'u' => Row { is_audited: letter == 'h', ..holder },
-                'j' => Row { sides: [false; 2], ..holder },
-                'n' => Row { sides: [false; 2], ..row(id, Some(StripeSet::default())) },
-                'f' => Row { presence: Presence::Failing, is_unable: true, ..holder },
-                'b' => Row { presence: Presence::Failing, is_unable: true, ..row(id, Some(StripeSet::default())) },
-                'd' => Row { is_next: false, is_draining: true, ..holder },
-                _ => Row {
+                'h' | 'u' => CensusRow { is_audited: letter == 'h', ..holder },
+                'j' => CensusRow { sides: [false; 2], ..holder },
+                'n' => CensusRow { sides: [false; 2], ..row(id, Some(StripeSet::default())) },
+                'f' => CensusRow { presence: Presence::Failing, is_unable: true, ..holder },
+                'b' => {
+                    CensusRow { presence: Presence::Failing, is_unable: true, ..row(id, Some(StripeSet::default())) }
+                }
+                'd' => CensusRow { is_next: false, is_draining: true, ..holder },
+                _ => CensusRow {
                     presence: Presence::Gone,
                     is_given_up,
                     is_unable: true,
@@ -204,7 +207,7 @@ mod tests {
             let needed = Vec::from_iter(ks.into_iter().map(|(number, k)| coding(number, k)));
             let member = |(id, (held, role)): (usize, (Option<Vec<u64>>, usize))| {
                 let held = held.map(|numbers| numbers.into_iter().map(|number| coding(number, 1).name).collect());
-                Row { sides: [role != 0, role != 1], is_next: role != 1, ..row(id, held) }
+                CensusRow { sides: [role != 0, role != 1], is_next: role != 1, ..row(id, held) }
             };
             let roll = Roll(members.into_iter().enumerate().map(member).collect());
             let judgement = Judgement::new(&needed, &roll);

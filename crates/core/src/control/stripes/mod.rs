@@ -19,14 +19,14 @@ use crate::context::Context;
 use crate::control::members::peers::Peers;
 use crate::protocol::catalog::{Catalog, Stripe};
 use crate::protocol::checkpoint::Checkpoint;
-use crate::protocol::stripe::{Coding, StripeId, Verdict};
+use crate::protocol::stripe::{Coding, StripeId, StripeVerdict};
 use crate::types::roster::Incarnation;
 use crate::types::rules::code_fits;
 use crate::types::{Micros, NodeId, Term, Wave};
-use census::{Census, Roll};
+use census::{Roll, StripeCensus};
 use judgement::Judgement;
 use recoding::Recoding;
-use repairs::Repairs;
+use repairs::StripeRepairs;
 use seals::Seals;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -44,11 +44,11 @@ pub struct Stripes {
     /// The last wave of the inherited log, and the wave of the inherited catalog's checkpoint until that log is saved.
     inherited_through: Wave,
     doubt: Option<Wave>,
-    verdict: Option<Verdict>,
+    verdict: Option<StripeVerdict>,
     /// The runs that the last leader called whole. They stay so until this one can judge, or until that time.
     inherited: (BTreeSet<(NodeId, Incarnation)>, Micros),
     next_name: StripeId,
-    census: Census,
+    census: StripeCensus,
     /// The new side of the change of the members that waits to begin.
     next_side: Option<Vec<NodeId>>,
     judgement: Judgement,
@@ -59,7 +59,7 @@ pub struct Stripes {
     seals: Seals,
     /// After a stripe has failed, pages go into blobs until then.
     rest_us: Micros,
-    repairs: Repairs,
+    repairs: StripeRepairs,
     recoding: Recoding,
 }
 
@@ -77,7 +77,7 @@ impl Stripes {
             inherited: (peers.whole_runs(), cx.mono_us() + cx.allow(crate::types::timeout::PROMISE)),
             // A founder has given out names already.
             next_name: StripeId { term, number: 0 }.max(newest.catalog.horizon),
-            census: Census::default(),
+            census: StripeCensus::default(),
             next_side: None,
             judgement: Judgement::default(),
             judged: None,
@@ -85,7 +85,7 @@ impl Stripes {
             has_news: false,
             seals: Seals::default(),
             rest_us: 0,
-            repairs: Repairs::default(),
+            repairs: StripeRepairs::default(),
             recoding: Recoding::default(),
         };
         stripes.on_catalogs_changed();
@@ -171,7 +171,7 @@ impl Stripes {
         let (horizon, told) = (self.horizon(), self.verdict.as_ref().map(|verdict| verdict.horizon));
         if horizon > self.newest().horizon && Some(horizon) > told {
             let listed = self.needed.iter().map(|coding| coding.name).collect();
-            (self.verdict, self.has_news) = (Some(Verdict { wave: saved, listed, horizon }), true);
+            (self.verdict, self.has_news) = (Some(StripeVerdict { wave: saved, listed, horizon }), true);
         }
     }
 

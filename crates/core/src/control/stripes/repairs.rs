@@ -2,7 +2,7 @@
 //!
 //! A repair reads the whole stripe, so the work goes round all members, and each has little under way.
 
-use super::census::{Roll, Row};
+use super::census::{CensusRow, Roll};
 use crate::context::Context;
 use crate::protocol::message::{LeaderMessage, Message};
 use crate::protocol::stripe::{CodeOrder, Coding, StripeId};
@@ -15,7 +15,7 @@ const WINDOW: (usize, usize) = (4 << 20, 16);
 const BYTES_PER_US_MIN: usize = 1;
 
 #[derive(Default)]
-pub struct Repairs {
+pub struct StripeRepairs {
     /// By the coding's name.
     under_way: BTreeMap<StripeId, Repair>,
     /// The bytes and the stripes that each member has of those.
@@ -31,7 +31,7 @@ struct Repair {
     due_us: Micros,
 }
 
-impl Repairs {
+impl StripeRepairs {
     pub fn is_under_way(&self, name: StripeId) -> bool {
         self.under_way.contains_key(&name)
     }
@@ -44,7 +44,7 @@ impl Repairs {
             !order.to.is_empty()
         });
         let is_late =
-            |repair: &Repair| cx.mono_us() > repair.due_us || !roll.get(repair.worker).is_some_and(Row::is_up);
+            |repair: &Repair| cx.mono_us() > repair.due_us || !roll.get(repair.worker).is_some_and(CensusRow::is_up);
         let late = self.under_way.extract_if(.., |_, repair| is_late(repair)).count();
         self.loads.clear();
         for repair in self.under_way.values_mut() {
@@ -60,8 +60,8 @@ impl Repairs {
 
     /// The next member with room for a stripe. The leader has enough to do, unless it is alone.
     pub fn free_worker(&mut self, cx: &Context, roll: &Roll) -> Option<NodeId> {
-        let is_alone = roll.count(Row::is_up) == 1;
-        let is_free = |row: &Row| {
+        let is_alone = roll.count(CensusRow::is_up) == 1;
+        let is_free = |row: &CensusRow| {
             let (bytes, count) = self.loads.get(&row.id).copied().unwrap_or_default();
             row.is_up() && (row.id != cx.me || is_alone) && bytes < WINDOW.0 && count < WINDOW.1
         };

@@ -22,19 +22,19 @@ pub struct Seals {
 
 struct CellSeals {
     writer: NodeId,
-    seals: Vec<Seal>,
+    seals: Vec<StripeSeal>,
     /// Whether its writer still waits. Only after that does it learn any name.
     is_open: bool,
 }
 
-struct Seal {
+struct StripeSeal {
     digest: Digest,
     coding: Coding,
-    step: Step,
+    step: SealStep,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Step {
+enum SealStep {
     Waiting,
     /// It is to be covered by then.
     Ordered(Micros),
@@ -56,14 +56,17 @@ impl Seals {
     }
 
     pub fn begin(&mut self, (writer, cell): (NodeId, CellId), granted: Vec<(Digest, Coding)>) {
-        let seals = granted.into_iter().map(|(digest, coding)| Seal { digest, coding, step: Step::Waiting }).collect();
+        let seals = granted
+            .into_iter()
+            .map(|(digest, coding)| StripeSeal { digest, coding, step: SealStep::Waiting })
+            .collect();
         self.cells.insert(cell, CellSeals { writer, seals, is_open: true });
     }
 
     /// What the cell's state may name, once it is no longer to wait.
     pub fn outcome(&self, cell: CellId) -> Option<Vec<(Digest, StripeId)>> {
         let seals = self.cells.get(&cell).filter(|cell| !cell.is_open)?.seals.iter();
-        Some(seals.filter(|seal| seal.step == Step::Covered).map(|seal| (seal.digest, seal.coding.id)).collect())
+        Some(seals.filter(|seal| seal.step == SealStep::Covered).map(|seal| (seal.digest, seal.coding.id)).collect())
     }
 
     pub fn codings(&self) -> impl Iterator<Item = Coding> {
@@ -71,7 +74,11 @@ impl Seals {
     }
 
     pub fn covered(&self) -> impl Iterator<Item = Coding> {
-        self.cells.values().flat_map(|cell| &cell.seals).filter(|it| it.step == Step::Covered).map(|seal| seal.coding)
+        self.cells
+            .values()
+            .flat_map(|cell| &cell.seals)
+            .filter(|it| it.step == SealStep::Covered)
+            .map(|seal| seal.coding)
     }
 
     pub fn waiting_writers(&self) -> impl Iterator<Item = NodeId> {
@@ -85,27 +92,29 @@ impl Seals {
             let mut has_failed = !roll.get(cell.writer).is_some_and(|row| row.is_up());
             for seal in &mut cell.seals {
                 match seal.step {
-                    Step::Ordered(_) if roll.covers(seal.coding) => seal.step = Step::Covered,
-                    Step::Ordered(due_us) => {
+                    SealStep::Ordered(_) if roll.covers(seal.coding) => seal.step = SealStep::Covered,
+                    SealStep::Ordered(due_us) => {
                         has_failed |= cx.mono_us() > due_us || !roll.reaches(seal.coding.k.into());
                         *under_way.entry(cell.writer).or_default() += seal.coding.len as usize;
                     }
-                    Step::Waiting | Step::Covered => {}
+                    SealStep::Waiting | SealStep::Covered => {}
                 }
             }
-            cell.is_open = !has_failed && cell.seals.iter().any(|seal| seal.step != Step::Covered);
+            cell.is_open = !has_failed && cell.seals.iter().any(|seal| seal.step != SealStep::Covered);
             closed.extend((!cell.is_open).then_some((id, has_failed)));
         }
         // A node that is about to be heard would else be left out, and then need a repair.
         let to = Vec::from_iter(roll.0.iter().filter(|row| row.is_up() && (row.is_next || row.sides.contains(&true))));
         for cell in self.cells.values_mut().filter(|cell| cell.is_open) {
             let bytes = under_way.entry(cell.writer).or_default();
-            for Seal { digest, coding, step } in cell.seals.iter_mut().filter(|seal| seal.step == Step::Waiting) {
+            for StripeSeal { digest, coding, step } in
+                cell.seals.iter_mut().filter(|seal| seal.step == SealStep::Waiting)
+            {
                 if *bytes >= WINDOW_BYTES {
                     break;
                 }
                 *bytes += coding.len as usize;
-                *step = Step::Ordered(cx.mono_us() + cx.allow(BEHIND) + (*bytes / BYTES_PER_US_MIN) as Micros);
+                *step = SealStep::Ordered(cx.mono_us() + cx.allow(BEHIND) + (*bytes / BYTES_PER_US_MIN) as Micros);
                 let to = to.iter().map(|row| (row.id, row.slot)).collect();
                 let order = CodeOrder { coding: *coding, pages: Some(*digest), to, is_urgent: true };
                 cx.send(cell.writer, Message::FromLeader(term, LeaderMessage::Code(order)));

@@ -8,7 +8,7 @@ use crate::control::members::peers::Peers;
 use crate::program::plan::CellId;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::cuts::Cuts;
-use crate::protocol::stripe::{Audited, Coding, Digest, Listing, Sealing, StripeSet, Verdict};
+use crate::protocol::stripe::{Audited, Coding, Digest, Listing, Sealing, StripeSet, StripeVerdict};
 use crate::types::roster::{Member, Role, Roster};
 use crate::types::rules::stripe_k;
 use crate::types::timeout::MEMORY_US;
@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// What a roll is made from.
-pub type Members<'a> = (&'a Roster, &'a Peers, &'a BTreeSet<NodeId>);
+pub type RollInputs<'a> = (&'a Roster, &'a Peers, &'a BTreeSet<NodeId>);
 
 /// For a checker: what a leader knows to be saved.
 pub struct SavedStripes<'a> {
@@ -26,16 +26,16 @@ pub struct SavedStripes<'a> {
     pub named: Vec<&'a StripeSet>,
     /// No leader offers a checkpoint from before this wave any more.
     pub oldest: Wave,
-    pub verdict: &'a Verdict,
+    pub verdict: &'a StripeVerdict,
 }
 
 impl Stripes {
-    fn roll(&mut self, cx: &Context, (roster, peers, failing): Members) -> Roll {
+    fn roll(&mut self, cx: &Context, (roster, peers, failing): RollInputs) -> Roll {
         self.census.roll(cx, (roster, self.next_side.as_deref()), peers, failing)
     }
 
     /// Whether these members, in order of id, may go on alone. Repair sees to it for as long as this is asked.
-    pub fn are_handed_to(&mut self, cx: &Context, members: Members, side: Vec<NodeId>) -> bool {
+    pub fn are_handed_to(&mut self, cx: &Context, members: RollInputs, side: Vec<NodeId>) -> bool {
         if self.needed.is_empty() || crate::types::planted!(cx, StripesNotHandedOver) {
             return true;
         }
@@ -164,12 +164,12 @@ impl Leader {
         }
     }
 
-    /// What the writer of this cell's state is to do with its sealed pages. A checkpoint that waves wait for seals none.
+    /// What the writer of this cell's state is to do with its sealed pages. The last checkpoints before a change seal none.
     pub(in crate::control) fn sealing(&self, cx: &Context, cell: CellId, wave: Wave) -> Sealing {
         let Stripes { seals, rest_us, .. } = &self.stripes;
         let (is_begun, covered) =
             if seals.wave == wave { (seals.has(cell), seals.outcome(cell)) } else { (false, None) };
-        let is_open = covered.is_none() && (is_begun || (!self.changes.is_holding() && cx.mono_us() >= *rest_us));
+        let is_open = covered.is_none() && (is_begun || (!self.changes.is_closing_in() && cx.mono_us() >= *rest_us));
         Sealing { is_open, covered: covered.unwrap_or_default(), lost: self.stripes.lost().collect() }
     }
 

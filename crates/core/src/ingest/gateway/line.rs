@@ -1,7 +1,7 @@
 //! The way to one place that takes writes: batches are bundled, and then wait in a queue.
 
 use super::queue::Queue;
-use super::{Asker, Client, Place};
+use super::{Askers, BatchPlace, Client};
 use crate::context::Context;
 use crate::ingest::lane::Lane;
 use crate::protocol::message::Question;
@@ -19,7 +19,7 @@ pub struct Line<T> {
     /// Batches of one sort that are not yet a question.
     sort: Sort,
     entries: Vec<u8>,
-    asker: Option<Asker>,
+    asker: Option<Askers>,
     pub queue: Queue<T>,
 }
 
@@ -31,18 +31,18 @@ impl<T> Default for Line<T> {
 
 impl<T: Copy + PartialEq> Line<T> {
     pub fn add_request(&mut self, cx: &Context, client: Client, sort: Sort, entries: Vec<u8>) {
-        self.add(cx, matches!(self.asker, Some(Asker::Clients(_))), sort, entries.into());
+        self.add(cx, matches!(self.asker, Some(Askers::Clients(_))), sort, entries.into());
         match &mut self.asker {
-            Some(Asker::Clients(clients)) => clients.push(client),
-            asker => *asker = Some(Asker::Clients(vec![client])),
+            Some(Askers::Clients(clients)) => clients.push(client),
+            asker => *asker = Some(Askers::Clients(vec![client])),
         }
     }
 
-    pub fn add_batch(&mut self, cx: &Context, place: Place, sort: Sort, entry: &[u8]) {
-        self.add(cx, matches!(self.asker, Some(Asker::Batches(_))), sort, entry.into());
+    pub fn add_batch(&mut self, cx: &Context, place: BatchPlace, sort: Sort, entry: &[u8]) {
+        self.add(cx, matches!(self.asker, Some(Askers::Batches(_))), sort, entry.into());
         match &mut self.asker {
-            Some(Asker::Batches(places)) => places.push(place),
-            asker => *asker = Some(Asker::Batches(vec![place])),
+            Some(Askers::Batches(places)) => places.push(place),
+            asker => *asker = Some(Askers::Batches(vec![place])),
         }
     }
 
@@ -55,6 +55,10 @@ impl<T: Copy + PartialEq> Line<T> {
             true => self.entries = entries.into_owned(),
             false => self.entries.extend_from_slice(&entries),
         }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.queue.bytes.values().sum::<usize>() + self.entries.len()
     }
 
     pub fn bytes_of(&self, lane: Lane) -> usize {

@@ -2,7 +2,7 @@
 //!
 //! A writer that has moved is held until its earlier batches have come back from the old way, so none overtakes another.
 
-use super::Place;
+use super::BatchPlace;
 use super::line::Sort;
 use crate::context::Context;
 use crate::protocol::loans::Owner;
@@ -38,11 +38,11 @@ struct Move {
     since_us: Micros,
     /// Whether the leader has yet to say who owns the writer.
     is_asking: bool,
-    held: Vec<Held>,
+    held: Vec<HeldBatch>,
 }
 
-pub struct Held {
-    pub place: Place,
+pub struct HeldBatch {
+    pub place: BatchPlace,
     pub sort: Sort,
     pub entry: Bytes,
 }
@@ -65,6 +65,10 @@ impl Owners {
         self.shards > 0 && self.is_hashed != Some(false)
     }
 
+    pub fn may_lend(&self, cx: &Context) -> bool {
+        self.shards > 0 && !self.is_hashed() && cx.bus.version() >= Version::SIX
+    }
+
     /// Whether all of these can go straight to the leader.
     pub fn are_the_leaders<'a>(&self, mut writers: impl Iterator<Item = &'a [u8]>) -> bool {
         let is_own = |writer| self.way(writer).is_none() && !self.moving.contains_key(&xxh3_64(writer));
@@ -79,7 +83,7 @@ impl Owners {
     }
 
     /// Where a writer's batches wait while it moves.
-    pub fn held(&mut self, writer: &[u8]) -> Option<&mut Vec<Held>> {
+    pub fn held(&mut self, writer: &[u8]) -> Option<&mut Vec<HeldBatch>> {
         let moving = Some(&mut self.moving).filter(|moving| !moving.is_empty())?;
         moving.get_mut(&xxh3_64(writer)).map(|it| &mut it.held)
     }
@@ -88,7 +92,7 @@ impl Owners {
         self.lent.entry(xxh3_64(writer)).and_modify(|(_, confirmed_us)| *confirmed_us = cx.mono_us());
     }
 
-    pub fn on_moved(&mut self, cx: &Context, writer: &[u8], (from, owner): (Way, Owner), batch: Option<Held>) {
+    pub fn on_moved(&mut self, cx: &Context, writer: &[u8], (from, owner): (Way, Owner), batch: Option<HeldBatch>) {
         let name = xxh3_64(writer);
         self.is_hashed = self.is_hashed.map(|_| owner == Owner::Hashed);
         match owner {
@@ -102,8 +106,7 @@ impl Owners {
     /// Whether to ask for the owner before a batch of this size goes to the leader. When a load begins, the first batches
     /// of all its writers would else reach the leader together, only to be sent back.
     pub fn asks_first(&self, cx: &Context, batch_bytes: usize) -> bool {
-        let lends = self.shards > 0 && !self.is_hashed() && cx.bus.version() >= Version::SIX;
-        lends && cx.spares_live_path() && batch_bytes as u64 > cx.settings.lane_bytes_per_s / ASKED_PART
+        self.may_lend(cx) && cx.spares_live_path() && batch_bytes as u64 > cx.settings.lane_bytes_per_s / ASKED_PART
     }
 
     /// Holds the batches of a writer that is not moving, until [`Self::on_told`].
@@ -118,7 +121,7 @@ impl Owners {
     }
 
     /// The batches that may go on, in the order in which they came. `oldest_us` tells of a way's unanswered writes.
-    pub fn release(&mut self, oldest_us: impl Fn(Way) -> Option<Micros>) -> Vec<Held> {
+    pub fn release(&mut self, oldest_us: impl Fn(Way) -> Option<Micros>) -> Vec<HeldBatch> {
         let mut released = vec![];
         self.moving.retain(|_, Move { from, since_us, is_asking, held }| {
             let must_wait = *is_asking || oldest_us(*from).is_some_and(|oldest_us| oldest_us <= *since_us);

@@ -1,6 +1,6 @@
 //! Questions for one place, in order. They are sent again when another node takes that place, or no answer comes.
 
-use super::Asker;
+use super::Askers;
 use crate::context::Context;
 use crate::ingest::lane::Lane;
 use crate::protocol::message::Question;
@@ -24,7 +24,7 @@ pub struct Queue<T> {
 
 pub struct Pending {
     pub question: Question,
-    pub asker: Asker,
+    pub asker: Askers,
     pub lane: Lane,
     /// One for each time that it was sent.
     tickets: Vec<u64>,
@@ -62,7 +62,7 @@ impl<T> Default for Queue<T> {
 }
 
 impl<T: Copy + PartialEq> Queue<T> {
-    pub fn push(&mut self, cx: &Context, asker: Asker, lane: Lane, question: Question) {
+    pub fn push(&mut self, cx: &Context, asker: Askers, lane: Lane, question: Question) {
         self.bytes[lane] += question.entries().len();
         let (since_us, load_bytes) = (cx.mono_us(), self.bytes.values().sum());
         self.unsent.push_back(Pending { question, asker, lane, tickets: vec![], since_us, load_bytes, sent_us: 0 });
@@ -87,7 +87,7 @@ impl<T: Copy + PartialEq> Queue<T> {
             Copies::Latest => self.sent.remove(&ticket).or_else(|| self.working.remove(&ticket)),
             Copies::Earlier | Copies::EarlierOfWatches => {
                 let is_meant =
-                    |it: &Pending| matches!((copies, &it.asker), (Copies::Earlier, _) | (_, Asker::Watch(_)));
+                    |it: &Pending| matches!((copies, &it.asker), (Copies::Earlier, _) | (_, Askers::Watch(_)));
                 let mut resent = self.sent.extract_if(ticket.., |_, it| is_meant(it) && it.tickets.contains(&ticket));
                 resent.next().map(|(_, pending)| pending)
             }
@@ -116,7 +116,7 @@ impl<T: Copy + PartialEq> Queue<T> {
 
     /// Gives the questions that have waited too long. `next_hop` is the node that they are sent to or through.
     pub fn tick(&mut self, cx: &mut Context, next_hop: Option<NodeId>) -> Vec<Pending> {
-        let is_light = self.sent.values().all(|pending| matches!(pending.asker, Asker::Watch(_)));
+        let is_light = self.sent.values().all(|pending| matches!(pending.asker, Askers::Watch(_)));
         // Sinks' questions cost little, and they have 2 s in all.
         let patience = if is_light { OVERDUE } else { BEHIND }.plus_load();
         // A copy would only queue behind the first, and fill the link further.

@@ -1,6 +1,6 @@
 //! Puts the answers together again for requests whose batches go different ways.
 
-use super::{Client, IN_DOUBT, Place, denies_effect, reply};
+use super::{BatchPlace, Client, IN_DOUBT, denies_effect, reply};
 use crate::context::Context;
 use crate::protocol::RequestId;
 use crate::protocol::message::Answer;
@@ -8,9 +8,9 @@ use crate::types::{Micros, Refusal};
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
-pub struct Requests(FxHashMap<RequestId, Request>);
+pub struct Requests(FxHashMap<RequestId, OpenRequest>);
 
-struct Request {
+struct OpenRequest {
     client: Client,
     since_us: Micros,
     /// Until a batch has its answer, this has the one that takes the place of a refusal, if a copy may yet be saved.
@@ -20,24 +20,24 @@ struct Request {
 
 impl Requests {
     /// Gives the places of its batches.
-    pub fn open(&mut self, client @ (id, count): Client, since_us: Micros) -> impl Iterator<Item = Place> + use<> {
+    pub fn open(&mut self, client @ (id, count): Client, since_us: Micros) -> impl Iterator<Item = BatchPlace> + use<> {
         let missing = count.unwrap_or(1);
-        self.0.insert(id, Request { client, since_us, answers: vec![None; missing], missing });
+        self.0.insert(id, OpenRequest { client, since_us, answers: vec![None; missing], missing });
         (0..missing).map(move |index| (id, index))
     }
 
-    pub fn waited_us(&self, cx: &Context, (id, _): Place) -> Micros {
+    pub fn waited_us(&self, cx: &Context, (id, _): BatchPlace) -> Micros {
         self.0.get(&id).map_or(0, |request| cx.since(request.since_us))
     }
 
     /// A copy of this batch has gone without an answer.
-    pub fn doubt(&mut self, (id, index): Place) {
+    pub fn doubt(&mut self, (id, index): BatchPlace) {
         if let Some(request) = self.0.get_mut(&id) {
             request.answers[index] = Some(Answer::Refused(Refusal::Unavailable(IN_DOUBT.into())));
         }
     }
 
-    pub fn settle(&mut self, cx: &mut Context, (id, index): Place, answer: Answer) {
+    pub fn settle(&mut self, cx: &mut Context, (id, index): BatchPlace, answer: Answer) {
         let Some(request) = self.0.get_mut(&id) else { return };
         match &mut request.answers[index] {
             Some(_) if matches!(&answer, Answer::Refused(refusal) if denies_effect(refusal, true)) => {
@@ -47,7 +47,7 @@ impl Requests {
         }
         request.missing -= 1;
         if request.missing == 0
-            && let Some(Request { client, answers, .. }) = self.0.remove(&id)
+            && let Some(OpenRequest { client, answers, .. }) = self.0.remove(&id)
         {
             reply(cx, client, answers.into_iter().flatten());
         }

@@ -1,6 +1,6 @@
 //! The lines to the shards' primaries.
 
-use super::Place;
+use super::BatchPlace;
 use super::line::{Line, Sort};
 use super::queue::{Copies, Pending, Queue};
 use crate::context::Context;
@@ -20,11 +20,11 @@ use enum_map::EnumMap;
 use std::collections::BTreeMap;
 
 /// What a question rests on: the primary, the stamp, and the relay.
-type Footing = (NodeId, Stamp, Option<NodeId>);
+type ShardFooting = (NodeId, Stamp, Option<NodeId>);
 
 #[derive(Default)]
-pub struct Shards {
-    lines: Vec<Line<Footing>>,
+pub struct ShardLines {
+    lines: Vec<Line<ShardFooting>>,
     /// For each line, the batches since its queue was last seen to move.
     bytes_behind: Vec<EnumMap<Lane, usize>>,
     /// A batch that a primary refuses has filled its link already, and one that waits long is sent again.
@@ -36,16 +36,16 @@ pub struct Shards {
     pub is_set_back: bool,
 }
 
-fn next_hop(queue: &Queue<Footing>) -> Option<NodeId> {
+fn next_hop(queue: &Queue<ShardFooting>) -> Option<NodeId> {
     queue.asked().map(|(primary, _, relay)| relay.unwrap_or(primary))
 }
 
 /// Whether its link has a queue. Quick refusals keep the answers prompt all the same.
-fn is_jammed(cx: &Context, queue: &Queue<Footing>) -> bool {
+fn is_jammed(cx: &Context, queue: &Queue<ShardFooting>) -> bool {
     next_hop(queue).is_some_and(|node| cx.bus.net.is_jammed(node, cx.mono_us(), LAG))
 }
 
-impl Shards {
+impl ShardLines {
     /// Gives the questions that were for another number of shards.
     pub fn resize(&mut self, cx: &Context, count: usize) -> Vec<Pending> {
         if count == self.lines.len() {
@@ -77,7 +77,7 @@ impl Shards {
             && self.valves[shard as usize].admits(cx, load, || is_jammed(cx, &line.queue))
     }
 
-    pub fn add(&mut self, cx: &Context, shard: Shard, place: Place, sort: Sort, entry: &[u8]) {
+    pub fn add(&mut self, cx: &Context, shard: Shard, place: BatchPlace, sort: Sort, entry: &[u8]) {
         self.large_us.extend((sort.1.size == Size::Large).then_some((shard, cx.mono_us())));
         self.lines[shard as usize].add_batch(cx, place, sort, entry);
     }
@@ -245,6 +245,40 @@ mod tests {
         gateway.on_answers(cx, ticket, vec![Answer::Moved(Owner::Shard(0))]);
         let (_, lengths) = ask_shard(cx, &mut gateway);
         assert!(lengths.len() == 2 && lengths[0] > lengths[1], "{lengths:?}");
+    }
+
+    /// One of 1,000, which has been given so many batches of 1,000 bytes. With the ticket of its last question.
+    fn gateway_past_its_share(cx: &mut Context, batches: u64) -> (Gateway, u64) {
+        cx.bus.set_version(crate::types::Version::SIX);
+        cx.bus.net.members = (0..1000).map(NodeId).collect();
+        cx.bus.net.slack.resize(1000, cx.settings.patient_from_nodes);
+        let mut gateway = lending_gateway(cx);
+        (0..batches).for_each(|id| gateway.write(cx, (id, None), 0, crate::ingest::entry_of(1000)));
+        let ticket = ask_leader(cx, &mut gateway, 0);
+        (gateway, ticket)
+    }
+
+    #[test]
+    fn a_load_that_has_grown_since_the_question_is_not_let_loose_on_the_leader() {
+        for (batches, is_asked_again) in [(20, false), (2000, true)] {
+            let cx = &mut Context::for_tests();
+            let (mut gateway, ticket) = gateway_past_its_share(cx, batches);
+            assert!(gateway.leader.bytes() < 17 << 10);
+            gateway.on_answers(cx, ticket, vec![Answer::Moved(Owner::Leader)]);
+            assert_eq!(ask_leader(cx, &mut gateway, 0) > ticket, is_asked_again);
+        }
+    }
+
+    #[test]
+    fn what_is_held_for_a_leader_that_never_answers_is_given_up() {
+        let cx = &mut Context::for_tests();
+        let (mut gateway, _) = gateway_past_its_share(cx, 100);
+        cx.now.mono_us += crate::types::timeout::LASTING_US;
+        gateway.tick(cx);
+        gateway.flush(cx, None, None);
+        let is_in_doubt =
+            |it: &&Output| matches!(it, Output::Reply { reply: Reply::Refused(Refusal::Unavailable(_)), .. });
+        assert_eq!((cx.outputs.iter().filter(is_in_doubt).count(), gateway.bytes), (100, 0));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! What a node tells candidates. No promise is told before it is synced.
 
 use super::turns::YIELD_US_MAX;
-use super::{Election, State, Voter};
+use super::{Election, ElectionState, Voter};
 use crate::context::Context;
 use crate::protocol::holdings::Holdings;
 use crate::protocol::message::{Message, Probed, Promise};
@@ -9,7 +9,7 @@ use crate::types::roster::{Roster, RosterVersion};
 use crate::types::{Micros, NodeId, Term, Wave};
 use std::sync::Arc;
 
-pub(super) enum Owed {
+pub(super) enum OwedAnswer {
     /// With what the candidate has.
     Promise(Term, Holdings, RosterVersion),
     Fence(RosterVersion),
@@ -78,7 +78,7 @@ impl Election {
         let is_new = from == voter.cx.me || self.state.stands_by(voter.cx.me) != Some(from);
         if self.stand_by(voter, from, term, within_us) {
             self.rounds.promises += u32::from(is_new);
-            self.owed = Some((from, Owed::Promise(term, have, roster)));
+            self.owed = Some((from, OwedAnswer::Promise(term, have, roster)));
             self.on_synced(voter);
         }
     }
@@ -93,7 +93,7 @@ impl Election {
         within_us: Micros,
     ) {
         if self.stand_by(voter, from, roster.version.0, within_us) {
-            self.owed = Some((from, Owed::Fence(roster.version)));
+            self.owed = Some((from, OwedAnswer::Fence(roster.version)));
             voter.store.adopt(voter.cx, roster, checkpoint);
             self.on_synced(voter);
         }
@@ -108,23 +108,23 @@ impl Election {
         self.vacancy.hold(voter.cx);
         self.lose_leader("another node has bid");
         if self.state.campaign().is_none_or(|own| own.term() != Some(term)) {
-            self.state = State::Promised { candidate, until_us: voter.cx.mono_us() + within_us };
+            self.state = ElectionState::Promised { candidate, until_us: voter.cx.mono_us() + within_us };
         }
         true
     }
 
     pub fn on_synced(&mut self, Voter { cx, store, follower }: &mut Voter) {
-        if let State::Bidding(campaign) = &mut self.state {
+        if let ElectionState::Bidding(campaign) = &mut self.state {
             campaign.on_synced(cx, store);
         }
-        let is_synced = |(_, owed): &mut (NodeId, Owed)| match *owed {
-            Owed::Promise(term, ..) => store.synced.promised >= term,
-            Owed::Fence(version) => store.synced.roster >= version,
+        let is_synced = |(_, owed): &mut (NodeId, OwedAnswer)| match *owed {
+            OwedAnswer::Promise(term, ..) => store.synced.promised >= term,
+            OwedAnswer::Fence(version) => store.synced.roster >= version,
         };
         let Some((candidate, owed)) = self.owed.take_if(is_synced) else { return };
         let answer = match owed {
-            Owed::Fence((term, _)) => Message::Fenced(term, cx.incarnation),
-            Owed::Promise(term, have, roster) => Message::Promise(Promise {
+            OwedAnswer::Fence((term, _)) => Message::Fenced(term, cx.incarnation),
+            OwedAnswer::Promise(term, have, roster) => Message::Promise(Promise {
                 term,
                 testimony: store.testimony(cx),
                 checkpoint: store.checkpoint(),

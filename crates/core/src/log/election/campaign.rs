@@ -1,7 +1,7 @@
 //! One node's bid to lead: a probe that disturbs nobody, then promises that seal off every earlier term, and then, if
 //! the bid rests on restarted nodes while others are silent, a fence against rivals.
 
-use super::gathering::{Gathering, Step};
+use super::gathering::{Gathering, GatheringStep};
 use super::survey::Survey;
 use crate::context::Context;
 use crate::health::Symptoms;
@@ -401,13 +401,13 @@ impl Campaign {
         let (Some(term), Some(gathering)) = (self.term(), &mut self.gathering) else { return true };
         let Tally { promised, fragments, saved, .. } = &mut self.tally;
         match gathering.advance(cx, (store.checkpoint(), *saved), fragments, promised.keys().copied()) {
-            Step::Wait => {}
-            Step::Done(blocks) => {
+            GatheringStep::Wait => {}
+            GatheringStep::Done(blocks) => {
                 fragments.extend(blocks);
                 self.gathering = None;
             }
-            Step::Failed(limit) => (self.gathered_limit, self.deadline_us) = (limit, cx.mono_us()),
-            Step::Ask(nodes, have, patience_us) => {
+            GatheringStep::Failed(limit) => (self.gathered_limit, self.deadline_us) = (limit, cx.mono_us()),
+            GatheringStep::Ask(nodes, have, patience_us) => {
                 cx.debug("log_gathered", format!("from {} nodes", nodes.len()));
                 let needed_us = patience_us + self.within_us.max(gathering.reading_us(store.checkpoint()));
                 let are_reminded = cx.mono_us() + needed_us > self.remind_us;

@@ -27,25 +27,25 @@ pub struct Gathering {
     /// The promises bring the waves after this one.
     pub through: Wave,
     /// By wave and origin.
-    found: BTreeMap<(Wave, Term), Found>,
+    found: BTreeMap<(Wave, Term), Gathered>,
     /// The latest block that has yet to be found, once its origin is known.
     wanted: Option<(Wave, Term)>,
     /// The fragments of the later ones.
     proven: Vec<Fragment>,
     keepers: Vec<NodeId>,
     block_bytes: usize,
-    window: Window,
+    window: WaveWindow,
 }
 
 #[derive(Default)]
-struct Found {
+struct Gathered {
     pile: Pile,
     fragments: Vec<Fragment>,
 }
 
 /// The waves that are being asked for.
 #[derive(Default)]
-struct Window {
+struct WaveWindow {
     /// The first of them, or 0 before any.
     first: Wave,
     asked: BTreeSet<NodeId>,
@@ -55,7 +55,7 @@ struct Window {
     passes: u32,
 }
 
-pub enum Step {
+pub enum GatheringStep {
     Wait,
     /// With the time that this may take.
     Ask(Vec<NodeId>, Holdings, Micros),
@@ -120,16 +120,16 @@ impl Gathering {
         (checkpoint, saved): (Wave, Wave),
         tail: &[Fragment],
         promisers: impl Iterator<Item = NodeId>,
-    ) -> Step {
+    ) -> GatheringStep {
         if checkpoint >= self.through {
-            return Step::Done(vec![]);
+            return GatheringStep::Done(vec![]);
         }
         if self.wanted.is_none() {
             // Of a wave that is saved, that block has the highest ballot, whatever came before it.
             let recovered = recover(self.through, tail.iter().cloned());
             match recovered.blocks.first().filter(|_| recovered.saved.max(saved) > self.through) {
                 Some(first) => self.wanted = Some((self.through, first.parent)),
-                None => return Step::Failed(self.through.saturating_sub(GAPS_MAX as Wave)),
+                None => return GatheringStep::Failed(self.through.saturating_sub(GAPS_MAX as Wave)),
             }
         }
         while let Some(key @ (wave, _)) = self.wanted.filter(|(wave, _)| *wave > checkpoint) {
@@ -140,13 +140,13 @@ impl Gathering {
             self.proven.append(&mut found.fragments);
             self.found.remove(&key);
         }
-        Step::Done(std::mem::take(&mut self.proven))
+        GatheringStep::Done(std::mem::take(&mut self.proven))
     }
 
     /// How many more fragments a wave takes, as far as that is known. A block that is not the wanted one may do for an earlier wave.
     fn short(&self, wave: Wave, wanted: (Wave, Term)) -> usize {
         let rivals = self.found.range((wave, Term::NONE)..).take_while(|(key, _)| key.0 == wave);
-        let short = |found: &Found| match (found.pile.code(), found.fragments.last()) {
+        let short = |found: &Gathered| match (found.pile.code(), found.fragments.last()) {
             (None, Some(last)) => usize::from(last.code.k).saturating_sub(found.fragments.len()).max(1),
             _ => 0,
         };
@@ -160,23 +160,24 @@ impl Gathering {
         checkpoint: Wave,
         wanted: (Wave, Term),
         promisers: impl Iterator<Item = NodeId>,
-    ) -> Step {
+    ) -> GatheringStep {
         let is_new = self.window.first == 0 || wanted.0 < self.window.first;
         if !is_new && !self.window.awaited.is_empty() && cx.mono_us() < self.window.until_us {
-            return Step::Wait;
+            return GatheringStep::Wait;
         }
         let waves = (if is_new { checkpoint + 1 } else { self.window.first.max(checkpoint + 1) })..=wanted.0;
         let lacking = waves.rev().map(|wave| (wave, self.short(wave, wanted))).filter(|&(_, short)| short > 0);
         let lacking = BTreeMap::from_iter(lacking.take(GAPS_MAX));
         if is_new {
-            self.window = Window { first: lacking.keys().copied().min().unwrap_or(wanted.0), ..Window::default() };
+            self.window =
+                WaveWindow { first: lacking.keys().copied().min().unwrap_or(wanted.0), ..WaveWindow::default() };
         }
         let (window, mut nodes) = (&mut self.window, Vec::from_iter(promisers.filter(|&node| node != cx.me)));
         if nodes.iter().all(|node| window.asked.contains(node)) {
             window.passes += 1;
             window.asked.clear();
             if window.passes >= PASSES {
-                return Step::Failed(0);
+                return GatheringStep::Failed(0);
             }
         }
         nodes.retain(|node| !window.asked.contains(node));
@@ -190,6 +191,6 @@ impl Gathering {
         window.asked.extend(&nodes);
         (window.awaited, window.until_us) = (nodes.iter().copied().collect(), cx.mono_us() + patience_us);
         window.rounds += 1;
-        Step::Ask(nodes, Holdings::all_but(lacking.into_keys()), patience_us)
+        GatheringStep::Ask(nodes, Holdings::all_but(lacking.into_keys()), patience_us)
     }
 }

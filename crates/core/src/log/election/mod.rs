@@ -32,7 +32,7 @@ use crate::types::roster::{Incarnation, Roster};
 use crate::types::rules::Mandate;
 use crate::types::timeout::Timeout;
 use crate::types::{Invariant, Micros, NodeId, Stall, Term, Wave, holds};
-use answers::{Deferred, Owed};
+use answers::{Deferred, OwedAnswer};
 use campaign::{Absence, Campaign, may_lead};
 use leader_timeout::{LeaderTimeout, PATIENCE};
 use pulse::Pulse;
@@ -58,7 +58,7 @@ fn listen_us(voter: &Voter) -> Micros {
     }
 }
 
-enum State {
+enum ElectionState {
     /// It trusts a leader, which may be itself. For the sake of its [`Pulse`] it may follow for longer, but lets others bid.
     Following { leader: NodeId, until_us: Micros },
     /// It stands by a candidate, and keeps other probes waiting.
@@ -69,7 +69,7 @@ enum State {
     Bidding(Box<Campaign>),
 }
 
-impl State {
+impl ElectionState {
     fn campaign(&self) -> Option<&Campaign> {
         if let Self::Bidding(campaign) = self { Some(campaign) } else { None }
     }
@@ -88,7 +88,7 @@ impl State {
 }
 
 pub struct Election {
-    state: State,
+    state: ElectionState,
     rounds: Rounds,
     leader_timeout: LeaderTimeout,
     vacancy: Vacancy,
@@ -104,7 +104,7 @@ pub struct Election {
     /// Probes that came while it stood by another node.
     deferred: BTreeMap<NodeId, Deferred>,
     /// What it tells a candidate once that is synced.
-    owed: Option<(NodeId, Owed)>,
+    owed: Option<(NodeId, OwedAnswer)>,
     /// Why the last bid failed.
     pub obstacle: Option<String>,
     /// Who answered it, if it got no further than the probe.
@@ -114,7 +114,7 @@ pub struct Election {
 impl Election {
     pub fn new(voter: &mut Voter) -> Self {
         let mut election = Self {
-            state: State::Waiting { bid_us: 0 },
+            state: ElectionState::Waiting { bid_us: 0 },
             rounds: Rounds::default(),
             leader_timeout: LeaderTimeout::new(voter.cx),
             vacancy: Vacancy::default(),
@@ -135,7 +135,7 @@ impl Election {
     }
 
     pub fn has_leader(&self) -> bool {
-        matches!(self.state, State::Following { .. })
+        matches!(self.state, ElectionState::Following { .. })
     }
 
     pub fn deadline_us(&self) -> Micros {
@@ -149,7 +149,7 @@ impl Election {
     }
 
     fn trusted_until_us(&self) -> Option<Micros> {
-        if let State::Following { until_us, .. } = self.state { Some(until_us) } else { None }
+        if let ElectionState::Following { until_us, .. } = self.state { Some(until_us) } else { None }
     }
 
     /// Whether it still follows a leader that it no longer trusts.
@@ -163,10 +163,10 @@ impl Election {
 
     fn step_us(&self) -> Micros {
         match &self.state {
-            State::Following { until_us, .. } => self.pulse.patient_until_us().max(*until_us),
-            State::Promised { until_us, .. } => *until_us,
-            State::Waiting { bid_us } => *bid_us,
-            State::Bidding(campaign) => {
+            ElectionState::Following { until_us, .. } => self.pulse.patient_until_us().max(*until_us),
+            ElectionState::Promised { until_us, .. } => *until_us,
+            ElectionState::Waiting { bid_us } => *bid_us,
+            ElectionState::Bidding(campaign) => {
                 let step_us = self.prepare_us(campaign).or(campaign.fence_us());
                 step_us.map_or(campaign.deadline_us, |us| us.min(campaign.deadline_us))
             }
@@ -188,7 +188,7 @@ impl Election {
 
     /// Its turn comes on top.
     fn wait(&mut self, voter: &mut Voter, wait_us: Micros) {
-        self.state = State::Waiting { bid_us: voter.cx.mono_us() + wait_us + self.turn_us(voter) };
+        self.state = ElectionState::Waiting { bid_us: voter.cx.mono_us() + wait_us + self.turn_us(voter) };
     }
 
     pub fn on_heartbeat(&mut self, voter: &mut Voter, leader: NodeId, term: Term, heartbeat: Heartbeat) {
@@ -198,7 +198,7 @@ impl Election {
             return;
         }
         if let Some(until_us) = self.leader_timeout.on_heartbeat(cx, (leader, term), heartbeat, self.has_leader()) {
-            (self.state, self.round_trip_us) = (State::Following { leader, until_us }, heartbeat.round_trip_us);
+            (self.state, self.round_trip_us) = (ElectionState::Following { leader, until_us }, heartbeat.round_trip_us);
             (self.rounds, self.owed, self.obstacle, self.survey) = Default::default();
             self.absence = Some(Absence { heard_us: cx.mono_us(), cause: "" });
             self.vacancy.on_heartbeat(cx, term, self.leader_timeout.heartbeat_due_us);
@@ -221,7 +221,7 @@ impl Election {
 
     pub fn on_peer_lost(&mut self, voter: &mut Voter, node: NodeId) {
         match &mut self.state {
-            State::Bidding(campaign) => campaign.on_peer_lost(node),
+            ElectionState::Bidding(campaign) => campaign.on_peer_lost(node),
             state if state.stands_by(voter.cx.me) == Some(node) => {
                 self.lose_leader("the leader's connection closed");
                 self.release(voter)
@@ -238,15 +238,15 @@ impl Election {
                 self.yield_to_heir(voter);
             }
             match &mut self.state {
-                State::Following { .. } => self.release(voter),
-                State::Bidding(campaign) => campaign.resigned = self.resigned,
-                State::Promised { .. } | State::Waiting { .. } => {}
+                ElectionState::Following { .. } => self.release(voter),
+                ElectionState::Bidding(campaign) => campaign.resigned = self.resigned,
+                ElectionState::Promised { .. } | ElectionState::Waiting { .. } => {}
             }
         }
     }
 
     pub fn on_withdrawn(&mut self, voter: &mut Voter, from: NodeId, term: Term) {
-        if matches!(self.state, State::Promised { candidate, .. } if candidate == from)
+        if matches!(self.state, ElectionState::Promised { candidate, .. } if candidate == from)
             && term == voter.store.promised()
         {
             self.release(voter);
@@ -262,9 +262,9 @@ impl Election {
     /// Gives up on the leader or the rival that it stands by.
     pub fn release(&mut self, voter: &mut Voter) {
         match self.state {
-            State::Bidding(_) => return,
+            ElectionState::Bidding(_) => return,
             // A leader that has given up may be the cause, so it waits for those too who missed its farewell.
-            State::Following { leader, .. } if leader == voter.cx.me => {
+            ElectionState::Following { leader, .. } if leader == voter.cx.me => {
                 self.led_us = Some(voter.cx.mono_us());
                 self.lose_leader("this node stepped down");
                 self.wait(voter, 2 * PATIENCE.base_us);
@@ -295,7 +295,7 @@ impl Election {
             Campaign::start(voter.cx, voter.store, rank, awaits_stragglers, earliest_us, terms, restraint);
         campaign.sought_us = self.vacancy.called_us().unwrap_or(campaign.began_us);
         campaign.round_trip_us = self.round_trip_us;
-        self.state = State::Bidding(campaign.into());
+        self.state = ElectionState::Bidding(campaign.into());
     }
 
     /// A node that starts probes whether or not there is a leader, so that is no campaign until another answers.
@@ -306,7 +306,7 @@ impl Election {
     pub fn on_probed(&mut self, voter: &mut Voter, from: NodeId, probed: Probed) {
         self.rounds.on_probed(probed.token);
         let is_first_look = self.is_first_look();
-        let State::Bidding(campaign) = &mut self.state else { return };
+        let ElectionState::Bidding(campaign) = &mut self.state else { return };
         if is_first_look && from != voter.cx.me && campaign.probed.nodes().all(|node| node == voter.cx.me) {
             voter.cx.debug("campaign", format!("rank {}", campaign.rank));
         }
@@ -314,7 +314,7 @@ impl Election {
         let mandate = campaign.on_probed(voter.cx, voter.store, from, probed);
         if let Some(ready_us) = campaign.ready_us().filter(|_| !was_ready && !campaign.is_renewed) {
             if let Some(bid_us) = self.rounds.make_way(voter, campaign) {
-                return self.state = State::Waiting { bid_us };
+                return self.state = ElectionState::Waiting { bid_us };
             }
             self.rounds.hold(voter, campaign, ready_us, mandate == Mandate::Voters);
             campaign.deadline_us = campaign.deadline_us.max(self.rounds.held_until_us + 1);
@@ -357,7 +357,7 @@ impl Election {
         campaign.absence = self.absence;
         match lead(voter.cx, voter.store, voter.follower, campaign, mandate) {
             Ok(leader) => {
-                self.state = State::Promised { candidate: voter.cx.me, until_us: campaign.deadline_us };
+                self.state = ElectionState::Promised { candidate: voter.cx.me, until_us: campaign.deadline_us };
                 Some(leader)
             }
             Err(obstacle) => {
@@ -371,7 +371,7 @@ impl Election {
     }
 
     fn give_up(&mut self, voter: &mut Voter) {
-        let State::Bidding(campaign) = &mut self.state else { return };
+        let ElectionState::Bidding(campaign) = &mut self.state else { return };
         self.obstacle = voter.store.roster().map(|roster| campaign.obstacle(voter.cx, roster));
         self.survey = campaign.term().is_none().then(|| std::mem::take(&mut campaign.probed));
         campaign.withdraw(voter.cx);
@@ -400,7 +400,7 @@ impl Election {
             }
         }
         self.probe_again(voter);
-        if let State::Waiting { bid_us } = &mut self.state {
+        if let ElectionState::Waiting { bid_us } = &mut self.state {
             *bid_us = voter.cx.mono_us();
         }
     }
@@ -408,9 +408,9 @@ impl Election {
     /// An operator's word outdates the answers to a probe, so the next comes without the usual rest.
     pub fn probe_again(&mut self, voter: &mut Voter) {
         match &self.state {
-            State::Bidding(campaign) if campaign.term().is_some() => {}
-            State::Bidding(_) | State::Waiting { .. } => self.wait(voter, 0),
-            State::Following { .. } | State::Promised { .. } => {}
+            ElectionState::Bidding(campaign) if campaign.term().is_some() => {}
+            ElectionState::Bidding(_) | ElectionState::Waiting { .. } => self.wait(voter, 0),
+            ElectionState::Following { .. } | ElectionState::Promised { .. } => {}
         }
     }
 
@@ -421,7 +421,7 @@ impl Election {
             voter.keep_in_touch();
         }
         self.deferred.retain(|_, probe| probe.is_fresh(voter.cx));
-        if let State::Bidding(campaign) = &mut self.state {
+        if let ElectionState::Bidding(campaign) = &mut self.state {
             campaign.tick(voter.cx, voter.store);
         }
     }
@@ -442,13 +442,13 @@ impl Election {
         }
         let prepare_us = self.state.campaign().and_then(|campaign| self.prepare_us(campaign));
         match &mut self.state {
-            State::Following { .. } | State::Promised { .. } => {
+            ElectionState::Following { .. } | ElectionState::Promised { .. } => {
                 voter.cx.debug("leader_silent", String::new());
                 self.lose_leader("the leader fell silent");
                 self.release(voter);
             }
-            State::Waiting { .. } => self.bid(voter, None),
-            State::Bidding(campaign) if prepare_us.is_some_and(|us| us <= now_us) => {
+            ElectionState::Waiting { .. } => self.bid(voter, None),
+            ElectionState::Bidding(campaign) if prepare_us.is_some_and(|us| us <= now_us) => {
                 if !campaign.renews_probe(voter.cx, voter.store) {
                     let (own, within_us) = (voter.saved_blocks(), self.rounds.allow(voter, campaign));
                     campaign.prepare(voter.cx, voter.store, own, within_us);
@@ -456,10 +456,10 @@ impl Election {
                     campaign.spare_promises(voter.cx, voter.store, waves, voter.follower.keepers());
                 }
             }
-            State::Bidding(campaign) if campaign.fence_us().is_some_and(|us| us <= now_us) => {
+            ElectionState::Bidding(campaign) if campaign.fence_us().is_some_and(|us| us <= now_us) => {
                 campaign.raise_fence(voter.cx, voter.store)
             }
-            State::Bidding(_) => self.give_up(voter),
+            ElectionState::Bidding(_) => self.give_up(voter),
         }
     }
 

@@ -25,13 +25,13 @@ const NOTABLE_US: Micros = 140_000;
 pub(super) struct Pulse {
     /// When the leader counts as stuck. 0 where no pulse is taken.
     stuck_us: Micros,
-    watch: Option<Watch>,
+    watch: Option<PulseWatch>,
     /// The longest recent silence of a machine that then answered again.
     longest_us: Micros,
 }
 
 /// A keeper's, from one heartbeat to the next.
-struct Watch {
+struct PulseWatch {
     leader: NodeId,
     due_us: Micros,
     knock_us: Micros,
@@ -53,7 +53,7 @@ impl Pulse {
         let is_taken = (cx.bus.net.members.len() > LINKS_MAX || cx.spares_live_path()) && leader != cx.me;
         self.stuck_us = if is_taken { due_us + cx.allow(STUCK) } else { 0 };
         let (knock_us, (unanswered_us, allowed_us, catching_up_us)) = (due_us + FIRST_KNOCK_US, Default::default());
-        let watch = Watch { leader, due_us, knock_us, unanswered_us, allowed_us, catching_up_us };
+        let watch = PulseWatch { leader, due_us, knock_us, unanswered_us, allowed_us, catching_up_us };
         self.watch = (is_taken && is_keeper).then_some(watch);
     }
 
@@ -72,7 +72,7 @@ impl Pulse {
 
     /// Until then this node does not bid.
     pub fn patient_until_us(&self) -> Micros {
-        let dead_us = |it: &Watch| Some((it.unanswered_us.front()? + it.allowed_us).max(it.catching_up_us));
+        let dead_us = |it: &PulseWatch| Some((it.unanswered_us.front()? + it.allowed_us).max(it.catching_up_us));
         self.watch.as_ref().and_then(dead_us).unwrap_or(Micros::MAX).min(self.stuck_us)
     }
 

@@ -2,7 +2,7 @@
 
 use super::campaign::{Campaign, Restraint};
 use super::voter::FIRST_RANKS;
-use super::{State, Voter};
+use super::{ElectionState, Voter};
 use crate::context::Context;
 use crate::log::election::Election;
 use crate::log::recovery::takeover_us_max;
@@ -183,12 +183,13 @@ impl Election {
             return self.rounds.held_until_us = self.rounds.held_until_us.max(until_us);
         }
         let bid_us = match self.state {
-            State::Waiting { bid_us } if is_late || self.rounds.rivals.len() <= 2 || bid_us < now_us => bid_us,
-            State::Bidding(_) => now_us,
+            ElectionState::Waiting { bid_us } if is_late || self.rounds.rivals.len() <= 2 || bid_us < now_us => bid_us,
+            ElectionState::Bidding(_) => now_us,
             _ => return,
         };
         // An eager node's turn has run meanwhile, so a part of that is enough to keep the order.
-        self.state =
-            State::Waiting { bid_us: bid_us.max(until_us + self.eager_turn_us(voter) / 3 + self.late_turn_us(voter)) };
+        self.state = ElectionState::Waiting {
+            bid_us: bid_us.max(until_us + self.eager_turn_us(voter) / 3 + self.late_turn_us(voter)),
+        };
     }
 }

@@ -4,7 +4,7 @@
 //! the connections that its bid will need. The nodes then *hold*: they keep their clients' writes, and ask them to wait.
 //! In a large cluster they also give the leader up sooner, since its silence is then known to be no link's fault.
 
-use super::{Election, State, Voter};
+use super::{Election, ElectionState, Voter};
 use crate::context::Context;
 use crate::protocol::message::Message;
 use crate::types::timeout::{BEHIND, Timeout};
@@ -87,7 +87,7 @@ impl Election {
     pub fn on_vacant(&mut self, cx: &mut Context, term: Term) {
         if self.vacancy.term == Some(term) {
             self.vacancy.hold(cx);
-            if let State::Following { until_us, .. } = &mut self.state
+            if let ElectionState::Following { until_us, .. } = &mut self.state
                 && cx.spares_live_path()
             {
                 *until_us = self.leader_timeout.confirmed_until_us(cx).min(*until_us);

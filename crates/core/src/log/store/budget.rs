@@ -4,7 +4,7 @@
 //! Past its budget it deletes what the leader has just said that no named sink is owed, and nothing else. If that is
 //! not enough, its disk is full. See `journal/owed-history.md`.
 
-use super::outlook::Outlook;
+use super::outlook::RoomOutlook;
 use super::{Store, Stored};
 use crate::context::{Context, DiskError, DiskFault, DiskOp, Measure, Output};
 use crate::protocol::message::DiskReport;
@@ -83,7 +83,7 @@ pub(super) struct Budget {
     pub awaits_sinks: bool,
     /// A checkpoint of this wave or a later one may make room for a refill that was refused.
     wanted_checkpoint: Wave,
-    outlook: Outlook,
+    outlook: RoomOutlook,
     /// What the fragments of stripes take of the same disk.
     cold_bytes: u64,
 }

@@ -2,7 +2,7 @@
 
 use super::{Store, Stored};
 use crate::context::Context;
-use crate::log::anchor::{Folder, Verdict};
+use crate::log::anchor::{AnchorVerdict, Folder};
 use crate::types::rules::successor;
 use crate::types::tie::{Invitation, Tie};
 use crate::types::{Config, StartError, Term, Version};
@@ -39,11 +39,11 @@ impl Stored {
         let roster = self.identity.as_ref().map(|(_, roster)| &**roster);
         let folder = Folder { floor: self.floor, roster, is_damaged: self.damaged };
         match self.anchors.judge(cx, config, &folder, &mut self.segment)? {
-            Verdict::Verified(earlier) if !is_unreadable => {
+            AnchorVerdict::Verified(earlier) if !is_unreadable => {
                 cx.incarnation = successor(earlier, cx.rng.random());
                 cx.info("restart_verified", "the data folder has all that this node ever synced".into());
             }
-            Verdict::Old => {
+            AnchorVerdict::Old => {
                 let text = "the data folder has less than its anchor says, so this node catches up before it counts";
                 cx.warn("folder_is_old", text.into());
                 self.damaged = true;

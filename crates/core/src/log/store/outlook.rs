@@ -12,14 +12,14 @@ const GAP_US_MAX: Micros = LASTING_US << 8;
 const US_PER_MINUTE: Micros = 60_000_000;
 
 #[derive(Default)]
-pub(super) struct Outlook {
+pub(super) struct RoomOutlook {
     /// The room that was left at each time.
     samples: Vec<(Micros, u64)>,
     doublings: u32,
     pub minutes_left: Option<u32>,
 }
 
-impl Outlook {
+impl RoomOutlook {
     pub fn note(&mut self, now_us: Micros, left: u64) {
         let gap_us = LASTING_US << self.doublings;
         if self.samples.last().is_none_or(|&(then_us, _)| now_us >= then_us + gap_us) {
@@ -55,7 +55,7 @@ mod tests {
     const DAY: u64 = 24 * 60;
 
     fn days_after(days: u64, left: impl Fn(u64) -> u64) -> Option<u64> {
-        let mut outlook = Outlook::default();
+        let mut outlook = RoomOutlook::default();
         (0..days * DAY).for_each(|minute| outlook.note(minute * US_PER_MINUTE, left(minute)));
         outlook.minutes_left.map(|minutes| (u64::from(minutes) + DAY / 2) / DAY)
     }

@@ -12,7 +12,7 @@ const READ_BYTES_MAX: u64 = 2 << 20;
 const ALL_READS_BYTES_MAX: u64 = 4 * READ_BYTES_MAX;
 const READS_MAX: usize = 64;
 
-pub(super) struct Reading {
+pub(super) struct LogRead {
     asker: NodeId,
     token: u64,
     first: Wave,
@@ -24,7 +24,7 @@ impl Store {
         if self.reads.len() < READS_MAX {
             let bytes_max = (ALL_READS_BYTES_MAX / asked.max(1) as u64).min(READ_BYTES_MAX);
             let (read, ranges) = (cx.token(), self.state.index.locate(first, last, bytes_max));
-            self.reads.insert(read, Reading { asker, token, first, last });
+            self.reads.insert(read, LogRead { asker, token, first, last });
             match ranges.is_empty() {
                 true => self.on_read(cx, read, vec![]),
                 false => cx.output(Output::Disk(DiskOp::Read { token: read, ranges })),
@@ -59,7 +59,7 @@ impl Store {
     }
 
     /// Gives the segments that it found damaged.
-    fn answer(&mut self, cx: &mut Context, reading: Reading, contents: Vec<(DiskRange, Bytes)>) -> Vec<u64> {
+    fn answer(&mut self, cx: &mut Context, reading: LogRead, contents: Vec<(DiskRange, Bytes)>) -> Vec<u64> {
         let (mut fragments, mut damaged) = (vec![], vec![]);
         for (at, bytes) in contents {
             let (records, is_whole) = record::intact(&bytes, at.len, self.state.secret);

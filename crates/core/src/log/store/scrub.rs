@@ -40,7 +40,7 @@ pub struct Scrub {
     cursor: u64,
     due_us: Micros,
     has_yielded: bool,
-    step: Step,
+    step: ScrubStep,
     /// A checkpoint with this floor needs nothing that has rotted.
     pub wanted_floor: Wave,
     /// A gap up to this wave may come from damage.
@@ -50,7 +50,7 @@ pub struct Scrub {
 }
 
 #[derive(Default)]
-enum Step {
+enum ScrubStep {
     #[default]
     Idle,
     /// The seals are those of the time of the read, as the newest segment grows.
@@ -175,7 +175,7 @@ impl Store {
             self.state.scrub.shortages.clear();
         }
         let Stored { scrub, blob_index, .. } = &mut self.state;
-        if !matches!(scrub.step, Step::Idle) || cx.mono_us() < scrub.due_us {
+        if !matches!(scrub.step, ScrubStep::Idle) || cx.mono_us() < scrub.due_us {
             return;
         }
         // Those who fetch blobs get every other turn.
@@ -185,7 +185,7 @@ impl Store {
             let (token, whole) =
                 (cx.token(), |&segment| DiskRange { segment, offset: 0, len: scrub.seals[&segment].end });
             cx.output(Output::Disk(DiskOp::Read { token, ranges: ids.iter().map(whole).collect() }));
-            scrub.step = Step::Reading(token, ids.iter().map(|id| scrub.seals[id]).collect());
+            scrub.step = ScrubStep::Reading(token, ids.iter().map(|id| scrub.seals[id]).collect());
         }
     }
 
@@ -203,7 +203,7 @@ impl Store {
     /// Returns whether the read was the scrub's.
     pub(super) fn on_scrub_read(&mut self, cx: &mut Context, read: u64, chunks: &[DiskRead]) -> bool {
         let seals = match &mut self.state.scrub.step {
-            Step::Reading(token, seals) if *token == read => std::mem::take(seals),
+            ScrubStep::Reading(token, seals) if *token == read => std::mem::take(seals),
             _ => return false,
         };
         let mut contents = vec![];
@@ -215,7 +215,7 @@ impl Store {
                 Err(fault) => self.on_unreadable(cx, at.segment, *fault),
             }
         }
-        self.state.scrub.step = Step::Checking(cx.work(CheckSegments(contents)));
+        self.state.scrub.step = ScrubStep::Checking(cx.work(CheckSegments(contents)));
         true
     }
 
@@ -233,10 +233,10 @@ impl Store {
     }
 
     pub fn on_scrubbed(&mut self, cx: &mut Context, job: JobId, verdicts: Vec<(u64, bool)>) {
-        if !matches!(self.state.scrub.step, Step::Checking(own) if own == job) {
+        if !matches!(self.state.scrub.step, ScrubStep::Checking(own) if own == job) {
             return;
         }
-        self.state.scrub.step = Step::Idle;
+        self.state.scrub.step = ScrubStep::Idle;
         for (id, is_intact) in verdicts {
             let scrub = &mut self.state.scrub;
             scrub.skipped.remove(&id);

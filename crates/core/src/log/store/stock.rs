@@ -3,7 +3,7 @@
 use super::{Store, Stored};
 use crate::context::Context;
 use crate::protocol::backfill::Portion;
-use crate::protocol::cuts::{self, Cut};
+use crate::protocol::cuts::{self, CutId};
 use crate::protocol::message::Message;
 use crate::protocol::repair::{RepairMessage, Stock};
 use crate::protocol::view::Footing;
@@ -15,7 +15,7 @@ use std::sync::Arc;
 pub(super) struct Stocktaking {
     stock: Arc<Stock>,
     /// All that it was made from. Going through the index takes too long to do each time.
-    basis: Basis,
+    basis: StockBasis,
     /// The last that it has finished.
     audit: (Term, u64),
     /// By the first roster that named this run. Each election moves that wave, though nothing is lost.
@@ -25,7 +25,7 @@ pub(super) struct Stocktaking {
 }
 
 #[derive(Default, PartialEq)]
-struct Basis {
+struct StockBasis {
     kept: Wave,
     footing: Footing,
     through: Wave,
@@ -53,7 +53,7 @@ impl Store {
         let (Stored { index, inventory, checkpoint, .. }, taking) = (&self.state, &mut self.stocktaking);
         let (through, dropped_through, audit) = (*checkpoint, self.budget.dropped_through(), taking.audit);
         let (revision, incomplete) = (index.revision(), inventory.missing.len());
-        let basis = Basis { kept, footing, through, dropped_through, sound_from, audit, revision, incomplete };
+        let basis = StockBasis { kept, footing, through, dropped_through, sound_from, audit, revision, incomplete };
         if basis != taking.basis {
             let (incarnation, serial, held) = (cx.incarnation, taking.stock.serial + 1, index.stock(kept + 1, through));
             let mut stock = Stock { incarnation, serial, audit, footing, through, dropped_through, sound_from, ..held };
@@ -62,7 +62,7 @@ impl Store {
                 coded.chain([&mut stock.whole]).for_each(|runs| cuts::release(runs, wave));
             }
             for &wave in &inventory.recut {
-                let first = stock.coded.get_mut(&Cut::FIRST).map(|(_, runs)| runs);
+                let first = stock.coded.get_mut(&CutId::FIRST).map(|(_, runs)| runs);
                 first.into_iter().chain([&mut stock.whole]).for_each(|runs| cuts::release(runs, wave));
             }
             (taking.stock, taking.basis) = (stock.into(), basis);
@@ -76,9 +76,9 @@ impl Store {
         let Some(slot) = self.slot(cx) else { return };
         let appending = self.appending.iter().flat_map(|append| &append.record.fragments);
         let unsynced = BTreeSet::from_iter(appending.chain(self.refills.fragments()).map(|it| it.wave));
-        let Basis { kept, footing, .. } = self.stocktaking.basis;
+        let StockBasis { kept, footing, .. } = self.stocktaking.basis;
         let (stock, offered) = (self.stock(cx, kept, footing), portions.len());
-        let cut = |portion: &Portion| Cut::of(&portion.fragment, 0).on_slot(slot);
+        let cut = |portion: &Portion| CutId::of(&portion.fragment, 0).on_slot(slot);
         let lacks = |cut, wave| wave <= stock.through && !stock.holds(cut, wave) && !unsynced.contains(&wave);
         portions.retain(|portion| cut(portion).is_some_and(|cut| lacks(cut, portion.fragment.wave)));
         let next = portions.last().and_then(|last| cut(last).map(|cut| (cut, last.fragment.wave + 1)));

@@ -4,10 +4,10 @@ use super::budget::Shortage;
 use super::scrub::Scrub;
 use crate::context::DiskRange;
 use crate::log::anchor::Anchors;
-use crate::log::index::{Entry, Index};
+use crate::log::index::{Index, IndexEntry};
 use crate::protocol::erasure::are_rivals;
 use crate::protocol::fragment::Fragment;
-use crate::store::record::{self, Found, Record, Secret};
+use crate::store::record::{self, Record, ScannedRecord, Secret};
 use crate::store::{BlobIndex, Inventory};
 use crate::types::roster::{Roster, Standing};
 use crate::types::{NodeId, StartError, Term, Version, Wave};
@@ -63,7 +63,7 @@ impl Stored {
         self.segment = segment + 1;
         self.index.add_file(segment, bytes.len() as u64);
         for found in record::scan(&bytes, self.secret) {
-            let Found::Record(range, record) = found? else {
+            let ScannedRecord::Record(range, record) = found? else {
                 (self.damage_through, self.returns) = (Wave::MAX, BTreeMap::new());
                 continue;
             };
@@ -122,7 +122,7 @@ impl Stored {
         let members =
             rosters.fold((1, 0), |(n, since), (_, it)| (it.members.len().max(n), it.positions_since.max(since)));
         let entry = |fragment| {
-            let entry = Entry::of(
+            let entry = IndexEntry::of(
                 fragment,
                 &self.inventory,
                 (members.0, if Version(self.format) < Version::SIX { members.1 } else { 0 }),

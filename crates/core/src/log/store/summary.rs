@@ -9,9 +9,9 @@ use crate::context::DiskRange;
 use crate::log::anchor::Seal;
 use crate::log::index::{Segment, Tombstone};
 use crate::protocol::blob::Key;
-use crate::protocol::cuts::Cut;
+use crate::protocol::cuts::CutId;
 use crate::store::blob_index::BlobsOfSegment;
-use crate::store::record::{self, Found, Record, Secret};
+use crate::store::record::{self, Record, ScannedRecord, Secret};
 use crate::types::{StartError, Version, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -37,7 +37,7 @@ fn first_record<E>(
     let start = |len: usize| DiskRange { segment, offset: 0, len: file_len.min(len as u64) };
     let Some(len) = record::framed_len(&read(start(record::HEADER_BYTES))?) else { return Ok(None) };
     let bytes = read(start(len))?;
-    let Some(Ok(Found::Record(_, record))) = record::scan(&bytes, None).next() else { return Ok(None) };
+    let Some(Ok(ScannedRecord::Record(_, record))) = record::scan(&bytes, None).next() else { return Ok(None) };
     Ok(Some((record, record::secret_of(&bytes), Version(record::version_of(&bytes)))))
 }
 
@@ -54,7 +54,7 @@ impl Stored {
             if let Ok((mut summary, rest)) = postcard::take_from_bytes::<Summary>(&first.summary) {
                 // Format 2 has none of these, and all but the first came with format 5.
                 let (replaced, rest) = postcard::take_from_bytes::<BTreeMap<u64, Wave>>(rest).unwrap_or_default();
-                let (cuts, rest) = postcard::take_from_bytes::<Vec<Cut>>(rest).unwrap_or_default();
+                let (cuts, rest) = postcard::take_from_bytes::<Vec<CutId>>(rest).unwrap_or_default();
                 let (tombstones, rest) = postcard::take_from_bytes::<Vec<(u64, Tombstone)>>(rest).unwrap_or_default();
                 let shortage = match format < Version::SIX {
                     true => postcard::from_bytes::<Shortage>(rest).ok(),
@@ -134,7 +134,7 @@ impl Stored {
                 .into();
         }
         let has_more =
-            self.shortage.is_some() || !tombstones.is_empty() || cuts.iter().any(|&cut| cut != Cut::default());
+            self.shortage.is_some() || !tombstones.is_empty() || cuts.iter().any(|&cut| cut != CutId::default());
         if version < Version::FIVE || !has_more {
             return bytes.into();
         }

@@ -18,23 +18,23 @@ use bytes::Bytes;
 /// A segment is worth writing again if that frees this part of it.
 const FREED_PART_MIN: u64 = 4;
 
-type Contents = (Vec<Fragment>, Vec<BlobFragment>);
+type SweptFragments = (Vec<Fragment>, Vec<BlobFragment>);
 
 #[derive(Default)]
 pub(super) struct Sweep {
-    step: Step,
+    step: SweepStep,
     segment: u64,
     due_us: Micros,
     given_up: GivenUp,
 }
 
 #[derive(Default)]
-enum Step {
+enum SweepStep {
     #[default]
     Idle,
     Reading(u64, Seal, GivenUp),
     Sifting(JobId),
-    Ready(Contents),
+    Ready(SweptFragments),
     Copying,
     /// Waits for a record whose anchors do not name the segment.
     Leaving,
@@ -44,13 +44,13 @@ enum Step {
 pub struct Sift(Bytes, Seal, GivenUp);
 
 impl Task for Sift {
-    type Outcome = Option<Contents>;
+    type Outcome = Option<SweptFragments>;
 
     fn run(self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
         let Self(bytes, seal, given_up) = self;
         *work_ns += bytes.len() as u64;
         let (records, is_whole) = record::intact(&bytes, seal.end, None);
-        let (mut fragments, mut blob_fragments) = Contents::default();
+        let (mut fragments, mut blob_fragments) = SweptFragments::default();
         for record in records {
             fragments.extend(record.fragments);
             let sift = |it: BlobFragment| if given_up.has(it.key) { it.emptied() } else { it };
@@ -62,22 +62,22 @@ impl Task for Sift {
 
 impl Sweep {
     pub fn is_ready(&self) -> bool {
-        matches!(self.step, Step::Ready(_))
+        matches!(self.step, SweepStep::Ready(_))
     }
 
     pub fn awaits_anchors(&self) -> bool {
-        matches!(self.step, Step::Leaving)
+        matches!(self.step, SweepStep::Leaving)
     }
 
-    pub fn start_copy(&mut self) -> Contents {
-        let Step::Ready(contents) = std::mem::replace(&mut self.step, Step::Copying) else { unreachable!() };
+    pub fn start_copy(&mut self) -> SweptFragments {
+        let SweepStep::Ready(contents) = std::mem::replace(&mut self.step, SweepStep::Copying) else { unreachable!() };
         contents
     }
 
     /// The segment has not been touched, unless its copy is synced.
     pub fn on_failed(&mut self) {
-        if matches!(self.step, Step::Ready(_) | Step::Copying) {
-            self.step = Step::Idle;
+        if matches!(self.step, SweepStep::Ready(_) | SweepStep::Copying) {
+            self.step = SweepStep::Idle;
         }
     }
 }
@@ -113,7 +113,7 @@ impl Store {
     }
 
     fn sweep_next(&mut self, cx: &mut Context) {
-        if !matches!(self.sweep.step, Step::Idle) || cx.mono_us() < self.sweep.due_us {
+        if !matches!(self.sweep.step, SweepStep::Idle) || cx.mono_us() < self.sweep.due_us {
             return;
         }
         let given_up = self.sweep.given_up;
@@ -126,24 +126,24 @@ impl Store {
         let best = segments.min_by_key(|&(_, freed, seal)| seal.end.saturating_sub(freed));
         if let Some((segment, _, seal)) = best.filter(|it| self.has_last_room_for(it.2.end.saturating_sub(it.1))) {
             let (token, ranges) = (cx.token(), vec![DiskRange { segment, offset: 0, len: seal.end }]);
-            (self.sweep.step, self.sweep.segment) = (Step::Reading(token, seal, given_up), segment);
+            (self.sweep.step, self.sweep.segment) = (SweepStep::Reading(token, seal, given_up), segment);
             cx.output(Output::Disk(DiskOp::Read { token, ranges }));
         }
     }
 
     /// Returns whether the read was the sweep's.
     pub(super) fn on_sweep_read(&mut self, cx: &mut Context, read: u64, chunks: &[DiskRead]) -> bool {
-        let Step::Reading(token, seal, given_up) = self.sweep.step else { return false };
+        let SweepStep::Reading(token, seal, given_up) = self.sweep.step else { return false };
         if token == read {
             let bytes = chunks.first().and_then(|chunk| chunk.bytes.clone().ok()).unwrap_or_default();
-            self.sweep.step = Step::Sifting(cx.work(Sift(bytes, seal, given_up)));
+            self.sweep.step = SweepStep::Sifting(cx.work(Sift(bytes, seal, given_up)));
         }
         token == read
     }
 
-    pub fn on_sifted(&mut self, cx: &mut Context, job: JobId, contents: Option<Contents>) {
+    pub fn on_sifted(&mut self, cx: &mut Context, job: JobId, contents: Option<SweptFragments>) {
         let Sweep { step, segment, due_us, .. } = &mut self.sweep;
-        if !matches!(step, Step::Sifting(own) if *own == job) {
+        if !matches!(step, SweepStep::Sifting(own) if *own == job) {
             return;
         }
         if contents.is_none() {
@@ -151,22 +151,22 @@ impl Store {
             self.state.scrub.suspect(cx, *segment);
         }
         let is_sound = self.state.index.segment(*segment).is_some_and(|it| !it.has_damage());
-        *step = contents.filter(|_| is_sound).map_or(Step::Idle, Step::Ready);
+        *step = contents.filter(|_| is_sound).map_or(SweepStep::Idle, SweepStep::Ready);
     }
 
     /// Call it after each record that is synced.
     pub(super) fn advance_sweep(&mut self, cx: &mut Context) {
         let segment = self.sweep.segment;
         match self.sweep.step {
-            Step::Copying => {
+            SweepStep::Copying => {
                 self.state.anchors.release(segment);
                 self.state.replaced.extend(self.state.scrub.seal(segment).map(|seal| (segment, seal.last_wave)));
-                self.sweep.step = Step::Leaving;
+                self.sweep.step = SweepStep::Leaving;
             }
-            Step::Leaving => {
+            SweepStep::Leaving => {
                 cx.debug("segment_swept", String::new());
                 self.delete(cx, segment);
-                self.sweep.step = Step::Idle;
+                self.sweep.step = SweepStep::Idle;
                 self.sweep_next(cx);
             }
             _ => {}

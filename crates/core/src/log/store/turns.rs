@@ -28,7 +28,7 @@ pub(super) struct Refills {
 
 /// What a record holds.
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(super) enum Turn {
+pub(super) enum RecordTurn {
     #[default]
     Live,
     /// Nothing. It opens a segment for a bulk, since each start reads a segment's first record.
@@ -116,29 +116,29 @@ impl Store {
     }
 
     /// Decides what the next record holds, and gives it the segment for that.
-    pub(super) fn next_turn(&mut self, cx: &mut Context) -> Turn {
+    pub(super) fn next_turn(&mut self, cx: &mut Context) -> RecordTurn {
         let (bytes, bytes_max) = (self.refills.bytes as u64, self.budget.segment_bytes(cx).min(GATHERED_BYTES_MAX));
         let is_due = !self.refills.fragments.is_empty() && (bytes >= bytes_max || cx.mono_us() >= self.refills.due_us);
         let last = self.turn;
         match last {
-            Turn::Opening(bulk) if self.offset > 0 => return Turn::Bulk(bulk),
-            Turn::Bulk(_) if self.offset > 0 => self.start_segment(),
-            Turn::Live if self.sweep.is_ready() => {
+            RecordTurn::Opening(bulk) if self.offset > 0 => return RecordTurn::Bulk(bulk),
+            RecordTurn::Bulk(_) if self.offset > 0 => self.start_segment(),
+            RecordTurn::Live if self.sweep.is_ready() => {
                 self.start_segment();
-                return Turn::Opening(Bulk::Swept);
+                return RecordTurn::Opening(Bulk::Swept);
             }
-            Turn::Live if self.has_bulk_of_state(cx) => {
+            RecordTurn::Live if self.has_bulk_of_state(cx) => {
                 self.start_segment();
-                return Turn::Opening(Bulk::State);
+                return RecordTurn::Opening(Bulk::State);
             }
             // It stays a gap.
-            Turn::Live if is_due && !self.make_room_for(cx, bytes) => _ = self.refills.take(),
+            RecordTurn::Live if is_due && !self.make_room_for(cx, bytes) => _ = self.refills.take(),
             // Beside new waves it could not be deleted before them, which only a disk with ample room can afford.
-            Turn::Live if is_due && (bytes >= bytes_max / 4 || self.budget.wants_renewal) => {
+            RecordTurn::Live if is_due && (bytes >= bytes_max / 4 || self.budget.wants_renewal) => {
                 self.start_segment();
-                return Turn::Opening(Bulk::Old);
+                return RecordTurn::Opening(Bulk::Old);
             }
-            Turn::Live if is_due => {
+            RecordTurn::Live if is_due => {
                 self.queue_bytes += self.refills.bytes;
                 let (fragments, blob_fragments) = self.refills.take();
                 self.queue.extend(fragments);
@@ -146,7 +146,7 @@ impl Store {
             }
             _ => {}
         }
-        Turn::Live
+        RecordTurn::Live
     }
 
     fn has_bulk_of_state(&mut self, cx: &mut Context) -> bool {

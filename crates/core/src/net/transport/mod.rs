@@ -6,10 +6,10 @@
 mod search;
 
 use super::ceiling::Ceiling;
-use super::cost::Load;
+use super::cost::LinkLoad;
 use super::directory::Directory;
-use super::packet::{Head, Kind, Place};
-use super::path::{Step, Via};
+use super::packet::{Kind, PacketHead, SegmentPlace};
+use super::path::{PathStep, Via};
 use super::session::Session;
 use crate::types::timeout::{BEHIND, BURST_US, MEMORY_US, OPERATION_US, PROMISE, Slack, Timeout};
 use crate::types::window::Window;
@@ -34,7 +34,7 @@ pub struct Transport {
     directory: Directory,
     swept_us: Micros,
     searched_us: Micros,
-    search_budget: search::Budget,
+    search_budget: search::SearchBudget,
     sessions: BTreeMap<NodeId, Session>,
     /// A new session numbers its segments from here, so an old one can be forgotten.
     segments_made: u64,
@@ -45,7 +45,7 @@ pub struct Transport {
     bulk_arrived: Window,
     ceiling: Ceiling,
     may_send_bulk: bool,
-    load: Load,
+    load: LinkLoad,
     /// What leaves at the next flush, by the first node on its way.
     wire: BTreeMap<NodeId, Vec<(Class, Vec<Bytes>)>>,
     /// The connections that may be waiting out a long pause of TCP.
@@ -59,7 +59,7 @@ pub struct Transport {
 }
 
 /// The packet is none of ours.
-pub struct Unreadable;
+pub struct ForeignPacket;
 
 pub struct Packet {
     pub to: NodeId,
@@ -78,7 +78,7 @@ impl Transport {
             directory: Directory::default(),
             swept_us: 0,
             searched_us: 0,
-            search_budget: search::Budget::default(),
+            search_budget: search::SearchBudget::default(),
             sessions: BTreeMap::new(),
             segments_made: 0,
             ready: BTreeSet::new(),
@@ -87,7 +87,7 @@ impl Transport {
             bulk_arrived: Window::default(),
             ceiling: Ceiling::default(),
             may_send_bulk: false,
-            load: Load::default(),
+            load: LinkLoad::default(),
             wire: BTreeMap::new(),
             doubted: BTreeSet::new(),
             members: vec![],
@@ -139,11 +139,15 @@ impl Transport {
     }
 
     /// Gives a message with its sender and class, if the packet completes one.
-    pub fn receive(&mut self, mut packet: Bytes, now_us: Micros) -> Result<Option<(NodeId, Class, Bytes)>, Unreadable> {
+    pub fn receive(
+        &mut self,
+        mut packet: Bytes,
+        now_us: Micros,
+    ) -> Result<Option<(NodeId, Class, Bytes)>, ForeignPacket> {
         let mut via = vec![];
         self.load.count(now_us, packet.len());
         loop {
-            let (Head { sender, kind }, body) = Head::split(&packet).ok_or(Unreadable)?;
+            let (PacketHead { sender, kind }, body) = PacketHead::split(&packet).ok_or(ForeignPacket)?;
             let from = self.learn(sender);
             match kind {
                 // It has gone round in a circle.
@@ -257,17 +261,17 @@ impl Transport {
             // Waves wait for the end of a cut, so a search slows down only where there may be very many.
             let backs_off = self.members.len() > super::LINKS_MAX && self.leader != Some(peer);
             match session.path.tick(now_us, patience_us, backs_off) {
-                Step::Wait => {}
-                Step::Search { repeats } => {
+                PathStep::Wait => {}
+                PathStep::Search { repeats } => {
                     stalled.push(peer);
                     searches.extend(session.needs_route().then_some((peer, repeats)));
                     packets.extend(session.path.is_detour().then(|| (peer, vec![], Kind::Ping(now_us))));
                 }
-                Step::PingStraight => {
+                PathStep::PingStraight => {
                     packets.push((peer, vec![], Kind::Ping(now_us)));
                     self.doubted.insert(peer);
                 }
-                Step::Changed => {
+                PathStep::Changed => {
                     session.rewind();
                     self.ready.insert(peer);
                     changes += 1;
@@ -369,8 +373,11 @@ impl Transport {
 
     /// Sends a packet without a body. A probe must not overtake the segments that it follows.
     fn signal(&mut self, to: NodeId, via: &Via, kind: Kind) {
-        let class =
-            if let Kind::Session { segment: Some(Place { class, .. }), .. } = kind { class } else { Class::Control };
+        let class = if let Kind::Session { segment: Some(SegmentPlace { class, .. }), .. } = kind {
+            class
+        } else {
+            Class::Control
+        };
         self.emit(to, via, class, self.head(kind).before([]));
     }
 
@@ -388,8 +395,8 @@ impl Transport {
         self.wire.entry(next).or_default().push((class, packet));
     }
 
-    fn head(&self, kind: Kind) -> Head<'_> {
-        Head { sender: &self.address, kind }
+    fn head(&self, kind: Kind) -> PacketHead<'_> {
+        PacketHead { sender: &self.address, kind }
     }
 
     fn via(&self, peer: NodeId) -> Via {

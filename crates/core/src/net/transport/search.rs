@@ -26,11 +26,11 @@ const PACKET_PRICE: usize = 8;
 const DIAL_PRICE: usize = 64;
 
 #[derive(Default)]
-pub(super) struct Budget {
+pub(super) struct SearchBudget {
     spent: usize,
 }
 
-impl Budget {
+impl SearchBudget {
     pub fn tick(&mut self, members: usize, overslept_us: Micros) {
         if overslept_us < BURST_US {
             self.spent = self.spent.saturating_sub(dials_each(members));

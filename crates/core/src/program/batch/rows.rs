@@ -12,7 +12,7 @@ use wavefront_graph::bits::{BitWriter, bits_at, width_of};
 use wavefront_graph::{IntReadings, Run, Shape, SignalId};
 
 /// The place, key, start, step, whether it has spans, revision, first int, count of rises, least rise and rise bits.
-type Row = [i64; 10];
+type BatchRow = [i64; 10];
 /// So that a few damaged bytes cannot stand for many readings, a key takes a byte at least, and a rise a bit.
 const KEY: (usize, u8) = (1, 8);
 const RISE_BITS_MIN: u32 = 1;
@@ -20,7 +20,7 @@ const RISE_BITS_MIN: u32 = 1;
 const ROWS_MIN: usize = 5;
 
 #[derive(Clone, Copy, Default)]
-struct Column {
+struct RowColumn {
     base: i64,
     bits: u8,
 }
@@ -39,7 +39,7 @@ fn rises(ints: &[i64]) -> impl Iterator<Item = i64> {
 }
 
 #[inline]
-fn row(IntReadings { source, revision, run }: IntReadings) -> Row {
+fn row(IntReadings { source, revision, run }: IntReadings) -> BatchRow {
     let Run { key, start_ms, step_ms, shape, ints, .. } = run;
     let range = rises(ints).map(|rise| (rise, rise)).reduce(|all, one| (all.0.min(one.0), all.1.max(one.1)));
     let (least, bits) =
@@ -76,9 +76,9 @@ pub fn put<'a>(out: &mut Vec<u8>, readings: impl Iterator<Item = IntReadings<'a>
 /// Reads what [`put`] wrote.
 #[derive(Clone)]
 pub struct Rows<'a> {
-    row: Row,
+    row: BatchRow,
     /// The columns that have bits, each with its place in a row.
-    varying: Vec<(usize, Column)>,
+    varying: Vec<(usize, RowColumn)>,
     count: u64,
     bytes: &'a [u8],
     /// In bits.
@@ -88,10 +88,10 @@ pub struct Rows<'a> {
 
 impl<'a> Rows<'a> {
     pub fn new(mut reader: Reader<'a>) -> Option<Self> {
-        let (count, mut columns) = (reader.varint()?, [Column::default(); 10]);
+        let (count, mut columns) = (reader.varint()?, [RowColumn::default(); 10]);
         for column in &mut columns {
             *column =
-                Column { bits: reader.varint().filter(|&bits| bits <= 64)? as u8, base: unzigzag(reader.varint()?) };
+                RowColumn { bits: reader.varint().filter(|&bits| bits <= 64)? as u8, base: unzigzag(reader.varint()?) };
         }
         (columns[KEY.0].bits >= KEY.1).then_some(Self {
             row: columns.map(|column| column.base),
@@ -107,7 +107,7 @@ impl<'a> Rows<'a> {
     pub fn next(&mut self) -> Option<IntReadings<'_>> {
         self.count = self.count.checked_sub(1)?;
         let (bytes, mut position) = (self.bytes, self.position);
-        for &(at, Column { base, bits }) in &self.varying {
+        for &(at, RowColumn { base, bits }) in &self.varying {
             self.row[at] = base.wrapping_add_unsigned(bits_at(bytes, position, bits));
             position += u64::from(bits);
         }

@@ -30,7 +30,7 @@ const WITH_STEPS: u8 = 13;
 const IN_ROWS: u8 = 14;
 
 #[derive(Clone, Copy, Default)]
-struct Column {
+struct RunColumn {
     base: i64,
     shift: u32,
     bits: u32,
@@ -130,7 +130,7 @@ fn row((place, update): (u32, &Update)) -> Option<[i64; 4]> {
 }
 
 /// `None` unless all rows are integers that fit one word.
-fn columns(rows: impl Iterator<Item = Option<[i64; 4]>>) -> Option<[Column; 4]> {
+fn columns(rows: impl Iterator<Item = Option<[i64; 4]>>) -> Option<[RunColumn; 4]> {
     let mut ranges = [(i64::MAX, i64::MIN); 4];
     for row in rows {
         for ((least, most), number) in ranges.iter_mut().zip(row?) {
@@ -141,12 +141,12 @@ fn columns(rows: impl Iterator<Item = Option<[i64; 4]>>) -> Option<[Column; 4]> 
     let columns = ranges.map(|(base, most)| {
         let bits = u64::BITS - most.abs_diff(base).leading_zeros();
         shift += bits;
-        Column { base, shift: shift - bits, bits }
+        RunColumn { base, shift: shift - bits, bits }
     });
     (shift < u64::BITS).then_some(columns)
 }
 
-fn put_words(out: &mut Vec<u8>, columns: [Column; 4], rows: impl Iterator<Item = [i64; 4]>) {
+fn put_words(out: &mut Vec<u8>, columns: [RunColumn; 4], rows: impl Iterator<Item = [i64; 4]>) {
     let width = columns.iter().map(|column| column.bits).sum::<u32>().div_ceil(8).max(1) as usize;
     out.push(width as u8);
     for column in columns {
@@ -169,7 +169,7 @@ pub struct Updates<'a> {
     /// 0 for updates that are written one by one.
     width: usize,
     form: u8,
-    columns: [Column; 4],
+    columns: [RunColumn; 4],
     rows: Option<Box<Rows<'a>>>,
 }
 
@@ -177,7 +177,7 @@ pub struct Updates<'a> {
 #[inline]
 pub fn updates(bytes: &[u8]) -> Updates<'_> {
     let read_header = || {
-        let (mut reader, mut columns, mut shift) = (Reader(bytes), [Column::default(); 4], 0);
+        let (mut reader, mut columns, mut shift) = (Reader(bytes), [RunColumn::default(); 4], 0);
         let provenance = crate::past::take_provenance(&mut reader)?;
         let mut sender = Sender::default();
         if let Some(rest) = reader.0.strip_prefix(&[OF_SENDER]) {
@@ -190,7 +190,7 @@ pub fn updates(bytes: &[u8]) -> Updates<'_> {
         let width = if form < REVISED { form.into() } else { 0 };
         for column in columns.iter_mut().filter(|_| width > 0) {
             let bits = reader.varint().filter(|&bits| bits < u64::from(u64::BITS - shift))? as u32;
-            *column = Column { base: unzigzag(reader.varint()?), shift, bits };
+            *column = RunColumn { base: unzigzag(reader.varint()?), shift, bits };
             shift += bits;
         }
         let rows = match form {
@@ -220,8 +220,9 @@ impl Updates<'_> {
             None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
         };
         rest.split_off(..self.width)?;
-        let [place, key, value, at] =
-            self.columns.map(|Column { base, shift, bits }| base.wrapping_add_unsigned(word >> shift & !(!0 << bits)));
+        let [place, key, value, at] = self
+            .columns
+            .map(|RunColumn { base, shift, bits }| base.wrapping_add_unsigned(word >> shift & !(!0 << bits)));
         Some((place as usize, key as u64, value, (at as u64).checked_sub(1)))
     }
 }

@@ -17,15 +17,15 @@ const WORK_NS_PER_SIGNAL: u64 = 500;
 
 /// The encoded states of the signals that have changed between two saves.
 #[derive(Default)]
-pub struct Changes(Vec<Batch>);
+pub struct ChangedStates(Vec<FrozenBatch>);
 
 #[derive(Default)]
-struct Batch {
+struct FrozenBatch {
     bytes: Vec<u8>,
-    entries: Vec<Entry>,
+    entries: Vec<FrozenEntry>,
 }
 
-struct Entry {
+struct FrozenEntry {
     signal: SignalId,
     place: Range<usize>,
     size: usize,
@@ -42,11 +42,11 @@ pub(super) struct Encoded<'a> {
     pub chunks: &'a [Chunk],
 }
 
-impl Batch {
+impl FrozenBatch {
     fn push(&mut self, signal: SignalId, state: SignalState<&Value, &[u8]>) {
         let (start, size) = (self.bytes.len(), state.bytes());
         append(&mut self.bytes, &state).expect("values and bytes encode");
-        self.entries.push(Entry { signal, place: start..self.bytes.len(), size, chunks: state.chunks.into() });
+        self.entries.push(FrozenEntry { signal, place: start..self.bytes.len(), size, chunks: state.chunks.into() });
     }
 
     fn work_ns(&self) -> u64 {
@@ -54,13 +54,13 @@ impl Batch {
     }
 }
 
-impl Changes {
+impl ChangedStates {
     pub(super) fn copy_of(states: &[Encoded]) -> Self {
-        let mut batch = Batch::default();
+        let mut batch = FrozenBatch::default();
         for &Encoded { signal, bytes, size, chunks } in states {
             let place = batch.bytes.len()..batch.bytes.len() + bytes.len();
             batch.bytes.extend_from_slice(bytes);
-            batch.entries.push(Entry { signal, place, size, chunks: chunks.into() });
+            batch.entries.push(FrozenEntry { signal, place, size, chunks: chunks.into() });
         }
         Self(vec![batch])
     }
@@ -73,8 +73,8 @@ impl Changes {
     /// The last state of each signal, rising.
     pub(super) fn latest(&self) -> Vec<Encoded<'_>> {
         let mut all = Vec::new();
-        for Batch { bytes, entries } in self.0.iter().rev() {
-            all.extend(entries.iter().map(|Entry { signal, place, size, chunks }| Encoded {
+        for FrozenBatch { bytes, entries } in self.0.iter().rev() {
+            all.extend(entries.iter().map(|FrozenEntry { signal, place, size, chunks }| Encoded {
                 signal: *signal,
                 bytes: &bytes[place.clone()],
                 size: *size,
@@ -88,23 +88,23 @@ impl Changes {
 
     /// An estimate of what encoding them took.
     pub fn work_ns(&self) -> u64 {
-        self.0.iter().map(Batch::work_ns).sum()
+        self.0.iter().map(FrozenBatch::work_ns).sum()
     }
 }
 
 /// It is always given the same engine, and nothing else asks that what has changed.
 #[derive(Default)]
 pub struct Freezer {
-    ahead: Changes,
+    ahead: ChangedStates,
     signals_ahead: usize,
-    pass: Pass,
+    pass: FreezerPass,
     /// So many changed signals are not worth a pass, since the next waves would change most of them again.
     floor: usize,
 }
 
 /// One round of the changed signals, with how many there were at its start.
 #[derive(Default)]
-enum Pass {
+enum FreezerPass {
     #[default]
     None,
     Running {
@@ -122,26 +122,26 @@ impl Freezer {
     pub fn review(&mut self, engine: &Engine) {
         let (changed, held) = engine.unsaved_count();
         match self.pass {
-            Pass::Running { .. } => return,
-            Pass::Ended { changed: before } if 3 * changed > 2 * before => self.floor = 2 * changed,
+            FreezerPass::Running { .. } => return,
+            FreezerPass::Ended { changed: before } if 3 * changed > 2 * before => self.floor = 2 * changed,
             _ => {}
         }
         let few = engine.graph().kinds().chunk_bytes() / FEW_PART;
         let is_worthwhile = changed > self.floor + few && self.signals_ahead + changed <= REPEATS_MAX * held;
-        self.pass = if is_worthwhile { Pass::Running { next: 0, changed } } else { Pass::None };
+        self.pass = if is_worthwhile { FreezerPass::Running { next: 0, changed } } else { FreezerPass::None };
     }
 
     pub fn has_slice(&self) -> bool {
-        matches!(self.pass, Pass::Running { .. })
+        matches!(self.pass, FreezerPass::Running { .. })
     }
 
     pub fn encode_slice(&mut self, engine: &mut Engine, work_ns: &mut u64) {
-        let (mut batch, bytes_max) = (Batch::default(), engine.graph().kinds().chunk_bytes() / SLICE_PART);
-        while let Pass::Running { next, changed } = self.pass
+        let (mut batch, bytes_max) = (FrozenBatch::default(), engine.graph().kinds().chunk_bytes() / SLICE_PART);
+        while let FreezerPass::Running { next, changed } = self.pass
             && batch.bytes.len() < bytes_max
         {
             let next = engine.save_ahead(next, STEP_SIGNALS, |signal, state| batch.push(signal, state));
-            self.pass = next.map_or(Pass::Ended { changed }, |next| Pass::Running { next, changed });
+            self.pass = next.map_or(FreezerPass::Ended { changed }, |next| FreezerPass::Running { next, changed });
         }
         *work_ns += batch.work_ns();
         self.signals_ahead += batch.entries.len();
@@ -149,13 +149,13 @@ impl Freezer {
     }
 
     /// After an error, the next call gives this one's changes too.
-    pub fn freeze(&mut self, engine: &mut Engine, work_ns: &mut u64) -> Result<Changes, Unsaved> {
-        let mut batch = Batch::default();
+    pub fn freeze(&mut self, engine: &mut Engine, work_ns: &mut u64) -> Result<ChangedStates, Unsaved> {
+        let mut batch = FrozenBatch::default();
         let unsaved = engine.save_changed(|signal, state| batch.push(signal, state));
         *work_ns += batch.work_ns();
         if !unsaved.is_empty() {
             return Err(unsaved);
         }
-        Ok(std::mem::take(self).ahead.then(Changes(vec![batch])))
+        Ok(std::mem::take(self).ahead.then(ChangedStates(vec![batch])))
     }
 }

@@ -15,14 +15,14 @@ const UNSEALED: u64 = u64::MAX;
 #[derive(Default)]
 pub struct Packs {
     /// Oldest first.
-    packs: BTreeMap<u64, Pack>,
+    packs: BTreeMap<u64, ItemPack>,
     /// The live ones, each with its pack.
     items: FxHashMap<u64, (u64, Bytes)>,
     unsealed: Vec<u64>,
 }
 
 /// The items' numbers and lengths, and then their bytes. An item replaces that of its number in any older pack.
-struct Pack {
+struct ItemPack {
     chunk: Chunk,
     numbers: Vec<u64>,
     bytes: usize,
@@ -110,7 +110,7 @@ impl Packs {
     fn to_rewrite(&self, new_bytes: usize, mut spare_bytes: usize, pack_bytes: usize) -> Vec<u64> {
         let mut by_live: Vec<_> = self.packs.iter().collect();
         by_live.sort_by_key(|(_, pack)| pack.live_bytes);
-        let is_paid_for = |(_, pack): &mut (_, &Pack)| {
+        let is_paid_for = |(_, pack): &mut (_, &ItemPack)| {
             let is_worthwhile = pack.bytes - pack.live_bytes > pack.bytes / DEAD_PART;
             is_worthwhile
                 && spare_bytes > 0
@@ -119,7 +119,7 @@ impl Packs {
         let paid_for = Vec::from_iter(by_live.extract_if(.., is_paid_for));
         let (half_dead, rest): (Vec<_>, Vec<_>) = by_live.into_iter().partition(|(_, it)| 2 * it.live_bytes < it.bytes);
         let mut moved = 0;
-        let is_affordable = |(_, pack): &(_, &Pack)| {
+        let is_affordable = |(_, pack): &(_, &ItemPack)| {
             let earlier = moved;
             moved += pack.live_bytes;
             earlier <= 2 * new_bytes
@@ -137,7 +137,7 @@ impl Packs {
     fn push(&mut self, chunk: Chunk, items: Vec<(u64, Bytes)>) {
         let id = self.packs.last_key_value().map_or(0, |(id, _)| id + 1);
         let (numbers, bytes) = (items.iter().map(|item| item.0).collect(), items.iter().map(|item| item.1.len()).sum());
-        self.packs.insert(id, Pack { chunk, numbers, bytes, live_bytes: bytes });
+        self.packs.insert(id, ItemPack { chunk, numbers, bytes, live_bytes: bytes });
         items.into_iter().for_each(|(number, item)| self.replace(number, id, item));
     }
 

@@ -4,9 +4,9 @@
 //! are. The layout depends only on the states at the saves so far, and [`StateSaver::open`] recovers all that it depends on. So twins
 //! that save at the same waves make the same chunks, whichever checkpoints they started from.
 
-use super::freezer::{Changes, Encoded};
+use super::freezer::{ChangedStates, Encoded};
 use super::packs::Packs;
-use super::{Sizes, States, Tail, bare_root};
+use super::{SignalStates, Sizes, StateTail, bare_root};
 use crate::types::{encode, encode_onto};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -25,7 +25,7 @@ pub struct StateSaver {
     /// Once it is, it stays so.
     is_packed: bool,
     /// Until then, all states.
-    listed: Changes,
+    listed: ChangedStates,
     is_renumbered: bool,
     /// By signal: the serial numbers of its chunks, which are shorter than their hashes, and then its state.
     roots: Packs,
@@ -56,7 +56,7 @@ pub(super) struct Layout {
 }
 
 impl StateSaver {
-    pub(super) fn open(layout: Layout, chunks: &[Chunk]) -> Option<(Self, States)> {
+    pub(super) fn open(layout: Layout, chunks: &[Chunk]) -> Option<(Self, SignalStates)> {
         let (root_packs, rest) = chunks.split_at_checked(layout.root_packs)?;
         let (small_packs, large) = rest.split_at_checked(layout.small_packs)?;
         let mut saver = Self {
@@ -67,7 +67,7 @@ impl StateSaver {
             next_serial: layout.next_serial,
             ..Self::default()
         };
-        let mut states = States::new();
+        let mut states = SignalStates::new();
         for number in saver.roots.numbers() {
             let (serials, mut state): (Vec<u64>, SignalState) = postcard::from_bytes(saver.roots.get(number)?).ok()?;
             for serial in serials {
@@ -87,7 +87,7 @@ impl StateSaver {
     }
 
     /// Reads only these signals, and the indexes of the packs that it must.
-    pub(super) fn read(layout: Layout, chunks: &[Chunk], signals: &BTreeSet<SignalId>) -> Option<States> {
+    pub(super) fn read(layout: Layout, chunks: &[Chunk], signals: &BTreeSet<SignalId>) -> Option<SignalStates> {
         let (root_packs, rest) = chunks.split_at_checked(layout.root_packs)?;
         let (small_packs, large) = rest.split_at_checked(layout.small_packs)?;
         let large: BTreeMap<u64, &Chunk> = layout.large.into_iter().zip(large).collect();
@@ -115,7 +115,7 @@ impl StateSaver {
     /// For a new engine, whose signals may have other ids. The chunks that it still has are not written again.
     #[must_use]
     pub fn renumbered(self) -> Self {
-        Self { is_renumbered: true, listed: Changes::default(), ..self }
+        Self { is_renumbered: true, listed: ChangedStates::default(), ..self }
     }
 
     /// The log cannot say that a root has ended. So unless these states replace all, it begins again.
@@ -129,7 +129,7 @@ impl StateSaver {
     }
 
     /// The changes are always those of the same engine, whose first are all its states.
-    pub fn save(&mut self, graph: &Graph, changes: Changes) -> SavedState {
+    pub fn save(&mut self, graph: &Graph, changes: ChangedStates) -> SavedState {
         let (chunk_bytes, changes) = (graph.kinds().chunk_bytes(), std::mem::take(&mut self.listed).then(changes));
         let states = changes.latest();
         if std::mem::take(&mut self.is_renumbered) {
@@ -138,7 +138,7 @@ impl StateSaver {
         if !self.is_packed
             && let Some(root) = flat_root(&states, FLAT_MAX * chunk_bytes)
         {
-            self.listed = Changes::copy_of(&states);
+            self.listed = ChangedStates::copy_of(&states);
             return root.into();
         }
         self.is_packed = true;
@@ -163,7 +163,7 @@ impl StateSaver {
         let (large, next_serial) = (self.large.keys().copied().collect(), self.next_serial);
         let hash = hash_of(&chunks);
         let layout = Layout { root_packs, small_packs, large, next_serial, hash, sizes, digests };
-        SavedState { root: bare_root(&Tail::Packed(layout)), chunks }
+        SavedState { root: bare_root(&StateTail::Packed(layout)), chunks }
     }
 
     /// Tells whether the state differs from the last.

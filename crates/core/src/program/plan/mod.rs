@@ -1,4 +1,4 @@
-//! Decides where reactors run: [`cut`] groups them into cells, [`Kept`] follows an edit of the graph, and
+//! Decides where reactors run: [`cut`] groups them into cells, [`KeptCut`] follows an edit of the graph, and
 //! [`place`] keeps assigning cells to nodes.
 //!
 //! All are pure functions of their arguments.
@@ -6,9 +6,10 @@
 mod cut;
 mod place;
 
-pub use cut::{Cut, Kept, Reach, cut, estimate_ns, hops};
+pub use cut::{Cut, CutReach, KeptCut, cut, estimate_ns, hops};
 pub use place::{
-    Assignment, CellShape, Host, LiveDemand, Purpose, Room, count_live_nodes, dedicate, place, place_what_fits,
+    Assignment, CellShape, Host, LiveDemand, MemoryRoom, NodePurpose, count_live_nodes, dedicate, place,
+    place_what_fits,
 };
 
 /// A cell's number. Every cell upstream of it has a lower one.

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub type InterestId = u64;
 
-pub struct Reader {
+pub struct Subscriber {
     pub id: RequestId,
     /// It is owed nothing up to this wave, nor up to its feed's position. `None` before its snapshot.
     pub after: Option<Wave>,
@@ -18,17 +18,17 @@ pub struct Reader {
     pub quiet_after: Wave,
 }
 
-pub struct Group {
+pub struct ReaderGroup {
     pub interest: InterestId,
     pub selection: Selection,
     /// `None` for reads.
     pub quiet_ms: Option<u64>,
     /// The wave time from which an empty frame is sent too.
     pub due_ms: u64,
-    pub readers: Vec<Reader>,
+    pub readers: Vec<Subscriber>,
 }
 
-impl Group {
+impl ReaderGroup {
     /// Whether it is owed all that a feed brings. That has the changes of all keys.
     pub fn takes_all(&self, whole: Option<InterestId>) -> bool {
         Some(self.interest) == whole && self.selection.keys.is_none()
@@ -44,7 +44,7 @@ impl Group {
         self.quiet_ms == Some(0)
     }
 
-    pub fn with(&self, readers: Vec<Reader>) -> Self {
+    pub fn with(&self, readers: Vec<Subscriber>) -> Self {
         Self { selection: self.selection.clone(), readers, ..*self }
     }
 
@@ -74,7 +74,7 @@ impl Group {
             self.due_ms = time_ms.saturating_add(self.quiet_ms.unwrap_or(0));
         }
         let owed = self.readers.iter_mut().filter(|it| it.after < Some(wave) && (is_due || !it.has_begun));
-        let note = |reader: &mut Reader| {
+        let note = |reader: &mut Subscriber| {
             (reader.after, reader.has_begun) = (Some(wave), true);
             reader.quiet_after = if has_news { wave } else { reader.quiet_after };
             reader.id
@@ -85,12 +85,12 @@ impl Group {
 
 #[derive(Default)]
 pub struct Audience {
-    groups: Vec<Group>,
+    groups: Vec<ReaderGroup>,
     places: FxHashMap<(InterestId, Option<u64>), usize>,
 }
 
 impl Audience {
-    pub fn add(&mut self, group: Group) {
+    pub fn add(&mut self, group: ReaderGroup) {
         let place = *self.places.entry((group.interest, group.quiet_ms)).or_insert(self.groups.len());
         match self.groups.get_mut(place) {
             Some(known) => {
@@ -101,15 +101,15 @@ impl Audience {
         }
     }
 
-    pub fn groups(&self) -> &[Group] {
+    pub fn groups(&self) -> &[ReaderGroup] {
         &self.groups
     }
 
-    pub fn groups_mut(&mut self) -> &mut [Group] {
+    pub fn groups_mut(&mut self) -> &mut [ReaderGroup] {
         &mut self.groups
     }
 
-    pub fn into_groups(self) -> impl Iterator<Item = Group> {
+    pub fn into_groups(self) -> impl Iterator<Item = ReaderGroup> {
         self.groups.into_iter()
     }
 
@@ -119,7 +119,7 @@ impl Audience {
 
     /// That of the reader who is furthest behind.
     pub fn position(&self) -> Option<Wave> {
-        self.groups.iter().map(Group::position).min()?
+        self.groups.iter().map(ReaderGroup::position).min()?
     }
 
     /// Says whether that has moved any group.
@@ -133,8 +133,8 @@ impl Audience {
     }
 }
 
-impl FromIterator<Group> for Audience {
-    fn from_iter<T: IntoIterator<Item = Group>>(groups: T) -> Self {
+impl FromIterator<ReaderGroup> for Audience {
+    fn from_iter<T: IntoIterator<Item = ReaderGroup>>(groups: T) -> Self {
         let mut audience = Self::default();
         groups.into_iter().for_each(|group| audience.add(group));
         audience
@@ -142,7 +142,7 @@ impl FromIterator<Group> for Audience {
 }
 
 /// All that these groups select in their common program, with the patterns in order. Also their interest, if all have the same.
-pub fn union<'a>(groups: impl Iterator<Item = &'a Group> + Clone) -> Option<(Selection, Option<InterestId>)> {
+pub fn union<'a>(groups: impl Iterator<Item = &'a ReaderGroup> + Clone) -> Option<(Selection, Option<InterestId>)> {
     let first = groups.clone().next()?;
     let whole = groups.clone().all(|group| group.interest == first.interest).then_some(first.interest);
     let mut patterns: Vec<&String> = groups.clone().flat_map(|group| group.selection.patterns.iter()).collect();

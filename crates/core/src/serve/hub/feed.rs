@@ -1,9 +1,9 @@
 //! Deals a feed's frames out to its readers. A frame costs only as much as the groups that it concerns.
 
 use super::HubOutput;
-use super::audience::{Audience, Group, InterestId};
-use super::line::Plan;
-use super::renumbering::Renumbering;
+use super::audience::{Audience, InterestId, ReaderGroup};
+use super::line::FeedPlan;
+use super::renumbering::RenumberingCache;
 use super::snapshot::Snapshot;
 use crate::protocol::feeds::FeedId;
 use crate::protocol::{Frame, RequestId, Selection};
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use wavefront_graph::SignalId;
 
 pub struct Feed {
-    pub plan: Plan,
+    pub plan: FeedPlan,
     /// Its patterns are in order.
     pub selection: Selection,
     /// The interest that is owed all of each frame.
@@ -27,11 +27,11 @@ pub struct Feed {
     pub replaces: Vec<FeedId>,
     /// What it has dealt out of a watch, and not yet told the node.
     pub dealt_bytes: usize,
-    index: Option<Index>,
+    index: Option<GroupIndex>,
 }
 
 /// Finds groups by their places in the audience.
-struct Index {
+struct GroupIndex {
     graph_id: u64,
     /// In rising order.
     by_signal: Vec<(SignalId, u32)>,
@@ -41,12 +41,12 @@ struct Index {
     by_time: BinaryHeap<Reverse<(u64, u32)>>,
 }
 
-impl Index {
+impl GroupIndex {
     /// A replay's frames may be of an earlier graph than the groups' selections.
     fn new(audience: &Audience, whole: Option<InterestId>, frame: &Frame) -> Self {
         let (by_signal, by_time) = Default::default();
         let mut index = Self { graph_id: frame.program.graph_id(), by_signal, whole: vec![], by_time };
-        let mut renumbering = Renumbering::default();
+        let mut renumbering = RenumberingCache::default();
         for (place, group) in (0..).zip(audience.groups()) {
             index.by_time.push(Reverse((group.wakes_at_ms(), place)));
             match group.takes_all(whole) {
@@ -83,7 +83,7 @@ fn send(outputs: &mut Vec<HubOutput>, readers: Vec<RequestId>, frame: &Arc<Frame
 
 impl Feed {
     pub fn new(
-        plan: Plan,
+        plan: FeedPlan,
         selection: Selection,
         whole: Option<InterestId>,
         position: Option<Wave>,
@@ -103,13 +103,13 @@ impl Feed {
     }
 
     /// Whether it brings all that the group wants, in any graph.
-    pub fn covers(&self, group: &Group) -> bool {
+    pub fn covers(&self, group: &ReaderGroup) -> bool {
         group.selection.patterns.iter().all(|pattern| self.selection.patterns.binary_search(pattern).is_ok())
             && self.selection.has_keys_of(&group.selection)
     }
 
     /// The group must be covered, and not be behind the feed.
-    pub fn adopt(&mut self, group: Group) {
+    pub fn adopt(&mut self, group: ReaderGroup) {
         self.audience.add(group);
         self.index = None;
     }
@@ -121,7 +121,7 @@ impl Feed {
     }
 
     /// Takes out its readers, each with its true position.
-    pub fn take_groups(&mut self) -> impl Iterator<Item = Group> + use<> {
+    pub fn take_groups(&mut self) -> impl Iterator<Item = ReaderGroup> + use<> {
         let position = self.position;
         self.index = None;
         std::mem::take(&mut self.audience).into_groups().map(move |mut group| {
@@ -130,7 +130,7 @@ impl Feed {
         })
     }
 
-    pub fn into_groups(mut self) -> impl Iterator<Item = Group> {
+    pub fn into_groups(mut self) -> impl Iterator<Item = ReaderGroup> {
         self.take_groups()
     }
 
@@ -150,12 +150,12 @@ impl Feed {
         let frame = Arc::new(frame);
         (self.position, self.has_begun) = (Some(frame.wave), true);
         self.index.take_if(|index| index.graph_id != frame.program.graph_id());
-        let index = self.index.get_or_insert_with(|| Index::new(&self.audience, self.whole, &frame));
+        let index = self.index.get_or_insert_with(|| GroupIndex::new(&self.audience, self.whole, &frame));
         let groups = self.audience.groups_mut();
         for &place in &index.whole {
             send(outputs, groups[place as usize].offer(&frame), &frame);
         }
-        let mut offer_part = |group: &mut Group, values| {
+        let mut offer_part = |group: &mut ReaderGroup, values| {
             let part = frame.with(values, group.selection.matching(&frame.removed));
             if !part.is_empty() {
                 send(outputs, group.offer(&part), &Arc::new(part));
@@ -188,7 +188,7 @@ impl Feed {
         let groups = self.audience.groups();
         holds!(groups.iter().all(|group| self.covers(group)));
         holds!(self.index.as_ref().is_none_or(|index| index.by_time.len() == groups.len()));
-        let is_waiting = |group: &Group| group.readers.iter().any(|reader| reader.after.is_none());
+        let is_waiting = |group: &ReaderGroup| group.readers.iter().any(|reader| reader.after.is_none());
         holds!(self.position.is_none() || !groups.iter().any(is_waiting));
         Ok(())
     }

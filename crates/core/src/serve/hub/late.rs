@@ -2,9 +2,9 @@
 //! other cells share, they part ways, and stay apart for a while.
 
 use super::Hub;
-use super::audience::Group;
+use super::audience::ReaderGroup;
 use super::feed::Feed;
-use super::line::Purpose;
+use super::line::FeedPurpose;
 use crate::program::plan::CellId;
 use crate::protocol::feeds::FeedId;
 use crate::types::Micros;
@@ -35,7 +35,7 @@ impl LateCells {
 
 impl Hub {
     /// The one of its cells that was late most recently. Only groups with the same may share a feed of mixed cells.
-    pub(super) fn late_cell(&mut self, group: &Group) -> Option<CellId> {
+    pub(super) fn late_cell(&mut self, group: &ReaderGroup) -> Option<CellId> {
         if self.late.reported_us.is_empty() {
             return None;
         }
@@ -47,11 +47,12 @@ impl Hub {
         let is_current = |feed: &&mut Feed| Some(&feed.selection.program) == self.program.as_ref();
         let Some(feed) = self.feeds.get_mut(&id).filter(is_current) else { return };
         self.late.reported_us.extend(cells.iter().map(|&cell| (cell, self.late.now_us)));
-        if matches!(feed.plan.purpose, Purpose::Follow(Some(_))) {
+        if matches!(feed.plan.purpose, FeedPurpose::Follow(Some(_))) {
             return;
         }
         feed.retain(|reader| self.readers.is_open(reader));
-        let is_unconcerned = |group: &Group| !self.readers.cells(group.interest).iter().any(|it| cells.contains(it));
+        let is_unconcerned =
+            |group: &ReaderGroup| !self.readers.cells(group.interest).iter().any(|it| cells.contains(it));
         if feed.audience.groups().iter().any(is_unconcerned) {
             self.cancel(id).into_iter().flat_map(Feed::into_groups).for_each(|group| self.place(group, false));
         }

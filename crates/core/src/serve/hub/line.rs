@@ -2,7 +2,7 @@
 //!
 //! A reader joins those that wait for the same, so the longer a line rests, the more each feed serves.
 
-use super::audience::{Audience, Group, InterestId};
+use super::audience::{Audience, InterestId, ReaderGroup};
 use crate::program::plan::CellId;
 use crate::protocol::Selection;
 use crate::protocol::feeds::{FeedRequest, Wish};
@@ -28,12 +28,12 @@ pub const FOLLOWERS: usize = 3;
 const FEW: usize = 4;
 
 /// The cells that a feed's readers all read. `None` if they differ.
-pub type Span = Option<Arc<[CellId]>>;
+pub type CellSpan = Option<Arc<[CellId]>>;
 
 /// Readers with the same plan can share a feed.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Plan {
-    pub purpose: Purpose,
+pub struct FeedPlan {
+    pub purpose: FeedPurpose,
     /// If the feed may be refused for its signals, the only interest that it serves.
     pub alone: Option<InterestId>,
     /// A cell that all its readers read, and that has lately held up others.
@@ -41,14 +41,14 @@ pub struct Plan {
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Purpose {
+pub enum FeedPurpose {
     Snapshot {
         is_read: bool,
         is_wide: bool,
         /// A snapshot of all keys may be too large, and must not fail those who name some.
         has_keys: bool,
     },
-    Follow(Span),
+    Follow(CellSpan),
     /// A snapshot of all keys of keyed signals. Its size is not known beforehand, so only a few are made at a time.
     AllKeys,
     ReadAt(Wave),
@@ -56,7 +56,7 @@ pub enum Purpose {
     Replay(usize),
 }
 
-impl Purpose {
+impl FeedPurpose {
     pub fn line(&self) -> usize {
         match *self {
             Self::Snapshot { is_wide: true, .. } => 0,
@@ -79,19 +79,19 @@ pub fn distance(waves: Wave) -> usize {
 
 #[derive(Default)]
 pub struct Lines {
-    lines: [Line; FEW + 3 + DISTANCES.len()],
-    waiting: BTreeMap<Plan, Audience>,
+    lines: [PlanLine; FEW + 3 + DISTANCES.len()],
+    waiting: BTreeMap<FeedPlan, Audience>,
 }
 
 #[derive(Default)]
-struct Line {
-    plans: VecDeque<Plan>,
+struct PlanLine {
+    plans: VecDeque<FeedPlan>,
     /// Until when its feeds so far have used up the budget.
     spent_us: Micros,
     open: usize,
 }
 
-impl Line {
+impl PlanLine {
     fn opens_at_us(&self) -> Micros {
         let is_ready = !self.plans.is_empty() && self.open < FEW_FEEDS_MAX;
         if is_ready { self.spent_us.saturating_sub(BURST_US) } else { Micros::MAX }
@@ -99,9 +99,9 @@ impl Line {
 }
 
 impl Lines {
-    pub fn join(&mut self, plan: Plan, group: Group) {
+    pub fn join(&mut self, plan: FeedPlan, group: ReaderGroup) {
         let line = &mut self.lines[plan.purpose.line()];
-        let enter = |plan: &Plan| {
+        let enter = |plan: &FeedPlan| {
             line.plans.push_back(plan.clone());
             Audience::default()
         };
@@ -109,13 +109,13 @@ impl Lines {
     }
 
     /// Readers whose turn has come. The caller then [`charge`](Self::charge)s what it asks for.
-    pub fn next(&mut self, now_us: Micros) -> Option<(Plan, Audience)> {
+    pub fn next(&mut self, now_us: Micros) -> Option<(FeedPlan, Audience)> {
         let plan = self.lines.iter_mut().find(|line| line.opens_at_us() <= now_us)?.plans.pop_front()?;
         self.waiting.remove_entry(&plan)
     }
 
     pub fn deadline_us(&self) -> Micros {
-        self.lines.iter().map(Line::opens_at_us).min().unwrap_or(Micros::MAX)
+        self.lines.iter().map(PlanLine::opens_at_us).min().unwrap_or(Micros::MAX)
     }
 
     pub fn charge(&mut self, now_us: Micros, line: usize, request: &FeedRequest) {
@@ -133,20 +133,20 @@ impl Lines {
     }
 
     /// A feed with this plan has ended.
-    pub fn release(&mut self, plan: &Plan) {
+    pub fn release(&mut self, plan: &FeedPlan) {
         let line = plan.purpose.line();
         self.lines[line].open -= usize::from(line >= FEW);
     }
 
-    pub fn is_waited_in(&self, plan: &Plan) -> bool {
+    pub fn is_waited_in(&self, plan: &FeedPlan) -> bool {
         !self.lines[plan.purpose.line()].plans.is_empty()
     }
 
-    pub fn take_followers(&mut self) -> Vec<(Plan, Audience)> {
+    pub fn take_followers(&mut self) -> Vec<(FeedPlan, Audience)> {
         self.lines[FOLLOWERS].plans.drain(..).filter_map(|plan| self.waiting.remove_entry(&plan)).collect()
     }
 
-    pub fn plans(&self) -> impl Iterator<Item = &Plan> {
+    pub fn plans(&self) -> impl Iterator<Item = &FeedPlan> {
         self.waiting.keys()
     }
 
@@ -160,7 +160,7 @@ impl Lines {
         self.lines.iter_mut().for_each(|line| line.plans.retain(|plan| self.waiting.contains_key(plan)));
     }
 
-    pub fn invariant<'a>(&self, feeds: impl Iterator<Item = &'a Plan>) -> Invariant {
+    pub fn invariant<'a>(&self, feeds: impl Iterator<Item = &'a FeedPlan>) -> Invariant {
         let lines = self.lines.iter();
         holds!(lines.clone().map(|line| line.plans.len()).sum::<usize>() == self.waiting.len());
         holds!(lines.clone().all(|line| line.open <= FEW_FEEDS_MAX));

@@ -16,7 +16,7 @@ mod snapshot;
 mod tests;
 mod tidy;
 
-pub use renumbering::Renumbering;
+pub use renumbering::RenumberingCache;
 pub use snapshot::Snapshot;
 
 use crate::program::Program;
@@ -26,10 +26,10 @@ use crate::protocol::feeds::{
 };
 use crate::protocol::{ByCell, Frame, Reading, RequestId, Selection, Start};
 use crate::types::{Invariant, Micros, Refusal, Wave, holds};
-use audience::{Audience, Group, Reader};
+use audience::{Audience, ReaderGroup, Subscriber};
 use feed::Feed;
 use late::LateCells;
-use line::{Lines, Plan, Purpose, Span};
+use line::{CellSpan, FeedPlan, FeedPurpose, Lines};
 use readers::Readers;
 use sinks::Sink;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -107,7 +107,7 @@ pub struct Hub {
 
 struct Lookup {
     /// With one reader.
-    group: Group,
+    group: ReaderGroup,
     sink: String,
     /// What was quiet without a sieve was so with any, so that position is asked for next.
     sieve: u8,
@@ -228,13 +228,13 @@ impl Hub {
             Err(refusal) => return self.outputs.push(HubOutput::Refused { id, refusal }),
         };
         let after = after.map(|wave| wave.min(Wave::MAX / 2));
-        let reader = Reader { id, after, has_begun: false, quiet_after: after.unwrap_or(0) };
-        let group = Group { interest, selection, quiet_ms, due_ms: 0, readers: vec![reader] };
+        let reader = Subscriber { id, after, has_begun: false, quiet_after: after.unwrap_or(0) };
+        let group = ReaderGroup { interest, selection, quiet_ms, due_ms: 0, readers: vec![reader] };
         match (unplaced, at) {
             (Some(sink), _) => self.unasked.push_back(Lookup { group, sink, sieve, doubt: None }),
-            (_, Some(wave)) => {
-                self.lines.join(Plan { purpose: Purpose::ReadAt(wave), alone: Some(interest), late: None }, group)
-            }
+            (_, Some(wave)) => self
+                .lines
+                .join(FeedPlan { purpose: FeedPurpose::ReadAt(wave), alone: Some(interest), late: None }, group),
             _ => self.place(group, false),
         }
     }
@@ -251,7 +251,7 @@ impl Hub {
     }
 
     fn on_position(&mut self, Lookup { mut group, sink, sieve, doubt }: Lookup, reply: FeedReply) {
-        let Reader { id, after, quiet_after, .. } = &mut group.readers[0];
+        let Subscriber { id, after, quiet_after, .. } = &mut group.readers[0];
         let refusal = match (reply, doubt) {
             (FeedReply::Position(position), None) => {
                 let before = std::mem::replace(after, position.max(*after));
@@ -277,25 +277,25 @@ impl Hub {
     }
 
     /// Lines up readers for the present. They all have a position, or none has.
-    fn place(&mut self, mut group: Group, is_alone: bool) {
+    fn place(&mut self, mut group: ReaderGroup, is_alone: bool) {
         if !self.refresh(&mut group) {
             return;
         }
         let purpose = match group.readers[0].after {
-            Some(_) => Purpose::Follow(self.span(&group)),
-            None if self.readers.wants_all_keys(group.interest) => Purpose::AllKeys,
-            None => Purpose::Snapshot {
+            Some(_) => FeedPurpose::Follow(self.span(&group)),
+            None if self.readers.wants_all_keys(group.interest) => FeedPurpose::AllKeys,
+            None => FeedPurpose::Snapshot {
                 is_read: group.quiet_ms.is_none(),
                 is_wide: line::is_wide(&group.selection),
                 has_keys: group.selection.keys.is_some(),
             },
         };
-        let late = self.late_cell(&group).filter(|_| !matches!(purpose, Purpose::Follow(Some(_))));
-        self.lines.join(Plan { purpose, alone: is_alone.then_some(group.interest), late }, group);
+        let late = self.late_cell(&group).filter(|_| !matches!(purpose, FeedPurpose::Follow(Some(_))));
+        self.lines.join(FeedPlan { purpose, alone: is_alone.then_some(group.interest), late }, group);
     }
 
     /// Drops its cancelled readers, and brings its selection to the program in force. Says whether anyone is left.
-    fn refresh(&mut self, group: &mut Group) -> bool {
+    fn refresh(&mut self, group: &mut ReaderGroup) -> bool {
         group.readers.retain(|reader| self.readers.is_open(reader.id));
         if let Some(program) = self.program.as_ref().filter(|_| !group.readers.is_empty()) {
             group.selection = self.readers.selection(group.interest, program);
@@ -303,7 +303,7 @@ impl Hub {
         !group.readers.is_empty()
     }
 
-    fn span(&mut self, group: &Group) -> Span {
+    fn span(&mut self, group: &ReaderGroup) -> CellSpan {
         let cells = self.readers.cells(group.interest);
         if cells.len() > 1 && self.spans.len() < SPANS_MAX {
             self.spans.insert(cells.clone());
@@ -311,28 +311,28 @@ impl Hub {
         Some(cells).filter(|cells| cells.len() == 1 || self.spans.contains(cells))
     }
 
-    fn open(&mut self, now_us: Micros, mut plan: Plan, waiting: Audience) {
+    fn open(&mut self, now_us: Micros, mut plan: FeedPlan, waiting: Audience) {
         let audience: Audience =
             waiting.into_groups().filter_map(|mut it| self.refresh(&mut it).then_some(it)).collect();
         let Some((selection, whole)) = audience::union(audience.groups().iter()) else { return };
         let (after, line) = (audience.position(), plan.purpose.line());
         // A snapshot for sinks of the same cells goes on as their feed.
-        if let Purpose::Snapshot { is_read: false, .. } = plan.purpose {
+        if let FeedPurpose::Snapshot { is_read: false, .. } = plan.purpose {
             let span = self.span(&audience.groups()[0]);
             let cells = self.readers.cells(audience.groups()[0].interest);
             if audience.groups().iter().all(|group| self.readers.cells(group.interest) == cells) {
-                (plan.late, plan.purpose) = (plan.late.filter(|_| span.is_none()), Purpose::Follow(span));
+                (plan.late, plan.purpose) = (plan.late.filter(|_| span.is_none()), FeedPurpose::Follow(span));
             }
         }
         let replay = |goal, lanes| FeedRequest::Replay { selection: selection.clone(), goal, lanes };
         let request = match (&plan.purpose, after) {
-            (&Purpose::ReadAt(wave), _) => replay(Goal::SnapshotAt(wave), 1),
-            (Purpose::Replay(_), Some(wave)) => {
-                let others = self.feeds.values().filter(|feed| matches!(feed.plan.purpose, Purpose::Replay(_)));
+            (&FeedPurpose::ReadAt(wave), _) => replay(Goal::SnapshotAt(wave), 1),
+            (FeedPurpose::Replay(_), Some(wave)) => {
+                let others = self.feeds.values().filter(|feed| matches!(feed.plan.purpose, FeedPurpose::Replay(_)));
                 replay(Goal::FramesAfter(wave), (self.lanes / (1 + others.count())).max(2))
             }
             (purpose, _) => {
-                let wish = if matches!(purpose, Purpose::Follow(_)) { Wish::Follow(after) } else { Wish::Read };
+                let wish = if matches!(purpose, FeedPurpose::Follow(_)) { Wish::Follow(after) } else { Wish::Read };
                 self.watch(&selection, wish)
             }
         };
@@ -390,7 +390,7 @@ impl Hub {
             FeedReply::Ended(end) => return self.on_ended(id, end),
             FeedReply::Position(_) => unreachable!("the node answers in kind"),
         }
-        if matches!(feed.plan.purpose, Purpose::Snapshot { .. } | Purpose::AllKeys | Purpose::ReadAt(_)) {
+        if matches!(feed.plan.purpose, FeedPurpose::Snapshot { .. } | FeedPurpose::AllKeys | FeedPurpose::ReadAt(_)) {
             for group in self.remove(id).into_iter().flat_map(Feed::into_groups) {
                 match group.quiet_ms {
                     None => group.readers.iter().for_each(|reader| _ = self.readers.close(reader.id)),
@@ -414,7 +414,7 @@ impl Hub {
         let Some(feed) = self.remove(id) else { return };
         let position = feed.position;
         let is_shared = feed.audience.groups().iter().any(|group| Some(group.interest) != feed.whole);
-        let is_replay = matches!(feed.plan.purpose, Purpose::Replay(_));
+        let is_replay = matches!(feed.plan.purpose, FeedPurpose::Replay(_));
         let is_alone = feed.plan.alone.is_some() && !feed.has_begun;
         for mut group in feed.into_groups() {
             match &end {
@@ -443,12 +443,13 @@ impl Hub {
         }
     }
 
-    fn place_in_the_past(&mut self, mut group: Group, kept_after: Wave, is_alone: bool) {
+    fn place_in_the_past(&mut self, mut group: ReaderGroup, kept_after: Wave, is_alone: bool) {
         let distance = |after: Option<Wave>| line::distance(kept_after.saturating_sub(after.unwrap_or(0)));
         while self.refresh(&mut group) {
             let own = distance(group.readers[0].after);
             let part = group.split_off(|after| distance(after) == own);
-            let plan = Plan { purpose: Purpose::Replay(own), alone: is_alone.then_some(part.interest), late: None };
+            let plan =
+                FeedPlan { purpose: FeedPurpose::Replay(own), alone: is_alone.then_some(part.interest), late: None };
             let can_join =
                 |feed: &&mut Feed| feed.plan == plan && feed.position <= part.position() && feed.covers(&part);
             match self.feeds.values_mut().find(can_join) {
@@ -458,7 +459,7 @@ impl Hub {
         }
     }
 
-    fn refuse(&mut self, mut group: Group, refusal: &Refusal) {
+    fn refuse(&mut self, mut group: ReaderGroup, refusal: &Refusal) {
         for reader in std::mem::take(&mut group.readers) {
             let id = reader.id;
             match self.readers.sink(id).filter(|_| matches!(refusal, Refusal::HistoryGone { .. })) {

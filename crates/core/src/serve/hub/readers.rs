@@ -1,7 +1,7 @@
 //! Who reads what. Readers with the same selection have one *interest*, which is resolved and counted once.
 
 use super::audience::InterestId;
-use super::renumbering::Renumbering;
+use super::renumbering::RenumberingCache;
 use super::sinks::Sink;
 use crate::program::Program;
 use crate::program::plan::CellId;
@@ -24,23 +24,23 @@ type Holder = Option<Arc<str>>;
 pub struct Readers {
     open: FxHashMap<RequestId, (InterestId, Option<Sink>, Holder)>,
     interests: FxHashMap<InterestId, Interest>,
-    ids: FxHashMap<Key, InterestId>,
+    ids: FxHashMap<ReadKey, InterestId>,
     last_id: InterestId,
-    renumbering: Renumbering,
+    renumbering: RenumberingCache,
     /// Of the subscriptions, and of the reads.
-    loads: [Load; 2],
-    shares: FxHashMap<(Holder, bool), Load>,
+    loads: [ReaderLoad; 2],
+    shares: FxHashMap<(Holder, bool), ReaderLoad>,
 }
 
 #[derive(Default)]
-struct Load {
+struct ReaderLoad {
     readers: usize,
     signals: usize,
 }
 
 /// A read may want only a run of the signals that its patterns match.
 #[derive(Clone, PartialEq, Eq, Hash)]
-struct Key {
+struct ReadKey {
     is_read: bool,
     patterns: Arc<[String]>,
     keys: Option<Arc<[u64]>>,
@@ -50,7 +50,7 @@ struct Key {
 }
 
 struct Interest {
-    key: Key,
+    key: ReadKey,
     selection: Selection,
     /// That of its first reader, who is charged for its signals.
     holder: Holder,
@@ -76,12 +76,18 @@ impl Readers {
             return Err(Refusal::Invalid(format!("a reader can name {KEYS_MAX} keys: ask for fewer, or for all")));
         }
         let (patterns, first) = (patterns.clone(), signals.first().copied());
-        let key =
-            Key { is_read, patterns, keys: keys.clone(), graph_id: program.graph_id(), first, signals: signals.len() };
+        let key = ReadKey {
+            is_read,
+            patterns,
+            keys: keys.clone(),
+            graph_id: program.graph_id(),
+            first,
+            signals: signals.len(),
+        };
         let known = self.ids.get(&key).copied();
         let (added, signals_max) = (known.map_or(key.signals, |_| 0), SIGNALS_MAX + GRAPHS_MAX * program.graph().len());
         let (load, own) = (&self.loads[usize::from(is_read)], self.shares.get(&(holder.clone(), is_read)));
-        let fits = |part: fn(&Load) -> usize, added, limit| match holder {
+        let fits = |part: fn(&ReaderLoad) -> usize, added, limit| match holder {
             _ if added == 0 => true,
             Some(_) => is_within_share(own.map_or(0, part) + added, part(load) + added, limit),
             None => part(load) + added <= limit,
@@ -103,7 +109,7 @@ impl Readers {
         Ok(interest)
     }
 
-    fn count(&mut self, holder: &Holder, is_read: bool, change: impl Fn(&mut Load)) {
+    fn count(&mut self, holder: &Holder, is_read: bool, change: impl Fn(&mut ReaderLoad)) {
         let key = (holder.clone(), is_read);
         let own = self.shares.entry(key.clone()).or_default();
         [&mut *own, &mut self.loads[usize::from(is_read)]].into_iter().for_each(change);

@@ -10,14 +10,14 @@ const SEARCHES_MAX: usize = 8;
 
 /// Remembers the last pair of graphs.
 #[derive(Default)]
-pub struct Renumbering {
+pub struct RenumberingCache {
     graph_ids: (u64, u64),
     searches: usize,
     /// The signals of the second graph whose names the first lacks.
     added: Option<Arc<[SignalId]>>,
 }
 
-impl Renumbering {
+impl RenumberingCache {
     /// The same as [`Selection::on`], for a selection that has all signals of its patterns.
     pub fn on(&mut self, selection: &Selection, program: &Arc<Program>) -> Selection {
         self.prepare(selection, program)()
@@ -80,7 +80,7 @@ mod tests {
             names in prop::array::uniform2(prop::collection::btree_set("[ab]{1,4}", 1..20)),
             lists in prop::collection::vec(prop::collection::vec("[ab*]{1,3}", 1..3), 30),
         ) {
-            let ([old, new], mut renumbering) = (names.map(program), Renumbering::default());
+            let ([old, new], mut renumbering) = (names.map(program), RenumberingCache::default());
             for patterns in lists {
                 let selection = Selection::lenient(old.clone(), patterns.into());
                 prop_assert_eq!(renumbering.on(&selection, &new).signals, selection.on(&new).signals);

@@ -1,9 +1,8 @@
 //! The waves in which a named sink has had nothing to commit.
 
-use super::audience::{Group, Reader};
+use super::audience::{ReaderGroup, Subscriber};
 use crate::protocol::block::Quiet;
 use crate::types::Wave;
-use wavefront_graph::RuleSet;
 
 pub struct Sink {
     pub name: String,
@@ -22,16 +21,13 @@ impl Sink {
         self.empty = (after.unwrap_or(self.empty.0), through);
     }
 
-    pub fn quiet(&self, group: &Group, reader: &Reader) -> Option<Quiet> {
+    pub fn quiet(&self, group: &ReaderGroup, reader: &Subscriber) -> Option<Quiet> {
         let unsent = (reader.quiet_after, reader.after?);
-        // A node of version 4 would not find a position that holds for one sieve alone.
-        let sieve = if group.selection.program.graph().rule_set() >= RuleSet::Five { self.sieve } else { 0 };
         let (after, through) = match self.empty {
-            _ if sieve != self.sieve => unsent,
             (after, through) if through >= unsent.0 => (after, unsent.1),
-            _ if sieve == 0 => unsent,
+            _ if self.sieve == 0 => unsent,
             sifted => sifted,
         };
-        (after < through).then(|| Quiet { reader: group.as_reader_of(self.name.clone(), sieve), after, through })
+        (after < through).then(|| Quiet { reader: group.as_reader_of(self.name.clone(), self.sieve), after, through })
     }
 }

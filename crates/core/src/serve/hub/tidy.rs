@@ -6,7 +6,7 @@
 use super::Hub;
 use super::audience::{self, Audience};
 use super::feed::Feed;
-use super::line::{FOLLOWERS, Plan, Purpose};
+use super::line::{FOLLOWERS, FeedPlan, FeedPurpose};
 use crate::protocol::feeds::{FeedId, Wish};
 use crate::types::timeout::TICK_US;
 use crate::types::{Micros, Wave};
@@ -41,16 +41,16 @@ impl Hub {
         }
         self.chores = Chores { next_us: now_us + TICK_US, ..Chores::default() };
         self.end_idle();
-        let mut by_plan = BTreeMap::<Plan, Vec<FeedId>>::new();
+        let mut by_plan = BTreeMap::<FeedPlan, Vec<FeedId>>::new();
         for (&id, feed) in self.feeds.iter().filter(|(_, feed)| Some(&feed.selection.program) == self.program.as_ref())
         {
-            if let Plan { purpose: purpose @ Purpose::Follow(_), late, .. } = feed.plan.clone() {
+            if let FeedPlan { purpose: purpose @ FeedPurpose::Follow(_), late, .. } = feed.plan.clone() {
                 let late = late.filter(|cell| self.late.has(cell));
-                by_plan.entry(Plan { purpose, alone: None, late }).or_default().push(id);
+                by_plan.entry(FeedPlan { purpose, alone: None, late }).or_default().push(id);
             }
         }
         self.spans.retain(|cells| {
-            let purpose = Purpose::Follow(Some(cells.clone()));
+            let purpose = FeedPurpose::Follow(Some(cells.clone()));
             by_plan.keys().chain(self.lines.plans()).any(|plan| plan.purpose == purpose)
         });
         for (plan, ids) in by_plan {
@@ -65,7 +65,7 @@ impl Hub {
         idle.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| drop(self.cancel(id)));
     }
 
-    fn merge(&mut self, now_us: Micros, plan: Plan, mut ids: Vec<FeedId>) {
+    fn merge(&mut self, now_us: Micros, plan: FeedPlan, mut ids: Vec<FeedId>) {
         let feeds = &self.feeds;
         if ids.iter().any(|id| !feeds[id].replaces.is_empty()) {
             return;
@@ -105,7 +105,7 @@ impl Hub {
     /// For each frame of a feed, before it is dealt out.
     pub(super) fn begin(&mut self, id: FeedId) {
         let Some(feed) = self.feeds.get_mut(&id).filter(|feed| !feed.has_begun) else { return };
-        self.chores.has_rivals |= matches!(feed.plan.purpose, Purpose::Follow(_));
+        self.chores.has_rivals |= matches!(feed.plan.purpose, FeedPurpose::Follow(_));
         for old in std::mem::take(&mut feed.replaces) {
             self.absorb(id, old);
         }

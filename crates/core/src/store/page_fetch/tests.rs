@@ -5,7 +5,7 @@ use crate::protocol::stripe::ColdPlace;
 
 const PAGE_BYTES: u32 = 32 << 10;
 
-fn in_stripes(stripes: u32, pages_each: u32) -> Vec<Entry> {
+fn in_stripes(stripes: u32, pages_each: u32) -> Vec<ChunkEntry> {
     let place = |page: u32| ColdPlace {
         hash: u128::from(page).to_le_bytes(),
         stripe: StripeId { number: (page / pages_each).into(), ..StripeId::default() },
@@ -13,16 +13,16 @@ fn in_stripes(stripes: u32, pages_each: u32) -> Vec<Entry> {
         offset: page % pages_each * PAGE_BYTES,
         len: PAGE_BYTES,
     };
-    (0..stripes * pages_each).map(|page| Entry::Cold(place(page))).collect()
+    (0..stripes * pages_each).map(|page| ChunkEntry::Cold(place(page))).collect()
 }
 
-fn directory_of(entries: &[Entry]) -> Directory {
-    let listing = Listing::Read(entries.to_vec(), FxHashMap::default());
-    Directory { listing, ..Directory::new(Home { states: vec![], wave: 0, owner: None }.into()) }
+fn directory_of(entries: &[ChunkEntry]) -> PageDirectory {
+    let listing = DirectoryState::Read(entries.to_vec(), FxHashMap::default());
+    PageDirectory { listing, ..PageDirectory::new(Home { states: vec![], wave: 0, owner: None }.into()) }
 }
 
 /// The round trips and bytes of a job that reads these pages of large stripes on a node without room for them.
-fn cost_of<'a>(all: &[Entry], read: impl Iterator<Item = &'a Entry>) -> (usize, usize) {
+fn cost_of<'a>(all: &[ChunkEntry], read: impl Iterator<Item = &'a ChunkEntry>) -> (usize, usize) {
     let (mut directory, mut ahead, mut whole, mut trips) = (directory_of(all), ReadAhead::default(), vec![], 0);
     for entry in read {
         if whole.contains(&entry.container()) {
@@ -31,7 +31,7 @@ fn cost_of<'a>(all: &[Entry], read: impl Iterator<Item = &'a Entry>) -> (usize, 
         let (hash, home) = (u128::from_le_bytes(entry.hash().unwrap()), directory.home.clone());
         let (page, room) = (WantedPage { hash, len: entry.len(), home }, ahead.on_miss(0));
         let mut search =
-            Search { token: 0, page, room, was_alone: false, is_with_others: false, began_us: 0, fetch: None };
+            PageSearch { token: 0, page, room, was_alone: false, is_with_others: false, began_us: 0, fetch: None };
         let stripe = all.iter().filter(|it| it.container() == entry.container()).cloned().collect();
         if !search.begin(stripe, &mut directory).is_alone() {
             whole.push(entry.container());
@@ -66,7 +66,7 @@ fn pages_of_small_blobs_come_together_and_apart_from_stripes() {
         offset: 0,
         len: 3000,
     };
-    let all = [in_stripes(3, 1), (1..=40).map(|number| Entry::Page(place(number))).collect()].concat();
+    let all = [in_stripes(3, 1), (1..=40).map(|number| ChunkEntry::Page(place(number))).collect()].concat();
     let directory = directory_of(&all);
     assert_eq!([0, 20].map(|at| directory.small_containers_with(&all[at]).map(<[_]>::len)), [Some(3), Some(40)]);
 }

@@ -2,11 +2,11 @@
 
 use super::lapses;
 use super::operator::AnyOperator;
-use super::part::{Body, HeldPart};
+use super::part::{HeldPart, PartBody};
 use super::queue::{WRITES_AHEAD, WriteQueue, Writes, sort_by_part};
 use super::slots::{Declined, Given, Invariant, RowTable, SignalSlots, lay_out};
 use super::source::{SlotWriting, SourceRules, Writing};
-use super::{KeyDelta, KeyMap, KeyedWave, News, Output, PartView, Reach, Run, Shape, SourcePart, Starts, Told};
+use super::{KeyDelta, KeyMap, KeyStarts, KeyedWave, News, Output, PartView, Reach, Run, Shape, SourcePart, Told};
 use crate::engine::metering::prices::{Barred, add_bar, barring};
 use crate::engine::plain::Facts;
 use crate::model::graph::dates::Lapse;
@@ -59,19 +59,19 @@ pub(super) struct KeyedSignal {
     pub touched: Vec<u32>,
     /// Wake-ups, each with a part's number.
     pub wakes: BTreeSet<(u64, u32)>,
-    pub role: Role,
+    pub role: KeyedRole,
     /// Of all its parts together.
     pub error_count: usize,
     pub slots: SignalSlots,
 }
 
-pub(super) enum Role {
+pub(super) enum KeyedRole {
     Source(SourceRules),
-    Reactor(Reactor),
+    Reactor(KeyedReactor),
     Mirror,
 }
 
-pub(super) struct Reactor {
+pub(super) struct KeyedReactor {
     pub operator: Box<dyn AnyOperator>,
     /// The places of the signals that it reads part by part.
     pub aligned: Vec<usize>,
@@ -86,7 +86,7 @@ pub(crate) struct Ran {
     pub delta: Option<KeyDelta>,
     pub told: Vec<Told>,
     /// By part.
-    pub starts: Vec<(u32, Starts)>,
+    pub starts: Vec<(u32, KeyStarts)>,
     pub jumps: Vec<(u32, Vec<u64>)>,
     /// By a partial side.
     pub gathered: Option<Bytes>,
@@ -113,7 +113,7 @@ impl KeyedSignal {
     fn touch_readings(&mut self) {
         for index in 0..self.space.parts {
             let body = self.parts[index as usize].as_ref().map(|part| &part.body);
-            if matches!(body, Some(Body::Source(part)) if part.kept(false).has_updates) {
+            if matches!(body, Some(PartBody::Source(part)) if part.kept(false).has_updates) {
                 self.touch(index);
             }
         }
@@ -122,7 +122,7 @@ impl KeyedSignal {
     /// A price notes how far amounts have expired in the waves that touch its part.
     fn follow_clocks(&mut self, time: WaveTime) {
         for index in 0..self.space.parts {
-            if let (Role::Source(source), Some(HeldPart { body: Body::Source(part), .. })) =
+            if let (KeyedRole::Source(source), Some(HeldPart { body: PartBody::Source(part), .. })) =
                 (&self.role, self.parts[index as usize].as_deref())
                 && !part.has_followed_clocks(source, time)
             {
@@ -132,9 +132,9 @@ impl KeyedSignal {
     }
 
     fn rest(&mut self) {
-        let is_mapping = matches!(&self.role, Role::Source(rules) if rules.is_mapping);
+        let is_mapping = matches!(&self.role, KeyedRole::Source(rules) if rules.is_mapping);
         for part in self.parts.iter_mut().flatten().take_while(|_| is_mapping) {
-            if let Body::Source(source) = &mut part.body {
+            if let PartBody::Source(source) = &mut part.body {
                 source.rest();
             }
         }
@@ -157,7 +157,7 @@ impl KeyedSignal {
         if self.touch(index).is_none() {
             return;
         }
-        let (Role::Source(source), Some(HeldPart { body: Body::Source(part), news, .. })) =
+        let (KeyedRole::Source(source), Some(HeldPart { body: PartBody::Source(part), news, .. })) =
             (&self.role, self.parts[index as usize].as_deref_mut())
         else {
             unreachable!("only sources are written")
@@ -195,7 +195,8 @@ impl KeyedSignal {
 
     /// Fetches what settling a source's part will touch.
     fn prefetch_news(&self, index: u32, tables: &[RowTable]) {
-        if let Some(HeldPart { values, news, body: Body::Source(source), .. }) = self.parts[index as usize].as_deref()
+        if let Some(HeldPart { values, news, body: PartBody::Source(source), .. }) =
+            self.parts[index as usize].as_deref()
             && news.has_dated()
         {
             let changed = news.changes.iter().map(|change| change.key);
@@ -248,7 +249,9 @@ impl KeyedSignal {
     fn parts_to_run(&mut self, wave @ KeyedWave { facts, signals: before, .. }: KeyedWave) -> Vec<u32> {
         let (mut indexes, lapse) = (self.due(facts.time()), self.lapse(facts.graph()));
         let goes_by_slots = self.goes_by_slots(facts.graph());
-        let Role::Reactor(Reactor { operator, aligned, has_new_parts, .. }) = &mut self.role else { return indexes };
+        let KeyedRole::Reactor(KeyedReactor { operator, aligned, has_new_parts, .. }) = &mut self.role else {
+            return indexes;
+        };
         match operator.begin(wave) {
             _ if std::mem::take(has_new_parts) || facts.is_edit_wave() => return self.owned.clone(),
             Reach::All => return self.owned.clone(),
@@ -275,7 +278,7 @@ impl KeyedSignal {
     fn bars(&self) -> Option<Barred> {
         let mut all = None;
         for (_, part) in self.owned_parts() {
-            let Body::Reactor(running) = &part.body else { continue };
+            let PartBody::Reactor(running) = &part.body else { continue };
             running.quarantine.price_kinds.iter().flat_map(|it| it.iter()).for_each(|it| add_bar(&mut all, it.clone()));
         }
         all
@@ -283,11 +286,11 @@ impl KeyedSignal {
 
     fn is_stopping(&self, index: u32) -> bool {
         let body = self.parts[index as usize].as_ref().map(|part| &part.body);
-        matches!(body, Some(Body::Reactor(running)) if running.quarantine.is_stopping())
+        matches!(body, Some(PartBody::Reactor(running)) if running.quarantine.is_stopping())
     }
 
     fn prefetch(&self, view @ PartView { index, .. }: PartView) {
-        if let (Role::Reactor(reactor), Some(HeldPart { body: Body::Reactor(running), values, .. })) =
+        if let (KeyedRole::Reactor(reactor), Some(HeldPart { body: PartBody::Reactor(running), values, .. })) =
             (&self.role, self.parts[index as usize].as_deref())
         {
             reactor.operator.prefetch(&running.state, view, values);
@@ -298,8 +301,10 @@ impl KeyedSignal {
         let KeyedWave { facts, signals: before, tables, .. } = wave;
         self.touch(index);
         let lapse = self.lapse(facts.graph());
-        let (Role::Reactor(reactor), Some(HeldPart { body: Body::Reactor(running), values: shown, ledger, news, .. })) =
-            (&mut self.role, self.parts[index as usize].as_deref_mut())
+        let (
+            KeyedRole::Reactor(reactor),
+            Some(HeldPart { body: PartBody::Reactor(running), values: shown, ledger, news, .. }),
+        ) = (&mut self.role, self.parts[index as usize].as_deref_mut())
         else {
             unreachable!("only owned reactors run")
         };
@@ -321,7 +326,7 @@ impl KeyedSignal {
         }
         let inputs = reactor.aligned.iter().filter_map(|&place| before[place].parts[index as usize].as_deref());
         running.quarantine.overrule(shown, inputs.map(|input| &input.news), values);
-        news.starts = starts.map(|noted| Starts::new(facts.graph(), self.id, &noted.into_inner(), values));
+        news.starts = starts.map(|noted| KeyStarts::new(facts.graph(), self.id, &noted.into_inner(), values));
         if !wakes.iter().eq(&running.wakes) {
             running.wakes.iter().for_each(|&wake_ms| _ = self.wakes.remove(&(wake_ms, index)));
             self.wakes.extend(wakes.iter().map(|&wake_ms| (wake_ms, index)));
@@ -370,14 +375,14 @@ impl KeyedSignal {
         }
         self.return_given(by_slots);
         self.keep_ledgers(wave.facts);
-        let Role::Reactor(reactor) = &mut self.role else { unreachable!("only reactors run") };
+        let KeyedRole::Reactor(reactor) = &mut self.role else { unreachable!("only reactors run") };
         ran.gathered = barring(bars, || reactor.operator.finish(wave));
         Some(Ran { delta: Some(delta.finish()).filter(|delta| !delta.is_empty() && !self.is_partial), ..ran })
     }
 
     /// Adds what other engines need of a part that is settled.
     fn tell(&mut self, view @ PartView { index, wave, .. }: PartView, ran: &mut Ran) {
-        let (Role::Reactor(reactor), Some(part)) = (&self.role, self.parts[index as usize].as_deref_mut()) else {
+        let (KeyedRole::Reactor(reactor), Some(part)) = (&self.role, self.parts[index as usize].as_deref_mut()) else {
             return;
         };
         ran.told.extend((part.is_told && part.news.has_dated()).then(|| part.news.told(index)));
@@ -422,7 +427,7 @@ impl KeyedCircuit {
         let is_same_day = (before_ms..(before_ms + 1).next_multiple_of(DAY_MS)).contains(&time.clock_ms());
         let is_rest_due = time.time_ms / REST_MS != self.time.time_ms / REST_MS;
         (self.next, self.wave, self.time) = (0, wave, time);
-        for source in self.signals.iter_mut().take_while(|it| matches!(it.role, Role::Source(_))) {
+        for source in self.signals.iter_mut().take_while(|it| matches!(it.role, KeyedRole::Source(_))) {
             if is_rest_due {
                 source.rest();
             }
@@ -446,13 +451,13 @@ impl KeyedCircuit {
     fn write_part(&mut self, place: usize, index: u32, write: impl FnOnce(&mut SourcePart, Writing)) {
         let (wave, time) = (self.wave, self.time);
         let (before, [source, after @ ..]) = self.signals.split_at_mut(place) else { unreachable!("it is there") };
-        let Role::Source(rules) = &source.role else { return };
+        let KeyedRole::Source(rules) = &source.role else { return };
         if rules.meters.is_empty() {
             return source.write(index, wave, time, (&[], &mut self.tables), write);
         }
         let meters = before.iter().chain(&*after).filter(|signal| rules.meters.contains(&signal.id));
         let meters = Vec::from_iter(meters.filter_map(|signal| match &signal.parts[index as usize].as_ref()?.body {
-            Body::Source(part) => Some(part.series()),
+            PartBody::Source(part) => Some(part.series()),
             _ => None,
         }));
         source.write(index, wave, time, (&meters, &mut self.tables), write);
@@ -516,7 +521,7 @@ impl KeyedCircuit {
 
     fn prefetch(&self, writes: Writes) {
         let signal = &self.signals[writes.signal()];
-        if let Some(HeldPart { body: Body::Source(part), .. }) = signal.parts[writes.part() as usize].as_deref() {
+        if let Some(HeldPart { body: PartBody::Source(part), .. }) = signal.parts[writes.part() as usize].as_deref() {
             part.prefetch(writes);
             if !signal.slots.supplies.is_empty() {
                 self.tables[signal.slots.table].prefetch_keys(writes.part(), writes.keys());
@@ -542,7 +547,7 @@ impl KeyedCircuit {
         }
     }
 
-    pub fn hear_starts(&mut self, id: SignalId, index: u32, starts: Starts) {
+    pub fn hear_starts(&mut self, id: SignalId, index: u32, starts: KeyStarts) {
         if let Some(part) = self.signal_mut(id).and_then(|signal| signal.touch(index)) {
             part.news.starts = Some(starts);
         }
@@ -555,10 +560,10 @@ impl KeyedCircuit {
     }
 
     /// Does nothing if the part is not owned. It runs in the open wave, or else in the next.
-    pub fn quarantine(&mut self, part: Part, name: &str, key: Option<u64>, cause: &str) {
+    pub fn quarantine(&mut self, part: Part, name: &str, key: Option<u64>, cause: &crate::Stoppage) {
         let Some(place) = KeyedSignal::place(&self.signals, part.signal, part.is_partial) else { return };
         let KeyedSignal { parts, wakes, slots, .. } = &mut self.signals[place];
-        if let Some(HeldPart { body: Body::Reactor(running), is_unsaved, .. }) =
+        if let Some(HeldPart { body: PartBody::Reactor(running), is_unsaved, .. }) =
             parts[part.index as usize].as_deref_mut()
         {
             running.quarantine.add(name, key, cause);
@@ -589,11 +594,11 @@ impl KeyedCircuit {
             signal.touch_readings();
         }
         let ran = match &signal.role {
-            Role::Reactor(Reactor { plain, .. }) => {
+            KeyedRole::Reactor(KeyedReactor { plain, .. }) => {
                 let wave = KeyedWave { facts, signals: before, plain: &plain.clone(), tables: &self.tables };
                 signal.run_reactor(wave, bars, &mut self.given)
             }
-            Role::Source(_) if !signal.touched.is_empty() => {
+            KeyedRole::Source(_) if !signal.touched.is_empty() => {
                 let mut delta = DeltaWriter::new(false);
                 signal.settle_source((&self.tables, self.wave, self.time), &mut self.given, &mut delta);
                 Some(Ran { delta: Some(delta.finish()).filter(|delta| !delta.is_empty()), ..Ran::default() })
@@ -626,7 +631,7 @@ impl KeyedCircuit {
                 part.news.end_wave();
                 part.is_touched = false;
                 part.ledger.iter_mut().for_each(|ledger| ledger.changes.clear());
-                if let (Role::Source(source), Body::Source(part)) = (&*role, &mut part.body) {
+                if let (KeyedRole::Source(source), PartBody::Source(part)) = (&*role, &mut part.body) {
                     part.end_wave(source, self.time);
                 }
             }
@@ -655,7 +660,7 @@ impl KeyedCircuit {
     pub fn rise(&self, id: SignalId, key: u64) -> Option<Box<crate::Rise>> {
         let signal = self.signal(id)?;
         match (&signal.role, &signal.parts[signal.space.part_of(key) as usize].as_ref()?.body) {
-            (Role::Reactor(reactor), Body::Reactor(running)) => reactor.operator.rise(&running.state, key),
+            (KeyedRole::Reactor(reactor), PartBody::Reactor(running)) => reactor.operator.rise(&running.state, key),
             _ => None,
         }
     }
@@ -664,10 +669,10 @@ impl KeyedCircuit {
     pub fn set_aside(&self) -> impl Iterator<Item = (SignalId, &SetAside)> {
         self.signals.iter().flat_map(|signal| {
             let lists = signal.owned_parts().flat_map(|(_, part)| match (&signal.role, &part.body) {
-                (Role::Reactor(reactor), Body::Reactor(running)) => {
+                (KeyedRole::Reactor(reactor), PartBody::Reactor(running)) => {
                     [reactor.operator.set_aside(&running.state), Some(&running.lapsed)]
                 }
-                (_, Body::Source(source)) => [source.aside(), None],
+                (_, PartBody::Source(source)) => [source.aside(), None],
                 _ => [None; 2],
             });
             lists.flatten().map(|list| (signal.id, list))

@@ -6,8 +6,10 @@ use super::{KeyMap, News, Run, Shape};
 use crate::engine::metering::batches::Batches;
 use crate::engine::plain::{Facts, pieces, widen};
 use crate::storage::store::{Lost, Series};
-use crate::types::piece::{Arrival, Original, Phase, Piece, Scalar};
-use crate::{Change, Data, Error, ExactSum, Graph, IntSum, KeySpace, Number, Reading, RuleSet, SignalId, Table, Value};
+use crate::types::piece::{Original, Phase, Piece, Scalar};
+use crate::{
+    Change, Data, Error, ExactSum, Graph, IntSum, KeySpace, Number, Reading, RuleSet, SignalId, Table, Value, WaveTime,
+};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,7 +23,7 @@ const RECENT_SUMS: usize = 4;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     /// What a group or a user's kind has told, by key and [slot].
-    amounts: Table<(u64, u64), Vec<Entry>>,
+    amounts: Table<(u64, u64), Vec<LedgerEntry>>,
     length_ms_max: u64,
     /// What lay before this day has expired.
     first_day: u64,
@@ -46,7 +48,7 @@ struct Keeps {
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-enum Entry {
+enum LedgerEntry {
     /// The usual case: a dated point or lump of ints.
     Sum {
         length_ms: u64,
@@ -71,7 +73,7 @@ fn is_summable(piece: &Piece) -> bool {
     piece.via == 0 && (is_whole_lump || piece.is_point())
 }
 
-impl Entry {
+impl LedgerEntry {
     fn of(piece: Piece, is_doubt: bool) -> Self {
         match piece.original {
             Original::Even(Scalar::Int(int)) | Original::Lump(Scalar::Int(int))
@@ -112,7 +114,7 @@ impl Ledger {
 
     /// The most by which the clocks and wave time were apart in an undated amount of any key.
     pub fn skew_ms(&self) -> u64 {
-        if let Some(&[Entry::Sum { length_ms, .. }]) = self.amounts.get(SKEW).as_deref() { length_ms } else { 0 }
+        if let Some(&[LedgerEntry::Sum { length_ms, .. }]) = self.amounts.get(SKEW).as_deref() { length_ms } else { 0 }
     }
 
     /// Adds the key's amounts that touch these times, uncut.
@@ -155,15 +157,26 @@ impl Ledger {
         let room = if graph.rule_set() >= RuleSet::Six { RECENT_SUMS * values.len() } else { 0 };
         let runs = Vec::from_iter(news.amounts.runs().filter(|&run| !(has_ints && self.add_int(run, room))));
         let runs = runs.into_iter().flat_map(Run::pieces);
-        self.keep(runs.chain(news.amounts.pieces.iter().cloned()).chain(changes), graph, id, arrival);
+        self.keep(
+            runs.chain(news.amounts.pieces.iter().cloned()).chain(changes),
+            graph,
+            id,
+            (arrival.wave, facts.time()),
+        );
     }
 
     /// Adds a wave's amounts.
-    pub fn keep(&mut self, pieces: impl Iterator<Item = Piece>, graph: &Graph, id: SignalId, arrival: Arrival) {
+    pub fn keep(
+        &mut self,
+        pieces: impl Iterator<Item = Piece>,
+        graph: &Graph,
+        id: SignalId,
+        (wave, time): (u64, WaveTime),
+    ) {
         for piece in pieces.filter(|it| !it.is_unknown()) {
             let skew_ms = piece.arrival.map_or(0, |it| it.behind_ms.unsigned_abs());
             if skew_ms > 0 && skew_ms > self.skew_ms() && graph.rule_set() >= RuleSet::Five {
-                self.amounts.insert(SKEW, vec![Entry::Sum { length_ms: skew_ms, int: 0 }]);
+                self.amounts.insert(SKEW, vec![LedgerEntry::Sum { length_ms: skew_ms, int: 0 }]);
             }
             if graph.value_type(id) == f64::TYPE {
                 self.add::<f64>(piece, false)
@@ -172,9 +185,9 @@ impl Ledger {
             }
         }
         let retain_ms = graph.retain_ms(id).max(graph.gathered_space(id).map(KeySpace::retain_ms));
-        let first_day = arrival.clock_ms().saturating_sub(retain_ms.unwrap_or(u64::MAX)) / DAY_MS;
-        // An edit's readers have yet to pull what it has stated again.
-        let is_pulled = graph.edit_wave() == Some(arrival.wave) && graph.rule_set() >= RuleSet::Six;
+        let first_day = time.clock_ms().saturating_sub(retain_ms.unwrap_or(u64::MAX)) / DAY_MS;
+        // Readers have yet to pull what an edit has stated again, or what the prices that fall due after a gap hold for.
+        let is_pulled = (graph.edit_wave() == Some(wave) || time.outage_ms > 0) && graph.rule_set() >= RuleSet::Six;
         if first_day > self.first_day && !is_pulled {
             self.expire(first_day, graph.gathers(id));
         }
@@ -207,13 +220,13 @@ impl Ledger {
         let Run { key, start_ms, shape: Shape::Point, is_taken_back: false, ints: &[more], .. } = run else {
             return false;
         };
-        let (place, sum) = ((key, slot(start_ms + 1, 0)), |int| Entry::Sum { length_ms: 1, int });
-        let add = |entries: &mut Vec<Entry>| match entries[..] {
+        let (place, sum) = ((key, slot(start_ms + 1, 0)), |int| LedgerEntry::Sum { length_ms: 1, int });
+        let add = |entries: &mut Vec<LedgerEntry>| match entries[..] {
             [] => {
                 entries.push(sum(more));
                 true
             }
-            [Entry::Sum { length_ms: 1, int }] => {
+            [LedgerEntry::Sum { length_ms: 1, int }] => {
                 int.checked_add(more).filter(|&int| int != 0).map(|int| entries[0] = sum(int)).is_some()
             }
             _ => false,
@@ -242,7 +255,10 @@ impl Ledger {
             if sum != N::Sum::default() {
                 sum.products(|value, factor, is_taken_back| {
                     let lump = Piece::lump(piece.window(), value);
-                    entries.push(Entry::of(Piece { arrival: piece.arrival, factor, is_taken_back, ..lump }, is_doubt));
+                    entries.push(LedgerEntry::of(
+                        Piece { arrival: piece.arrival, factor, is_taken_back, ..lump },
+                        is_doubt,
+                    ));
                 });
             }
         } else {
@@ -254,7 +270,7 @@ impl Ledger {
                 is_alike.then(|| count += signed(&other, more)).is_none()
             });
             let piece = Piece { is_taken_back: count < 0, ..piece }.into();
-            entries.extend((count != 0).then_some(Entry::Piece { piece, is_doubt, count: count.unsigned_abs() }));
+            entries.extend((count != 0).then_some(LedgerEntry::Piece { piece, is_doubt, count: count.unsigned_abs() }));
         }
         match entries.is_empty() {
             true => self.amounts.remove((key, slot)),
@@ -265,8 +281,9 @@ impl Ledger {
     /// A group's dated sums stay, since each may stand for much later amounts too.
     fn expire(&mut self, first_day: u64, keeps_sums: bool) {
         self.first_day = first_day;
-        let stays = |entry: &Entry, slot: u64| keeps_sums && slot as u16 == 0 && entry.piece(slot).0.arrival.is_none();
-        let is_old = |((_, slot), entries): &((u64, u64), Vec<Entry>)| {
+        let stays =
+            |entry: &LedgerEntry, slot: u64| keeps_sums && slot as u16 == 0 && entry.piece(slot).0.arrival.is_none();
+        let is_old = |((_, slot), entries): &((u64, u64), Vec<LedgerEntry>)| {
             (1..=first_day * DAY_MS).contains(&(slot >> u16::BITS)) && !entries.iter().all(|entry| stays(entry, *slot))
         };
         for (place @ (_, slot), mut entries) in Vec::from_iter(self.amounts.iter().filter(is_old)) {

@@ -37,5 +37,5 @@ pub(crate) use part::{News, Told};
 pub(crate) use saved::{convert_part, has_grown, kept_by_part};
 pub(crate) use slots::{FedRun, NewestMappings, Offer, PlacedKey, SlotPlan, Slotted};
 pub(crate) use source::SourcePart;
-pub(crate) use starts::Starts;
+pub(crate) use starts::KeyStarts;
 pub(crate) use view::{KeyedWave, PartView};

@@ -105,7 +105,7 @@ impl Output<'_> {
         self.values.push((key, value.into()));
     }
 
-    /// Runs the part again at this wake-up, which is as a [`Runner`](crate::model::runner::Runner) has it. Each run names them anew.
+    /// Runs the part again at this wake-up, which is as a [`Runner`](crate::engine::runner::Runner) has it. Each run names them anew.
     pub fn wake_at(&mut self, wake_ms: u64) {
         self.wakes.push(wake_ms);
     }

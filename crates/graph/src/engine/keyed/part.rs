@@ -2,7 +2,7 @@
 
 use super::operator::AnyState;
 use super::quarantine::Quarantine;
-use super::{Amounts, KeyMap, Ledger, SourcePart, Starts};
+use super::{Amounts, KeyMap, KeyStarts, Ledger, SourcePart};
 use crate::storage::key_map::RowsMut;
 use crate::types::amounts::empty_for_next_wave;
 use crate::types::key_delta::DeltaWriter;
@@ -20,7 +20,7 @@ pub(super) struct HeldPart {
     pub error_count: usize,
     /// Of a reactor whose past its inputs' facts do not tell.
     pub ledger: Option<Box<Ledger>>,
-    pub body: Body,
+    pub body: PartBody,
     pub news: News,
     pub outputs: Outputs,
     pub is_owned: bool,
@@ -30,7 +30,7 @@ pub(super) struct HeldPart {
     pub is_unsaved: bool,
 }
 
-pub(super) enum Body {
+pub(super) enum PartBody {
     Source(Box<SourcePart>),
     Reactor(Running),
     /// Of another engine's reactor.
@@ -54,7 +54,7 @@ pub(crate) struct News {
     /// The places among those of the keys that are or were absent or in error.
     pub unsound: Vec<u32>,
     /// In the wave of the edit that adds the reactor.
-    pub(super) starts: Option<Starts>,
+    pub(super) starts: Option<KeyStarts>,
     /// The keys that only an edit has changed, rising.
     pub(super) jumped: Vec<u64>,
     /// By how much the others have grown together, unless some have no ints.
@@ -137,7 +137,7 @@ impl News {
 }
 
 impl HeldPart {
-    pub fn new(values: KeyMap<Value>, body: Body, outputs: Outputs, is_owned: bool) -> Self {
+    pub fn new(values: KeyMap<Value>, body: PartBody, outputs: Outputs, is_owned: bool) -> Self {
         Self {
             error_count: values.unordered().filter(|(_, value)| value.is_error()).count(),
             values,

@@ -1,8 +1,8 @@
 //! What a part of a keyed reactor no longer runs. Its state stays, and so do all other parts.
 
 use super::{KeyMap, News};
-use crate::engine::metering::prices::{Barred, PriceBar, add_bar};
-use crate::{Error, Value};
+use crate::engine::metering::prices::{Barred, add_bar};
+use crate::{Error, Stoppage, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -19,10 +19,10 @@ pub(super) struct Quarantine {
 
 impl Quarantine {
     /// The first cause stays.
-    pub fn add(&mut self, reactor: &str, key: Option<u64>, cause: &str) {
+    pub fn add(&mut self, reactor: &str, key: Option<u64>, cause: &Stoppage) {
         let shown = || Error::new(cause).into_value(reactor);
         self.is_new = true;
-        match (PriceBar::blamed_by(cause), key) {
+        match (cause.price().cloned(), key) {
             (Some(bar), _) => add_bar(&mut self.price_kinds, bar),
             (None, Some(key)) => _ = self.keys.entry(key).or_insert_with(shown),
             (None, None) => _ = self.all.get_or_insert_with(shown),

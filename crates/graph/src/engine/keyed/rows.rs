@@ -1,8 +1,8 @@
 //! The [rows](crate::engine::rows) of one part.
 
-use super::circuit::{KeyedSignal, Role};
+use super::circuit::{KeyedRole, KeyedSignal};
 use super::growth::Tabulator;
-use super::part::{Body, HeldPart};
+use super::part::{HeldPart, PartBody};
 use super::{KeyedCircuit, KeyedWave};
 use crate::engine::metering::prices::barring;
 use crate::engine::plain::Facts;
@@ -16,7 +16,7 @@ use itertools::Itertools;
 impl HeldPart {
     /// Rising. A key whose readings are all withdrawn has no value, but may still have a past.
     fn all_keys(&self) -> impl Iterator<Item = u64> {
-        let source = if let Body::Source(source) = &self.body { Some(source) } else { None };
+        let source = if let PartBody::Source(source) = &self.body { Some(source) } else { None };
         let held = source.and_then(|source| source.held()).into_iter().flat_map(|held| held.keys());
         self.values.keys().merge(source.into_iter().flat_map(|source| source.series().keys())).merge(held).dedup()
     }
@@ -32,7 +32,7 @@ impl KeyedCircuit {
     pub fn skews_ms(&self) -> impl Iterator<Item = u64> {
         let parts = self.signals.iter().flat_map(|signal| &signal.parts).flatten();
         parts.filter_map(|part| match &part.body {
-            Body::Source(source) => Some(source.series().skew_ms()),
+            PartBody::Source(source) => Some(source.series().skew_ms()),
             _ => part.ledger.as_ref().map(|ledger| ledger.skew_ms()),
         })
     }
@@ -41,7 +41,7 @@ impl KeyedCircuit {
     pub fn source_past<'a>(&'a self, graph: &'a Graph, id: SignalId) -> SourcePast<'a> {
         let parts = KeyedSignal::place(&self.signals, id, false).map_or(&[][..], |place| &self.signals[place].parts);
         let source = |index: usize| match &parts.get(index)?.as_deref()?.body {
-            Body::Source(source) => Some(&**source),
+            PartBody::Source(source) => Some(&**source),
             _ => None,
         };
         let keys = move || {
@@ -69,7 +69,7 @@ impl KeyedCircuit {
         let (before, signal) = (&self.signals[..place], &self.signals[place]);
         let own = signal.parts[part.index as usize].as_deref().expect("its owner is asked");
         // A running total that is 0 may be absent, and yet have steps that are not.
-        let aligned = if let Role::Reactor(reactor) = &signal.role { &reactor.aligned[..] } else { &[] };
+        let aligned = if let KeyedRole::Reactor(reactor) = &signal.role { &reactor.aligned[..] } else { &[] };
         let inputs = aligned.iter().filter_map(|&place| before[place].parts[part.index as usize].as_deref());
         let keys = match sheet.query.key.filter(|_| !part.is_partial) {
             Some(key) => vec![key],
@@ -84,8 +84,8 @@ impl KeyedCircuit {
         };
         let is_known = |&key: &u64| {
             let has_key = |part: &HeldPart| match &part.body {
-                Body::Source(source) if source.series().len(Some(key)) > 0 => true,
-                Body::Source(source)
+                PartBody::Source(source) if source.series().len(Some(key)) > 0 => true,
+                PartBody::Source(source)
                     if source.held().is_some_and(|it| it.within(key, 0..=u64::MAX).next().is_some()) =>
                 {
                     true
@@ -96,22 +96,22 @@ impl KeyedCircuit {
             wants_any || part.is_partial || inputs.clone().chain([own]).any(has_key)
         };
         let mut keys = Vec::from_iter(keys.into_iter().filter(is_known)).into_iter();
-        let plain = if let Role::Reactor(reactor) = &signal.role { &reactor.plain[..] } else { &[] };
+        let plain = if let KeyedRole::Reactor(reactor) = &signal.role { &reactor.plain[..] } else { &[] };
         // A group's own sums are among the parts that it sees.
         let view = KeyedWave { facts, signals: &self.signals[..=place], plain, tables: &self.tables }.part(part.index);
         let state = std::cell::LazyCell::new(|| match &own.body {
-            Body::Reactor(running) => signal.patched_state(&self.tables, part.index, &running.state),
+            PartBody::Reactor(running) => signal.patched_state(&self.tables, part.index, &running.state),
             _ => None,
         });
         let tabulator = std::cell::LazyCell::new(|| Tabulator::new(view));
         for key in keys.by_ref() {
             match (&signal.role, &own.body) {
-                (_, Body::Source(source)) => {
+                (_, PartBody::Source(source)) => {
                     sheet.read_source(source.series(), source.held(), key, key);
                     sheet.lose(key, source.series().lost());
                     sheet.lose(key, Lost { dated: None, undated: source.unkept() });
                 }
-                (Role::Reactor(reactor), Body::Reactor(running)) if sheet.query.step_ms.is_none() => {
+                (KeyedRole::Reactor(reactor), PartBody::Reactor(running)) if sheet.query.step_ms.is_none() => {
                     let name = facts.graph().name(part.signal);
                     let rows = reactor.operator.statements(
                         state.as_ref().unwrap_or(&running.state),
@@ -121,7 +121,7 @@ impl KeyedCircuit {
                     );
                     sheet.push_statements(key, rows, self.value(part.signal, key).as_ref(), name);
                 }
-                (_, Body::Reactor(running)) => barring(&running.quarantine.price_kinds, || match part.is_partial {
+                (_, PartBody::Reactor(running)) => barring(&running.quarantine.price_kinds, || match part.is_partial {
                     true => tabulator.write_shares(key, sheet),
                     false => tabulator.write_own(key, sheet),
                 }),

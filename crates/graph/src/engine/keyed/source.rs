@@ -10,11 +10,11 @@ use crate::engine::plain::taps::Supply;
 use crate::model::source::Rules;
 use crate::model::source::dates::{stamp, time_of};
 use crate::model::source::expiry::expired_until_ms;
-use crate::model::source::logbook::{Intake, Logbook, datum_of};
+use crate::model::source::logbook::{FactIntake, Logbook, datum_of};
 use crate::model::source::readings::Arrived;
-use crate::standard::fresh::outages::Outages;
 use crate::storage::store::{Sample, Series};
 use crate::types::amounts::empty_for_next_wave;
+use crate::types::outages::Outages;
 use crate::types::piece::Arrival;
 use crate::{
     Cause, Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, Revision,
@@ -89,7 +89,7 @@ pub(super) struct Writing<'a> {
     pub source: &'a SourceRules,
     pub wave: u64,
     pub time: WaveTime,
-    /// See [`Intake::expired_ms`] and [`Intake::meters`].
+    /// See [`FactIntake::expired_ms`] and [`FactIntake::meters`].
     pub expired_ms: u64,
     pub meters: &'a [&'a Series],
     pub news: &'a mut News,
@@ -105,8 +105,8 @@ pub(super) struct SlotWriting<'a> {
 }
 
 impl Writing<'_> {
-    fn intake(&mut self) -> Intake<'_> {
-        Intake {
+    fn intake(&mut self) -> FactIntake<'_> {
+        FactIntake {
             rules: self.source.rules,
             wave: self.wave,
             clock_ms: self.time.clock_ms(),

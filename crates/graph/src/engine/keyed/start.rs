@@ -2,8 +2,8 @@
 //!
 //! A part's state begins with its values and a reactor's ledger, which are all that a mirror needs of it.
 
-use super::circuit::{KeyedSignal, Reactor, Role};
-use super::part::{Body, HeldPart, Running};
+use super::circuit::{KeyedReactor, KeyedRole, KeyedSignal};
+use super::part::{HeldPart, PartBody, Running};
 use super::quarantine::Quarantine;
 use super::slots::RowTable;
 use super::source::SourceRules;
@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 /// Comes between a reactor's values and its operator's state.
 #[derive(Serialize, Deserialize)]
-struct Header {
+struct OperatorHeader {
     kind_hash: u32,
     wakes: Vec<u64>,
     has_run: bool,
@@ -98,7 +98,7 @@ impl KeyedCircuit {
 
     /// Of each owned part of a reactor, rising.
     pub fn outputs(&self, graph: &Graph) -> impl Iterator<Item = (SignalId, &Outputs)> {
-        let running = self.parts(graph).into_iter().filter(|(.., part)| matches!(part.body, Body::Reactor(_)));
+        let running = self.parts(graph).into_iter().filter(|(.., part)| matches!(part.body, PartBody::Reactor(_)));
         running.map(|(id, .., part)| (id, &part.outputs))
     }
 
@@ -141,16 +141,21 @@ impl KeyedSignal {
     fn new(graph: &Arc<Graph>, first: Part, owned: Vec<u32>, before: &[Self]) -> Result<Self> {
         let (Part { signal: id, is_partial, .. }, space) = (first, graph.space_of_part(first).clone());
         let role = if graph.is_source(id) {
-            Role::Source(SourceRules::of(graph, id))
+            KeyedRole::Source(SourceRules::of(graph, id))
         } else if owned.is_empty() {
-            Role::Mirror
+            KeyedRole::Mirror
         } else {
-            let Operators { own, partial } = graph.setup(id).recipe.operators(Site { graph, id })?;
+            let Operators { own, partial } = graph.setup(id).recipe.maker().operators(Site { graph, id })?;
             let operator = if is_partial { partial } else { own };
             let operator = operator.ok_or_else(|| Error::new(format!("{} cannot run by key", graph.kind(id))))?;
             let (aligned, plain) = used_by(graph, first);
             let aligned = aligned.into_iter().filter_map(|input| Self::place(before, input, false)).collect();
-            Role::Reactor(Reactor { operator, aligned, plain: plain.into_iter().collect(), has_new_parts: false })
+            KeyedRole::Reactor(KeyedReactor {
+                operator,
+                aligned,
+                plain: plain.into_iter().collect(),
+                has_new_parts: false,
+            })
         };
         let parts = (0..space.parts).map(|_| None).collect();
         Ok(Self {
@@ -180,16 +185,16 @@ impl KeyedSignal {
             };
             let ledger = Ledger::start(kept, graph, self.id).filter(|_| !self.is_partial);
             let body = match &mut self.role {
-                Role::Source(source) => {
+                KeyedRole::Source(source) => {
                     let mut part = if rest.is_empty() { SourcePart::default() } else { postcard::from_bytes(rest)? };
                     part.start(source, &values);
                     if graph.timekeeper() != Some(self.id) {
                         part.outages = Default::default();
                     }
                     self.wakes.extend(part.due_ms().map(|due_ms| (BY_CLOCKS + due_ms, index)));
-                    Body::Source(part.into())
+                    PartBody::Source(part.into())
                 }
-                Role::Reactor(reactor) if is_owned => {
+                KeyedRole::Reactor(reactor) if is_owned => {
                     let running = if rest.is_empty() {
                         Running {
                             state: reactor.operator.create(),
@@ -200,7 +205,7 @@ impl KeyedSignal {
                         }
                     } else {
                         let (lapsed, rest) = split_lapsed(rest)?;
-                        let (header, rest) = postcard::take_from_bytes::<Header>(rest)?;
+                        let (header, rest) = postcard::take_from_bytes::<OperatorHeader>(rest)?;
                         let other_kind = Some(header.kind_hash).filter(|&saved| saved != kind_hash());
                         let state = reactor.operator.restore(other_kind, rest)?;
                         let is_outdated = reactor.operator.is_outdated(&state) && !header.wakes.contains(&0);
@@ -209,9 +214,9 @@ impl KeyedSignal {
                     };
                     reactor.has_new_parts |= !running.has_run;
                     self.wakes.extend(running.wakes.iter().map(|&wake_ms| (wake_ms, index)));
-                    Body::Reactor(running)
+                    PartBody::Reactor(running)
                 }
-                _ => Body::Mirror,
+                _ => PartBody::Mirror,
             };
             Result::<_>::Ok((values, ledger, body))
         };
@@ -228,10 +233,10 @@ impl KeyedSignal {
             append(out, &part.ledger).expect("numbers and values encode");
         }
         match (&self.role, &part.body) {
-            (_, Body::Source(source)) => append(out, source).expect("numbers and values encode"),
-            (Role::Reactor(reactor), Body::Reactor(Running { state, wakes, has_run, quarantine, lapsed })) => {
+            (_, PartBody::Source(source)) => append(out, source).expect("numbers and values encode"),
+            (KeyedRole::Reactor(reactor), PartBody::Reactor(Running { state, wakes, has_run, quarantine, lapsed })) => {
                 put_lapsed(out, lapsed);
-                let header = Header {
+                let header = OperatorHeader {
                     kind_hash: graph.setup(self.id).kind_hash,
                     wakes: wakes.clone(),
                     has_run: *has_run,

@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 
 /// Of one part. It has only the keys that the wave itself has changed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Starts(BTreeMap<u64, Value>);
+pub(crate) struct KeyStarts(BTreeMap<u64, Value>);
 
-impl Starts {
+impl KeyStarts {
     /// `noted` is what the operator [knows](super::PartView::start). Any other key of a running total begins at 0, and of a
     /// level with the value that it is `given`.
     pub(super) fn new(graph: &Graph, id: SignalId, noted: &KeyMap<Value>, given: &[(u64, Option<Value>)]) -> Self {

@@ -1,7 +1,7 @@
 //! What an operator may read.
 
 use super::circuit::KeyedSignal;
-use super::part::{Body, HeldPart};
+use super::part::{HeldPart, PartBody};
 use super::quarantine::Quarantine;
 use super::slots::{Declined, OwnWords, RowTable};
 use super::{KeyMap, Ledger, News, SourcePart};
@@ -98,7 +98,7 @@ impl<'a> PartView<'a> {
         &self.held(id).values
     }
 
-    /// A key's value before the open wave, which may be the one that it [starts](super::Starts) with.
+    /// A key's value before the open wave, which may be the one that it [starts](super::KeyStarts) with.
     pub fn before(self, id: SignalId, key: u64) -> Option<&'a Value> {
         let (news, value) = (self.news(id), || self.values(id).get(key));
         match &news.starts {
@@ -155,7 +155,7 @@ impl<'a> PartView<'a> {
 
     /// `None` for a reactor.
     pub fn source(self, id: SignalId) -> Option<&'a SourcePart> {
-        if let Body::Source(source) = &self.held(id).body { Some(source) } else { None }
+        if let PartBody::Source(source) = &self.held(id).body { Some(source) } else { None }
     }
 }
 
@@ -169,7 +169,7 @@ impl KeyedFacts for KeyedWave<'_> {
         let part = signal.space.part_of(key);
         let held = signal.parts[part as usize].as_deref().expect("what a part uses is held");
         match (&held.body, &held.ledger) {
-            (Body::Source(source), _) => {
+            (PartBody::Source(source), _) => {
                 KeyedSource { part, series: source.series(), changes: &held.news.changes, newest: Some(&source.newest) }
             }
             (_, Some(ledger)) => KeyedSource { part, series: &ledger.values, changes: &ledger.changes, newest: None },

@@ -18,14 +18,14 @@ const EXACT_MAX: usize = 500_000;
 const SUMMED_MS_MAX: u64 = 400 * 86_400_000;
 
 /// The order in which terms add to a numerator.
-type Place = (u64, u64);
+type TermPlace = (u64, u64);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Quotient {
     numerator: IntSum,
     terms: Pile<i64>,
     /// The [strays](is_stray) among them, which are wired apart from the other terms of their time.
-    strays: Table<Place, (Arrival, IntSum)>,
+    strays: Table<TermPlace, (Arrival, IntSum)>,
     /// From when the terms are kept as they came, which prices need. `None` before the first amount.
     exact_from_ms: Option<u64>,
     /// The dates of the edits that have cut its amounts. No lump crosses one.
@@ -78,7 +78,7 @@ pub(crate) fn placed(term: Piece) -> Piece {
 }
 
 /// Of a term that has been [`placed`].
-pub(crate) fn place_of(term: &Piece) -> Place {
+pub(crate) fn place_of(term: &Piece) -> TermPlace {
     (term.from_ms, term.arrival.filter(|_| is_stray(term)).map_or(u64::MAX, |arrival| arrival.wave))
 }
 
@@ -185,11 +185,11 @@ impl Quotient {
     }
 
     /// No term before this place goes by the wiring of that time, or of a later one.
-    fn first_wired_from(&self, time_ms: u64) -> Place {
+    fn first_wired_from(&self, time_ms: u64) -> TermPlace {
         (time_ms.saturating_sub(self.behind_ms), 0)
     }
 
-    fn first_changed_by(&self, term: &Piece) -> Place {
+    fn first_changed_by(&self, term: &Piece) -> TermPlace {
         let is_summed = is_stray(term) && term.wired_times().start < self.exact_from_ms();
         if is_summed { (term.from_ms, 0) } else { place_of(term) }
     }
@@ -241,7 +241,7 @@ impl Quotient {
     }
 
     /// The quotient's amounts from this place on, and those of a lump around it, in order.
-    fn since(&self, first: Place, divisions: &Divisions) -> Vec<Piece> {
+    fn since(&self, first: TermPlace, divisions: &Divisions) -> Vec<Piece> {
         let mut terms = self.terms.since(self.start_for(first.0));
         for ((at_ms, _), (arrival, sum)) in self.strays.range(first..) {
             let place = Piece { arrival: Some(arrival), ..Piece::point(at_ms, 0) };

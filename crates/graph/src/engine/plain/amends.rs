@@ -5,7 +5,7 @@
 
 use super::Supplies;
 use super::taps::{Supply, Tap};
-use crate::model::live::Role;
+use crate::engine::live::Role;
 use crate::types::piece::{Piece, Scalar};
 use crate::{Amend, Amending, Change, ExactSum, Value};
 use std::collections::BTreeMap;

@@ -3,7 +3,7 @@
 use super::facts::Facts;
 use super::pieces;
 use super::taps::{Supply, all_taps};
-use crate::model::live::Board;
+use crate::engine::live::Board;
 use crate::storage::store::Lost;
 use crate::types::piece::{Phase, Piece};
 use crate::{Change, SignalId, Value};

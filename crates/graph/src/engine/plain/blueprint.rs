@@ -5,8 +5,9 @@ use super::facts::SignalFacts;
 use super::layout::Layout;
 use super::{ByRules, Engine, SignalState};
 use crate::model::source::SourceState;
+use crate::past::seam;
 use crate::storage::chunk::set_chunk_bytes;
-use crate::{Graph, GraphError, SignalId, Value, past};
+use crate::{Graph, GraphError, SignalId, Value};
 use std::sync::Arc;
 
 /// All of an engine that needs no state. The graph's latest edit may still lack its dates.
@@ -55,10 +56,10 @@ impl Blueprint {
         crate::IntSum::go_by(graph.rule_set());
         set_chunk_bytes(graph.kinds().chunk_bytes());
         Ok(Engine(match layout {
-            None => ByRules::Past(past::engine::Engine::new(graph, &owned, saved)?.into()),
+            None => ByRules::Past(seam::OldEngine::new(graph, &owned, saved)?.into()),
             Some(layout) => {
                 let start = |saved: super::Saved| Circuit::start(layout, &owned, saved, forerunner);
-                ByRules::Present(past::upgrade::converting(&graph, saved, start)?.into())
+                ByRules::Present(seam::converting(&graph, saved, start)?.into())
             }
         }))
     }

@@ -11,12 +11,12 @@
 use super::facts::Holdings;
 use super::taps::Feeding;
 use super::{Alarm, AlarmRun, Marks, Outputs, Passed, Slot};
+use crate::Stoppage;
+use crate::engine::author::reactor::Moment;
 use crate::engine::keyed::KeyedCircuit;
-use crate::engine::metering::prices::PriceBar;
-use crate::model::author::reactor::Moment;
+use crate::engine::live::{Board, Tallied, Wires};
+use crate::engine::runner::{Call, Outcome, Runner};
 use crate::model::graph::tables::Lists;
-use crate::model::live::{Board, Tallied, Wires};
-use crate::model::runner::{Call, Outcome, Runner};
 use crate::types::guard::{Watch, on_signal};
 use crate::{Change, Graph, Sender, SetAside, SignalId, Value};
 use std::collections::BTreeSet;
@@ -367,7 +367,7 @@ impl Circuit {
         plain.chain(self.keyed.set_aside().map(|(_, aside)| aside)).map(|aside| aside.count).sum()
     }
 
-    pub fn quarantine(&mut self, reactor: SignalId, cause: &str) {
+    pub fn quarantine(&mut self, reactor: SignalId, cause: &Stoppage) {
         let graph = &self.held.graph;
         if let Some(part) = graph.part(reactor) {
             return self.keyed.quarantine(part, graph.name(part.signal), None, cause);
@@ -376,6 +376,6 @@ impl Circuit {
         let owned = &mut self.reactors[place];
         self.unsaved.insert(owned.slot);
         owned.runner.quarantine(cause);
-        self.marked.insert_all(PriceBar::blamed_by(cause).is_none().then_some(owned.wake_edge).as_slice());
+        self.marked.insert_all(cause.price().is_none().then_some(owned.wake_edge).as_slice());
     }
 }

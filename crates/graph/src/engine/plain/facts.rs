@@ -7,13 +7,13 @@ use super::faults::{Faults, Move};
 use super::ids::Ids;
 use crate::engine::keyed::KeyView;
 use crate::engine::keyed::Ledger;
+use crate::engine::live::{Board, Role, SlotNames, Wires};
 use crate::engine::metering::prices::{Prices, Record, Stamp};
 use crate::engine::metering::quotient::Quotient;
 use crate::engine::metering::tracks::Tracks;
-use crate::model::live::{Board, Role, SlotNames, Wires};
 use crate::model::source::Sources;
-use crate::standard::fresh::outages::Outages;
 use crate::storage::store::{Sample, Series};
+use crate::types::outages::Outages;
 use crate::types::piece::{Arrival, Phase, Piece};
 use crate::{Change, Graph, IntSum, SetAside, SignalId, Value, ValueType, WaveTime};
 use bytes::Bytes;
@@ -217,7 +217,7 @@ impl Circuit {
             record.push(arrival.into(), &signal.value, held.graph.record_room());
         }
         if let Some((ledger, pieces)) = facts.ledger.as_mut().zip(held.pieces.get(&slot)) {
-            ledger.keep(pieces.iter().cloned(), &held.graph, held.ids[slot as usize], arrival);
+            ledger.keep(pieces.iter().cloned(), &held.graph, held.ids[slot as usize], (held.wave, held.time));
         }
         if facts.series.is_none() && facts.tracks.is_none() {
             return;
@@ -333,7 +333,7 @@ impl<'a> Facts<'a> {
         self.held.slot(id).expect("what a reactor uses is held")
     }
 
-    pub fn signal(self, id: SignalId) -> &'a crate::model::live::Live {
+    pub fn signal(self, id: SignalId) -> &'a crate::engine::live::Live {
         &self.board.signals[self.slot(id) as usize]
     }
 

@@ -8,8 +8,8 @@
 
 use super::circuit::{Circuit, Owned};
 use super::facts::{Facts, SignalFacts};
-use crate::types::failure::WITHOUT_DATES;
-use crate::{Error, Feed, Graph, RuleSet, SignalId, Sort, Value, WaveTime};
+use crate::types::reason::{Clause, Diagnosis};
+use crate::{Error, Feed, Graph, RuleSet, SignalId, Sort, WaveTime};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::cell::LazyCell;
@@ -18,7 +18,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-const OWN_PRICE: &str = "its price, which reads a running total of its own meters";
 const SPOILED_PERIOD: &str = "the period has no right amount, since readings of its time came through a level, without dates; \
                               to get it, add the reactor anew under another name, dated back";
 
@@ -40,13 +39,13 @@ pub(crate) struct Faults {
     levels: Vec<String>,
     /// Its price reads a running total of its own meters, and those have had a dated reading.
     prices_itself: bool,
-    former: Former,
+    former: FormerFaults,
 }
 
 /// What the inputs that it has had leave behind.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "SavedFormer", into = "SavedFormer")]
-struct Former {
+struct FormerFaults {
     /// The error of the first that is unknown.
     error: Option<Arc<str>>,
     spoiled: Option<Range<u64>>,
@@ -62,8 +61,8 @@ enum SavedFormer {
     Spoiled(Option<Arc<str>>, Option<Range<u64>>, Vec<String>),
 }
 
-impl From<Former> for SavedFormer {
-    fn from(Former { error, spoiled, untaken }: Former) -> Self {
+impl From<FormerFaults> for SavedFormer {
+    fn from(FormerFaults { error, spoiled, untaken }: FormerFaults) -> Self {
         match spoiled.is_some() || !untaken.is_empty() {
             true => Self::Spoiled(error, spoiled, untaken),
             false => error.map_or(Self::Sound, Self::Unknown),
@@ -71,7 +70,7 @@ impl From<Former> for SavedFormer {
     }
 }
 
-impl From<SavedFormer> for Former {
+impl From<SavedFormer> for FormerFaults {
     fn from(saved: SavedFormer) -> Self {
         match saved {
             SavedFormer::Sound => Self::default(),
@@ -88,10 +87,6 @@ fn reads_level(graph: &Graph, id: SignalId, name: &str) -> bool {
 
 fn hull(all: impl Iterator<Item = Range<u64>>) -> Option<Range<u64>> {
     all.filter(|it| !it.is_empty()).reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))
-}
-
-fn lacks_a_level(shown: &Value) -> bool {
-    matches!(shown, Value::Error(cause) if cause.contains(WITHOUT_DATES) && !cause.contains(OWN_PRICE))
 }
 
 impl Faults {
@@ -119,7 +114,7 @@ impl Faults {
     pub fn error(&self, graph: &Graph, id: SignalId) -> Option<Error> {
         if self.prices_itself {
             return Some(Error::without_dates(
-                OWN_PRICE,
+                Clause::PRICES_ITSELF,
                 "bill by a price that does not depend on them, or make the tiers lines of an `invoice`",
             ));
         }
@@ -141,7 +136,7 @@ impl Faults {
             ),
         };
         let anew = if is_for_good { "add it anew under another name, dated back, and " } else { "" };
-        Some(Error::without_dates(&level, &format!("{anew}{remedy}")))
+        Some(Error::without_dates(Clause::Undated(&level), &format!("{anew}{remedy}")))
     }
 }
 
@@ -155,7 +150,7 @@ impl SignalFacts {
 }
 
 impl<'a> Facts<'a> {
-    fn former(self) -> Option<&'a Former> {
+    fn former(self) -> Option<&'a FormerFaults> {
         Some(&self.held.facts.get(&self.slot(self.reactor()))?.faults.former)
     }
 
@@ -245,7 +240,7 @@ impl Circuit {
         };
         let left = levels.extract_if(.., |name| !reads_level(graph, *id, name)).map(times_of);
         let keeps_amounts = matches!(graph.setup(*id).kind.traits.sort, Sort::Adding | Sort::Following);
-        let lacks = keeps_amounts && lacks_a_level(&self.board.signals[*slot as usize].value);
+        let lacks = keeps_amounts && Diagnosis::of(&self.board.signals[*slot as usize].value).lacks_a_level();
         let dropped = lacks.then(|| graph.dropped_until_ms(*id)).flatten().map(|until_ms| 0..until_ms.min(edited_ms));
         former.spoiled = hull(left.chain(dropped).chain(former.spoiled.clone()));
         // A total of which it takes only the values gives amounts that it misses.

@@ -2,9 +2,9 @@
 
 use super::circuit::{Circuit, Owned};
 use super::facts::Facts;
-use super::taps::{Feeding, Form, Supply, Tap, taps_of};
+use super::taps::{Feeding, Supply, Tap, TapForm, taps_of};
 use super::{Amends, Supplies};
-use crate::model::live::{Tallied, as_int};
+use crate::engine::live::{Tallied, as_int};
 use crate::storage::store::Sample;
 use crate::types::piece::{Phase, Piece};
 use crate::{Change, Error, SignalId, Value};
@@ -164,7 +164,7 @@ impl Circuit {
         let once = match (slot as usize).checked_sub(self.board.signals.len()) {
             Some(tally) if !self.board.has_dates => self.board.tallies[tally],
             Some(tally) => self.board.tallies[tally].less(self.dated_parts[tally].tallied),
-            None if feeding.form == Form::Tallied && feeding.taps.iter().all(|tap| tap.supply == Supply::Values) => {
+            None if feeding.form == TapForm::Tallied && feeding.taps.iter().all(|tap| tap.supply == Supply::Values) => {
                 let signal = &self.board.signals[slot as usize];
                 let count = u64::from(signal.has_changed());
                 Tallied { sum: i128::from(as_int(&signal.value)) * i128::from(count), count }
@@ -193,9 +193,9 @@ impl Circuit {
             let had = (gatherer.intake.pieces.len(), gatherer.intake.tallied.count, amends.len());
             let feeding = self.feedings.get(feeding as usize);
             match feeding {
-                None | Some(Feeding { form: Form::Nothing, .. }) => {}
+                None | Some(Feeding { form: TapForm::Nothing, .. }) => {}
                 Some(feeding) if feeding.is_fragile && self.is_spoiled(place, slot) => {}
-                Some(&Feeding { form: Form::Amends { listed }, ref taps, .. }) => {
+                Some(&Feeding { form: TapForm::Amends { listed }, ref taps, .. }) => {
                     facts.amend(slot, taps, listed, &mut amends);
                 }
                 Some(feeding) => self.gather_edge(slot, feeding, &mut gatherer),

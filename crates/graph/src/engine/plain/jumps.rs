@@ -3,7 +3,7 @@
 //! A source jumps with a new `initial`, and a function of its inputs' values does if none of those moves otherwise.
 
 use super::circuit::{Circuit, Owned};
-use crate::model::live::Role;
+use crate::engine::live::Role;
 use crate::types::time::BY_CLOCKS;
 use crate::{Graph, RuleSet, SignalId, Sort};
 

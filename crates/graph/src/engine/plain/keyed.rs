@@ -46,7 +46,7 @@ impl Circuit {
     /// No result of the final side would be right without some of its keys.
     pub(super) fn stop_gathering(&mut self, id: SignalId) {
         for unit in self.held.graph.parts_of(id, false).chain([id]) {
-            self.quarantine(unit, "it lacks some keys, whose parts are quarantined");
+            self.quarantine(unit, &"it lacks some keys, whose parts are quarantined".into());
         }
     }
 

@@ -3,13 +3,13 @@
 use super::circuit::{Circuit, Duties, Hears, Inlet, Owned};
 use super::facts::Holdings;
 use super::ids::Ids;
-use super::taps::{Feeding, Form, Supply, Tap, is_wired_plainly, taps_of};
+use super::taps::{Feeding, Supply, Tap, TapForm, is_wired_plainly, taps_of};
 use super::{Alarm, Marks};
-use crate::model::author::ports::Port;
+use crate::engine::live::{Board, Live, Role, Tallied};
+use crate::engine::runner::Runner;
 use crate::model::graph::partition::{Classes, Partition};
 use crate::model::graph::tables::Lists;
-use crate::model::live::{Board, Live, Role, Tallied};
-use crate::model::runner::Runner;
+use crate::model::kinds::Port;
 use crate::{Feed, Graph, SignalId, Sort, Tracking, Use, Value, Wire};
 use rustc_hash::FxHashMap;
 use std::ops::Range;
@@ -95,7 +95,7 @@ impl<'a> Wirer<'a> {
         };
         let (is_source, form) = (self.graph.is_source(input), self.feedings.get(feeding as usize).map(|it| it.form));
         let amounts = !is_source
-            && (form.is_some_and(|form| form != Form::Nothing)
+            && (form.is_some_and(|form| form != TapForm::Nothing)
                 || self.graph.has_increments(input)
                 || (self.is_users && (port.reads_each_update || self.duties.passes_on)));
         let is_tallied = port.is_tally() && is_source && self.tracking.is_none();
@@ -150,7 +150,7 @@ impl<'a> Wirer<'a> {
     /// For a source behind a former level. It carries only that a reading has come.
     fn spoiling_edge(&mut self, source: SignalId, dated: Range<u64>) -> Edge {
         let tap = Tap { supply: Supply::Own, dated, undated: 0..0, factor: None, via: 0 };
-        let feeding = self.number(Feeding { taps: vec![tap], form: Form::Nothing, is_fragile: true });
+        let feeding = self.number(Feeding { taps: vec![tap], form: TapForm::Nothing, is_fragile: true });
         let hears = Hears { marks: true, ..Hears::default() };
         Edge { hears, feeding, needs_each_update: true, ..Edge::without_news(source) }
     }
@@ -191,11 +191,11 @@ impl<'a> Wirer<'a> {
                 return NONE;
             }
             Sort::Level if taps.is_empty() => return NONE,
-            Sort::Level => Form::Amends { listed },
+            Sort::Level => TapForm::Amends { listed },
             Sort::Following if is_level && graph.setup(id).kind.traits.names_inputs => return NONE,
-            Sort::Following if is_level => Form::Nothing,
-            _ if port.is_tally() && taps.iter().all(|tap| !matches!(tap.supply, Supply::Track(_))) => Form::Tallied,
-            _ => Form::Pieces,
+            Sort::Following if is_level => TapForm::Nothing,
+            _ if port.is_tally() && taps.iter().all(|tap| !matches!(tap.supply, Supply::Track(_))) => TapForm::Tallied,
+            _ => TapForm::Pieces,
         };
         self.number(Feeding { taps, form, is_fragile: is_level && matches!(sort, Sort::Adding | Sort::Following) })
     }
@@ -235,7 +235,7 @@ pub(crate) fn wiring_hash(graph: &Graph, reactor: SignalId, more: impl IntoItera
 
 /// The edges of all reactors, before tallies have taken the places of their sources.
 #[derive(Default)]
-struct Draft {
+struct LayoutDraft {
     feedings: Vec<Feeding>,
     /// By reactor, in whatever order they are added.
     reactors: Vec<Option<Drafted>>,
@@ -250,7 +250,7 @@ struct Drafted {
     hidden: Vec<Edge>,
 }
 
-impl Draft {
+impl LayoutDraft {
     fn add(&mut self, graph: &Graph, (place, id): (usize, SignalId), ids: &Ids, partition: &mut Partition) {
         let mut wirer = Wirer::new(graph, id, &mut self.feedings);
         if graph.gathered_space(id).is_some() {
@@ -290,7 +290,7 @@ pub(crate) struct Layout {
     /// What is done with each slot.
     uses: Vec<Use>,
     /// Until the circuit has its edges.
-    unwired: Option<(Draft, Partition)>,
+    unwired: Option<(LayoutDraft, Partition)>,
 }
 
 impl Layout {
@@ -329,7 +329,7 @@ impl Layout {
         let mut circuit = Circuit::without_edges(Holdings::new(graph.clone(), ids), inlets);
         circuit.held.sources.reserve(source_count);
         plain.iter().copied().filter(is_reactor).for_each(|id| circuit.add_reactor(id));
-        let draft = Draft { reactors: circuit.reactors.iter().map(|_| None).collect(), ..Draft::default() };
+        let draft = LayoutDraft { reactors: circuit.reactors.iter().map(|_| None).collect(), ..LayoutDraft::default() };
         let mut partition = Partition::with_capacity(source_count);
         (0..source_count).for_each(|_| partition.push(0));
         let mut layout = Self { circuit, uses, unwired: Some((draft, partition)) };
@@ -374,7 +374,7 @@ impl Circuit {
         });
     }
 
-    fn wire(&mut self, draft: Draft, Classes { class_of, roots, labels }: Classes) {
+    fn wire(&mut self, draft: LayoutDraft, Classes { class_of, roots, labels }: Classes) {
         let listed = |tally| {
             let readers = labels.get(tally).iter().map(|&label| draft.labels[label as usize]);
             readers.map(move |(place, feeding)| (place, (tally as u32, feeding)))

@@ -15,7 +15,6 @@ mod layout;
 mod marks;
 mod misplaced;
 mod numerators;
-mod outputs;
 mod passing;
 pub(crate) mod pieces;
 mod quarters;
@@ -23,10 +22,13 @@ mod recall;
 mod rows;
 mod save;
 mod start;
-mod state;
 pub(crate) mod taps;
 mod write;
 
+pub(crate) use crate::model::outputs::{Alarm, AlarmRun};
+pub(crate) use crate::model::outputs::{Outputs, Rise};
+pub(crate) use crate::model::state::Borrowed;
+pub(crate) use crate::model::state::{SignalState, Unsaved};
 pub(crate) use amends::Amends;
 pub(crate) use amounts::{Supplies, deeper, widen};
 pub use blueprint::{Blueprint, Forerunner};
@@ -34,22 +36,20 @@ pub(crate) use facts::{Facts, Holdings, SignalFacts};
 pub(crate) use gather::{Gatherer, Intake};
 pub(crate) use layout::{Edge, Edges, wiring_hash};
 pub(crate) use marks::Marks;
-pub(crate) use outputs::{Alarm, AlarmRun};
-pub use outputs::{Crossing, Outputs, Rise};
 pub use passing::Passed;
 pub(crate) use save::{only_record, put_facts, split_facts};
 pub(crate) use start::{Saved, evaluate_unsaved_imports, refusal, source_rules};
-pub(crate) use state::Borrowed;
-pub use state::{SignalState, Unsaved};
 
+use crate::Stoppage;
 use crate::engine::keyed::{KeyDelta, KeyMap, KeyedCircuit, Run};
-use crate::model::live::SlotNames;
-use crate::model::runner::Runner;
+use crate::engine::live::SlotNames;
+use crate::engine::runner::Runner;
+use crate::past::seam;
 use crate::types::guard::{name_subject, on_signal};
 use crate::types::time::{AFTER_OUTAGE, BY_CLOCKS};
 use crate::{
     Chunk, Fact, FrozenKeys, Graph, GraphError, SavedState, Sender, SetAside, SignalId, Table, Update, Value, WaveTime,
-    past, scoped,
+    scoped,
 };
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
@@ -68,7 +68,7 @@ pub struct Engine(pub(crate) ByRules);
 
 pub(crate) enum ByRules {
     Present(Box<circuit::Circuit>),
-    Past(Box<past::engine::Engine>),
+    Past(Box<seam::OldEngine>),
 }
 
 macro_rules! either {
@@ -188,16 +188,16 @@ impl Engine {
     /// From the next wave on, the reactor's value is this error and its code is never called again.
     /// Does nothing if it is not owned here, or is in quarantine already.
     /// A part of a keyed reactor keeps its state, and each of its keys shows the error.
-    /// See also [`PriceBar::blamed_by`](crate::PriceBar::blamed_by).
-    pub fn quarantine(&mut self, reactor: SignalId, cause: &str) {
-        either!(&mut self.0, quarantine(reactor, cause))
+    /// A cause that blames a [price](Stoppage::price) stops only that.
+    pub fn quarantine(&mut self, reactor: SignalId, cause: impl Into<Stoppage>) {
+        either!(&mut self.0, quarantine(reactor, &cause.into()))
     }
 
     /// The same for one key of a reactor with `per`.
-    pub fn quarantine_key(&mut self, reactor: SignalId, key: u64, cause: &str) {
+    pub fn quarantine_key(&mut self, reactor: SignalId, key: u64, cause: impl Into<Stoppage>) {
         let graph = self.graph().clone();
         if let Some((circuit, part)) = self.present().zip(graph.part(graph.id_of_key(reactor, key))) {
-            circuit.keyed.quarantine(part, graph.name(reactor), Some(key), cause);
+            circuit.keyed.quarantine(part, graph.name(reactor), Some(key), &cause.into());
         }
     }
 
@@ -402,7 +402,7 @@ pub(crate) fn convert_state(
     convert: &dyn Fn(&Value) -> crate::Result<Value>,
 ) -> crate::Result<(Vec<u8>, Vec<Chunk>)> {
     match graph.rule_set().is_past() {
-        _ if graph.is_source(id) => past::graph::convert_source(root, chunks, convert),
+        _ if graph.is_source(id) => seam::convert_source(root, chunks, convert),
         true => Ok((root.to_vec(), chunks.to_vec())),
         false => save::convert_facts(root, chunks, convert),
     }

@@ -1,9 +1,9 @@
 //! The sum of all amounts of a total that has a divisor, or may get one. It decides how later amounts round.
 
 use super::circuit::Circuit;
+use crate::engine::live::Live;
 use crate::engine::metering::quotient::Divisions;
-use crate::model::graph::dates::starts::Line;
-use crate::model::live::Live;
+use crate::model::graph::dates::starts::RelayLine;
 use crate::types::piece::{Phase, Piece};
 use crate::{Data, ExactSum, IntSum, Value};
 
@@ -59,7 +59,7 @@ impl Circuit {
         let (graph, id) = (&self.held.graph, self.held.ids[slot as usize]);
         let live = |input| &self.board.signals[self.held.slot(input).expect("an input is held") as usize];
         let values = graph.inputs(id).iter().map(|&input| i64::from_value(value_of(live(input))).ok());
-        let mut sum = Line::of(graph, id).weighed(values.collect::<Option<Vec<_>>>()?.into_iter());
+        let mut sum = RelayLine::of(graph, id).weighed(values.collect::<Option<Vec<_>>>()?.into_iter());
         sum.remove(graph.start_of_inputs(id));
         Some(sum)
     }

@@ -4,8 +4,8 @@ use super::circuit::{Circuit, Owned};
 use super::faults::Move;
 use super::quarters::Quarters;
 use super::{Facts, Slot, pieces};
-use crate::engine::keyed::{Starts, Told, deal_report};
-use crate::model::live::Role;
+use crate::engine::keyed::{KeyStarts, Told, deal_report};
+use crate::engine::live::Role;
 use crate::types::piece::{Phase, Piece};
 use crate::{Change, Data, Graph, IntSum, SignalId, Sort, Value};
 use bytes::Bytes;
@@ -40,7 +40,7 @@ pub(crate) enum Tidings {
     /// More that lies before all that a reactor divides, such as what it had passed on before it began to.
     Undivided(IntSum),
     /// What one of its parts begins with. From version 5 on.
-    Starts(u32, Starts),
+    Starts(u32, KeyStarts),
     /// It has [jumped](super::jumps), or these keys of a part have. Likewise.
     Jumped,
     JumpedKeys(u32, Vec<u64>),

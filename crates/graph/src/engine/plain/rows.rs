@@ -117,7 +117,7 @@ impl Facts<'_> {
 
     /// `shown` has the keys of a keyed output.
     fn write_growth(self, shown: impl Iterator<Item = u64>, sheet: &mut Sheet) {
-        let (query, notes) = (sheet.query, Notes::default());
+        let (query, notes) = (sheet.query, WalkNotes::default());
         let (has_keys, mut keys) = (self.graph().is_keyed(query.signal), std::collections::BTreeSet::new());
         let lost = self.growth(query.signal, Supply::Own, sheet.times(), &notes, &mut |piece| {
             if query.key.is_none_or(|key| key == piece.key) {
@@ -139,7 +139,7 @@ impl Facts<'_> {
         id: SignalId,
         supply: Supply,
         times: Range<u64>,
-        notes @ Notes { unknown, joined }: &Notes,
+        notes @ WalkNotes { unknown, joined }: &WalkNotes,
         each: &mut dyn FnMut(Piece),
     ) -> Lost {
         let (graph, all) = (self.graph(), Lost { dated: Some(0..u64::MAX), undated: None });
@@ -195,7 +195,7 @@ impl Facts<'_> {
 
 /// Of one walk through the signals behind a total.
 #[derive(Default)]
-struct Notes {
+struct WalkNotes {
     /// Times whose growth nobody can tell, each with the cause.
     unknown: RefCell<Vec<(Range<u64>, &'static str)>>,
     /// The growth of each sum that it reaches along many paths.

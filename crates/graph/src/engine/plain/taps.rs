@@ -32,13 +32,13 @@ pub(crate) struct Tap {
 #[derive(PartialEq)]
 pub(crate) struct Feeding {
     pub taps: Vec<Tap>,
-    pub form: Form,
+    pub form: TapForm,
     /// The reader has no right value once dated readings move this input.
     pub is_fragile: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Form {
+pub(crate) enum TapForm {
     /// This wave's undated ints as a sum, and all else as pieces.
     Tallied,
     Pieces,

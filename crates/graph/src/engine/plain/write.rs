@@ -2,7 +2,7 @@
 
 use super::Slot;
 use super::circuit::{Circuit, Inlet};
-use crate::model::live::{added, as_int};
+use crate::engine::live::{added, as_int};
 use crate::storage::chunk::set_chunk_bytes;
 use crate::{Amount, Change, Fact, Reading, Run, Sender, SignalId, Value, WaveTime};
 

@@ -17,10 +17,10 @@ pub struct Extract(Held);
 
 enum Held {
     Ready(Result<RowPage>),
-    Saved(Box<Saved>),
+    Saved(Box<SavedExtract>),
 }
 
-struct Saved {
+struct SavedExtract {
     query: SeriesQuery,
     graph: Arc<Graph>,
     wave: (u64, WaveTime),
@@ -68,14 +68,14 @@ impl Engine {
         save(&wanted);
         query.key.filter(|_| !by_key.is_empty()).into_iter().for_each(|key| with_only_key(key, || save(&by_key)));
         let (query, graph, wave) = (query.clone(), graph.clone(), circuit.last_wave());
-        Extract(Held::Saved(Box::new(Saved { query, graph, wave, holders, states, restored: None })))
+        Extract(Held::Saved(Box::new(SavedExtract { query, graph, wave, holders, states, restored: None })))
     }
 }
 
 impl Extract {
     /// The first begins at the default place. Also tells where the next does.
     pub fn page(&mut self, (nth, first_key): PagePlace) -> Result<(RowPage, Option<PagePlace>)> {
-        let Saved { query, graph, wave, holders, states, restored } = match &mut self.0 {
+        let SavedExtract { query, graph, wave, holders, states, restored } = match &mut self.0 {
             Held::Ready(page) => return Ok((page.clone()?, None)),
             Held::Saved(saved) => &mut **saved,
         };

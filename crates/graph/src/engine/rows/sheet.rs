@@ -1,6 +1,6 @@
 //! Rows as they are written, sent and gathered.
 
-use super::steps::{CUT, Ruler, Steps};
+use super::steps::{CUT, RowSteps, Ruler};
 use super::{GapQuery, SeriesQuery, coarse, gaps};
 use crate::engine::plain::pieces;
 use crate::model::source::HeldFacts;
@@ -69,24 +69,24 @@ pub struct RowPage {
     pub keys: Vec<(u64, Vec<SeriesRow>)>,
     /// Updates from before this time, and within the query's, are missing since they are not kept.
     pub forgotten_until_ms: Option<u64>,
-    sums: Sums,
+    sums: SheetSums,
 }
 
 /// By key. A signal has only one sort.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Sums {
-    ints: BTreeMap<u64, Steps<i64>>,
-    floats: BTreeMap<u64, Steps<f64>>,
+struct SheetSums {
+    ints: BTreeMap<u64, RowSteps<i64>>,
+    floats: BTreeMap<u64, RowSteps<f64>>,
 }
 
-impl Sums {
+impl SheetSums {
     fn take_rows(&mut self, ruler: &Ruler, name: &str) -> Option<(u64, Vec<SeriesRow>)> {
         let of_ints = self.ints.pop_first().map(|(key, steps)| (key, steps.into_rows(ruler, name)));
         of_ints.or_else(|| self.floats.pop_first().map(|(key, steps)| (key, steps.into_rows(ruler, name))))
     }
 
     fn len(&self) -> usize {
-        self.ints.values().map(Steps::len).chain(self.floats.values().map(Steps::len)).sum()
+        self.ints.values().map(RowSteps::len).chain(self.floats.values().map(RowSteps::len)).sum()
     }
 }
 
@@ -295,12 +295,12 @@ fn reading(Sample { time_ms, value, .. }: Sample) -> SeriesRow {
 pub struct Gathering {
     ruler: Ruler,
     name: Arc<str>,
-    sums: Sums,
+    sums: SheetSums,
 }
 
 impl Gathering {
     pub fn new(query: &SeriesQuery, graph: &Graph) -> Self {
-        Self { ruler: query.ruler(), name: graph.name(query.signal).into(), sums: Sums::default() }
+        Self { ruler: query.ruler(), name: graph.name(query.signal).into(), sums: SheetSums::default() }
     }
 
     pub fn add(&mut self, RowPage { sums, .. }: RowPage) -> Result<()> {
@@ -311,7 +311,7 @@ impl Gathering {
 
     /// Roughly the memory that it holds.
     pub fn bytes(&self) -> usize {
-        self.sums.ints.values().map(Steps::bytes).chain(self.sums.floats.values().map(Steps::bytes)).sum()
+        self.sums.ints.values().map(RowSteps::bytes).chain(self.sums.floats.values().map(RowSteps::bytes)).sum()
     }
 
     /// Once all shares are in.

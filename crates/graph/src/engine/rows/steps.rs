@@ -34,7 +34,7 @@ impl Ruler {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub(super) struct Steps<N: Number> {
+pub(super) struct RowSteps<N: Number> {
     /// By start.
     sums: BTreeMap<u64, N::Sum>,
     /// A step whose [doubts](crate::types::amounts::Amounts::doubts) do not add up to 0 is an error.
@@ -43,7 +43,7 @@ pub(super) struct Steps<N: Number> {
     unknown: Vec<(Range<u64>, Arc<str>)>,
 }
 
-impl<N: Number> Steps<N> {
+impl<N: Number> RowSteps<N> {
     pub fn len(&self) -> usize {
         self.sums.len() + self.unknown.len()
     }
@@ -72,7 +72,7 @@ impl<N: Number> Steps<N> {
     }
 
     pub fn add_doubt(&mut self, doubt: &Piece, ruler: &Ruler) {
-        let mut own = Steps::<i64>::default();
+        let mut own = RowSteps::<i64>::default();
         own.add_piece(doubt, ruler);
         self.add(Self { sums: BTreeMap::new(), doubts: own.sums, unknown: own.unknown });
     }
@@ -145,7 +145,7 @@ mod tests {
                 (rng.random_range(0..60), rng.random_range(1..9), rng.random_range(0..99));
             let run = Run { key: 0, start_ms, step_ms, shape, is_taken_back: rng.random(), ints: &ints };
             let ruler = Ruler { times: from_ms..from_ms + rng.random_range(0..99), step_ms: rng.random_range(1..30) };
-            let (mut by_columns, mut by_pieces) = (Steps::<i64>::default(), Steps::<i64>::default());
+            let (mut by_columns, mut by_pieces) = (RowSteps::<i64>::default(), RowSteps::<i64>::default());
             by_columns.add_run(run, &ruler);
             run.pieces().for_each(|piece| by_pieces.add_piece(&piece, &ruler));
             assert_eq!(by_columns.into_rows(&ruler, "x"), by_pieces.into_rows(&ruler, "x"), "{run:?}");

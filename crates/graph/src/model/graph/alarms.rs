@@ -1,10 +1,9 @@
 //! What alarms rest on. One that takes the lack of a reading for a reading of 0 is refused.
 
-use crate::model::author::ports::Port;
+use crate::model::kinds::Port;
+use crate::types::reason::{Diagnosis, Reason};
 use crate::{ChangePlan, Data, Graph, GraphError, Merge, SignalId, SignalState, Value};
 use std::collections::{BTreeMap, BTreeSet};
-
-const REMEDY: &str = "give it an `initial`, or `\"starts_empty\": true` so that the alarm waits for a reading";
 
 /// Alarms that may be on at a graph's start because of sources that may have left out `initial`.
 #[derive(Default)]
@@ -17,7 +16,7 @@ pub struct Doubted {
 }
 
 /// Gives the value of a reactor that is not to be started, from those of its inputs.
-type Kept<'a> = &'a dyn Fn(SignalId, &[Value]) -> Option<Value>;
+type KeptValue<'a> = &'a dyn Fn(SignalId, &[Value]) -> Option<Value>;
 
 /// `unset` holds the sources that leave out `initial`, rising.
 pub(super) fn check(graph: &Graph, unset: &[SignalId]) -> Result<(), GraphError> {
@@ -112,7 +111,7 @@ impl Doubted {
             if may_jump || self.alarms.binary_search(&id).is_ok() || (is_stateless && !graph.has_own_kind(id)) {
                 return failed(id);
             }
-            let is_blind = |input: &&Value| matches!(input, Value::Error(cause) if cause.ends_with(REMEDY));
+            let is_blind = |input: &&Value| Diagnosis::of(input).is(Reason::Unset);
             let read = graph.ported(id).zip(inputs).filter(|((_, port), _)| port.reads_value);
             shown(id).map(|shown| read.map(|(_, input)| input).find(is_blind).unwrap_or(shown).clone())
         };
@@ -162,13 +161,13 @@ fn blamed(
     mut alarms: Vec<SignalId>,
     unset: &[SignalId],
     value: &dyn Fn(SignalId) -> Value,
-    kept: Kept,
+    kept: KeptValue,
 ) -> Vec<(SignalId, GraphError)> {
     let real = start(graph, &alarms, value, kept);
     alarms.retain(|alarm| real[alarm].1);
     let remedy = |source| {
         let cause = format!("it would be on before any reading, as the source {:?} starts at 0", graph.name(source));
-        Value::Error(format!("{cause}: {REMEDY}").into())
+        Value::Error(format!("{cause}: {}", Reason::Unset).into())
     };
     let is_unset = |source: &SignalId| unset.binary_search(source).is_ok();
     let blind = start(graph, &alarms, &|source| if is_unset(&source) { remedy(source) } else { value(source) }, kept);
@@ -198,7 +197,7 @@ fn start(
     graph: &Graph,
     alarms: &[SignalId],
     source_value: &dyn Fn(SignalId) -> Value,
-    kept: Kept,
+    kept: KeptValue,
 ) -> BTreeMap<SignalId, (Value, bool)> {
     let mut values = BTreeMap::<SignalId, (Value, bool)>::new();
     for id in upstream(graph, alarms.iter().copied()).into_iter().filter(|&id| !graph.is_source(id)) {

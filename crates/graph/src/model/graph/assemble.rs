@@ -1,9 +1,9 @@
 //! Checks signals one by one and packs them into a graph. Specs and encoded graphs both come through here.
 
-use super::directory::{Directory, Register};
+use super::directory::{Directory, NameRegister};
 use super::keying::{self, Wired};
 use super::packed::put_inputs;
-use super::section::{FoldedSection, SECTION_LEN, Sheet, add_run};
+use super::section::{FoldedSection, SECTION_LEN, SectionSheet, add_run};
 use super::spaces::Spaces;
 use super::{Graph, KeyRole, Merging, Setup, Signals, SourceSetup, alarms, order};
 use crate::limits;
@@ -54,7 +54,7 @@ pub(super) struct Assembly<'a> {
     spaces: Spaces,
     /// The setup of each source that has `per`.
     keyed_sources: BTreeMap<SignalId, u32>,
-    register: Register,
+    register: NameRegister,
     sources: usize,
     source_setups: Vec<SourceSetup>,
     /// By type, merge, `initial` as JSON, options and role.
@@ -88,7 +88,7 @@ impl<'a> Assembly<'a> {
             atlas,
             spaces,
             keyed_sources: BTreeMap::new(),
-            register: Register::with_capacity(signals),
+            register: NameRegister::with_capacity(signals),
             sources: 0,
             source_setups: Vec::new(),
             known_source_setups: BTreeMap::new(),
@@ -231,7 +231,7 @@ impl<'a> Assembly<'a> {
     fn close_section(&mut self) {
         let names = self.register.names.packed_range(self.sections.len() * SECTION_LEN..self.register.len());
         let (runs, inputs) = (std::mem::take(&mut self.runs), std::mem::take(&mut self.inputs).into());
-        self.sections.push(FoldedSection::new(&Sheet { runs, names: Bytes::copy_from_slice(names), inputs }));
+        self.sections.push(FoldedSection::new(&SectionSheet { runs, names: Bytes::copy_from_slice(names), inputs }));
     }
 
     /// If no form fits, the complaint is about params where the types of some form fit, and else about types.

@@ -2,7 +2,7 @@
 
 use super::assemble::Assembly;
 use super::births::Births;
-use super::dates::{Annals, Dates, FormerLevels, Handovers, Marks, Unwired};
+use super::dates::{Annals, Dates, FormerLevels, Handovers, UntracedMarks, Unwired};
 use super::departed::Departed;
 use super::lineage::Lineage;
 use super::packed::{NameReader, read_inputs};
@@ -12,14 +12,14 @@ use super::spaces::Spaces;
 use super::takeovers::Takeovers;
 use super::{Merging, Setup, Signals, SourceSetup};
 use crate::RuleSet;
-use crate::past::graph::{Traces, former_prices::FormerPrices, formers::Former, tenures::Tenure, untraced::Untraced};
+use crate::past::seam::{Former, FormerPrices, Tenure, Traces, Untraced};
 use crate::types::zones::{Atlas, Zones};
 use crate::{Data, Graph, GraphError, Kinds, Settlement, SignalId, Value};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 #[derive(Serialize, Deserialize)]
-struct Encoded<'a> {
+struct EncodedGraph<'a> {
     format: u8,
     sources: usize,
     #[serde(borrow)]
@@ -88,7 +88,7 @@ enum Extra {
     MadeBy(u64),
     Births(Births),
     /// Follows the dates.
-    Marks(Marks),
+    Marks(UntracedMarks),
     /// Follows the dates.
     FormerLevels(FormerLevels),
     Departed(Departed),
@@ -247,7 +247,7 @@ impl FoldedGraph {
             names.extend_from_slice(&sheet.names);
             inputs.extend_from_slice(&sheet.inputs);
         }
-        let encoded = Encoded {
+        let encoded = EncodedGraph {
             format: self.extras.format(),
             sources: self.signals.sources,
             source_setups: self
@@ -329,7 +329,7 @@ impl Graph {
 
     /// Checks the graph again, against this program's kinds. Signals keep their ids.
     pub fn decode(bytes: &[u8], kinds: &Kinds) -> Result<Self, GraphError> {
-        let (mut encoded, rest): (Encoded, _) = postcard::take_from_bytes(bytes).map_err(|_| damaged())?;
+        let (mut encoded, rest): (EncodedGraph, _) = postcard::take_from_bytes(bytes).map_err(|_| damaged())?;
         let signals = encoded.runs.iter().map(|&(_, len)| len as usize).sum();
         let extras = Extras::read(rest)?;
         if encoded.format != extras.format() || encoded.sources > signals || signals > encoded.names.len() {

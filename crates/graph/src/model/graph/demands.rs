@@ -6,7 +6,7 @@ use super::Setup;
 use super::concerns::Concern;
 use super::own_prices::OwnPrices;
 use super::paths::Paths;
-use crate::model::author::ports::Port;
+use crate::model::kinds::Port;
 use crate::types::traits::Purpose;
 use crate::{Data, Feed, Graph, Keying, SignalId, Sort, Tracking};
 use indexmap::IndexSet;

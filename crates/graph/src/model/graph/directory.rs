@@ -17,25 +17,25 @@ const NUMBER_MASK: u32 = (1 << NUMBER_BITS) - 1;
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Directory {
     /// The lowest name of each range but the first.
-    bounds: Vec<Bound>,
+    bounds: Vec<NameBound>,
     ranges: Vec<Folded<IdRuns, NameTable>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "String", into = "String")]
-struct Bound {
+struct NameBound {
     start: u64,
     name: String,
 }
 
-impl From<String> for Bound {
+impl From<String> for NameBound {
     fn from(name: String) -> Self {
         Self { start: start_of(&name), name }
     }
 }
 
-impl From<Bound> for String {
-    fn from(bound: Bound) -> Self {
+impl From<NameBound> for String {
+    fn from(bound: NameBound) -> Self {
         bound.name
     }
 }
@@ -67,18 +67,18 @@ impl Directory {
 }
 
 /// Samples by hash, since names come in periodic orders.
-fn choose_bounds(packed_names: &[u8], hashes: &[u32]) -> Vec<Bound> {
+fn choose_bounds(packed_names: &[u8], hashes: &[u32]) -> Vec<NameBound> {
     let (mut samples, mut names) = (vec![], NameReader::new(packed_names));
     for &hash in hashes {
         let name = names.next().filter(|_| (hash as usize).is_multiple_of(RANGE_LEN / SAMPLES_PER_RANGE));
         samples.extend(name.map(str::to_owned));
     }
     samples.sort_unstable();
-    samples.into_iter().step_by(SAMPLES_PER_RANGE).skip(1).map(Bound::from).collect()
+    samples.into_iter().step_by(SAMPLES_PER_RANGE).skip(1).map(NameBound::from).collect()
 }
 
 #[inline]
-fn range_of(bounds: &[Bound], name: &str) -> usize {
+fn range_of(bounds: &[NameBound], name: &str) -> usize {
     if bounds.is_empty() {
         return 0;
     }
@@ -135,13 +135,13 @@ fn bucket(hash: u32, buckets: usize) -> usize {
 }
 
 /// The names of a graph that is being assembled.
-pub(super) struct Register {
+pub(super) struct NameRegister {
     pub names: Names,
     pub hashes: Vec<u32>,
     table: NameTable,
 }
 
-impl Register {
+impl NameRegister {
     pub fn with_capacity(names: usize) -> Self {
         Self { names: Names::default(), hashes: Vec::with_capacity(names), table: NameTable::new([].into_iter()) }
     }

@@ -27,24 +27,24 @@ pub struct Edited {
     pub doubted: Doubted,
 }
 
-struct Draft<'a> {
+struct EditDraft<'a> {
     old: &'a Graph,
     edit: &'a Edit,
     new_numbers: BTreeMap<&'a str, u32>,
     new_names: Vec<&'a str>,
-    entries: BTreeMap<u32, Entry<'a>>,
+    entries: BTreeMap<u32, EditEntry<'a>>,
     /// The first part of the edit that is in force already, which is a mistake unless all parts are.
     idle: Option<GraphError>,
     has_unknown_name: bool,
 }
 
-enum Entry<'a> {
+enum EditEntry<'a> {
     Removed,
     Source(&'a SourceSpec),
-    Reactor(Reactor<'a>),
+    Reactor(EditedReactor<'a>),
 }
 
-struct Reactor<'a> {
+struct EditedReactor<'a> {
     kind: &'a str,
     per: Option<&'a str>,
     params: Cow<'a, str>,
@@ -63,7 +63,8 @@ impl Graph {
     pub fn edited_from(&self, edit: &Edit, from_ms: Option<u64>) -> Result<Edited, GraphError> {
         let misdated = |problem: String| GraphError::new(problem.replacen("at_ms", "from_ms", 1));
         from_ms.filter(|&from_ms| from_ms > 0).map_or(Ok(()), crate::check_at_ms).map_err(misdated)?;
-        let edited = Draft::of(self, edit)?.finish(Atlas::after(self.kinds.zones(), self.zones.clone()), from_ms)?;
+        let edited =
+            EditDraft::of(self, edit)?.finish(Atlas::after(self.kinds.zones(), self.zones.clone()), from_ms)?;
         edited.graph.check_keys_of_prices(self)?;
         Ok(edited)
     }
@@ -82,7 +83,7 @@ impl Graph {
     pub fn edited_as_packed(&self, bytes: &[u8]) -> Result<Edited, GraphError> {
         let (edit, from_ms, rest) = Self::unpack_edit(bytes)?;
         let atlas = Atlas::pinned(self.kinds.zones(), Extras::read(rest)?.zones);
-        let mut edited = Draft::of(self, &edit)?.finish(atlas, from_ms)?;
+        let mut edited = EditDraft::of(self, &edit)?.finish(atlas, from_ms)?;
         edited.graph.lineage.made_by = (self.rule_set() >= RuleSet::Five).then(|| xxhash_rust::xxh3::xxh3_64(bytes));
         Ok(edited)
     }
@@ -103,17 +104,17 @@ impl Graph {
     }
 }
 
-impl<'a> Draft<'a> {
+impl<'a> EditDraft<'a> {
     fn of(old: &'a Graph, edit: &'a Edit) -> Result<Self, GraphError> {
         let (new_numbers, new_names, entries) = Default::default();
         let mut draft = Self { old, edit, new_numbers, new_names, entries, idle: None, has_unknown_name: false };
         for source in &edit.sources {
-            draft.put("source", &source.name, Entry::Source(source))?;
+            draft.put("source", &source.name, EditEntry::Source(source))?;
         }
         for spec in &edit.reactors {
             let (per, params) = (spec.per.as_deref(), params_text(&spec.params).into());
-            let reactor = Reactor { kind: &spec.kind, per, params, inputs: vec![] };
-            draft.put("reactor", &spec.name, Entry::Reactor(reactor))?;
+            let reactor = EditedReactor { kind: &spec.kind, per, params, inputs: vec![] };
+            draft.put("reactor", &spec.name, EditEntry::Reactor(reactor))?;
         }
         for name in &edit.remove {
             draft.remove(name)?;
@@ -147,7 +148,7 @@ impl<'a> Draft<'a> {
         self.number(name).ok_or_else(|| order::unknown_input(reader, name))
     }
 
-    fn put(&mut self, role: &str, name: &'a str, entry: Entry<'a>) -> Result<(), GraphError> {
+    fn put(&mut self, role: &str, name: &'a str, entry: EditEntry<'a>) -> Result<(), GraphError> {
         let number = self.number(name).unwrap_or_else(|| {
             self.new_names.push(name);
             *self.new_numbers.entry(name).or_insert((self.old.len() + self.new_names.len() - 1) as u32)
@@ -156,25 +157,25 @@ impl<'a> Draft<'a> {
     }
 
     fn remove(&mut self, name: &str) -> Result<(), GraphError> {
-        match self.number(name).map(|number| self.entries.insert(number, Entry::Removed)) {
-            Some(None | Some(Entry::Removed)) => {}
+        match self.number(name).map(|number| self.entries.insert(number, EditEntry::Removed)) {
+            Some(None | Some(EditEntry::Removed)) => {}
             Some(Some(_)) => return Err(GraphError::about("signal", name, "the edit both defines and removes it")),
             None => _ = self.idle.get_or_insert(GraphError::about("signal", name, "there is none to remove")),
         }
         Ok(())
     }
 
-    fn reactor(&mut self, name: &str) -> Result<&mut Reactor<'a>, GraphError> {
+    fn reactor(&mut self, name: &str) -> Result<&mut EditedReactor<'a>, GraphError> {
         let (old, none) = (self.old, || GraphError::about("reactor", name, "the graph has no such reactor"));
         let id = SignalId(self.number(name).ok_or_else(none)?);
         if !self.entries.contains_key(&id.0) && !old.is_source(id) {
             let inputs = old.inputs(id).iter().map(|input| input.0).collect();
             let params = Cow::Borrowed(&*old.setup(id).params);
-            let reactor = Reactor { kind: old.kind(id), per: old.per(id), params, inputs };
-            self.entries.insert(id.0, Entry::Reactor(reactor));
+            let reactor = EditedReactor { kind: old.kind(id), per: old.per(id), params, inputs };
+            self.entries.insert(id.0, EditEntry::Reactor(reactor));
         }
         match self.entries.get_mut(&id.0) {
-            Some(Entry::Reactor(reactor)) => Ok(reactor),
+            Some(EditEntry::Reactor(reactor)) => Ok(reactor),
             _ => Err(none()),
         }
     }
@@ -255,10 +256,10 @@ impl<'a> Draft<'a> {
         let (mut sources, mut reactors) = (Vec::new(), Vec::new());
         for number in 0..(self.old.len() + self.new_names.len()) as u32 {
             match self.entries.get(&number) {
-                Some(Entry::Removed) => {}
-                Some(Entry::Source(_)) => sources.push(number),
+                Some(EditEntry::Removed) => {}
+                Some(EditEntry::Source(_)) => sources.push(number),
                 None if self.old.is_source(SignalId(number)) => sources.push(number),
-                Some(Entry::Reactor(_)) | None => reactors.push(number),
+                Some(EditEntry::Reactor(_)) | None => reactors.push(number),
             }
         }
         (sources, reactors)
@@ -272,7 +273,7 @@ impl<'a> Draft<'a> {
         let (mut wires, mut inputs) = (Lists::new(), Vec::new());
         for &reactor in reactors {
             match self.entries.get(&reactor) {
-                Some(Entry::Reactor(own)) => inputs.extend(&own.inputs),
+                Some(EditEntry::Reactor(own)) => inputs.extend(&own.inputs),
                 _ => inputs.extend(self.old.inputs(SignalId(reactor)).iter().map(|input| input.0)),
             }
             if let Some(&gone) = inputs.iter().find(|&&input| places[input as usize].is_none()) {
@@ -294,7 +295,7 @@ impl<'a> Draft<'a> {
         let may_succeed = |kind| self.old.rule_set() >= RuleSet::Five && relays(kind) && relays(self.old.kind(id));
         (self.old.source_count()..self.old.len()).contains(&id.index())
             && match self.entries.get(&id.0) {
-                Some(Entry::Reactor(own)) => {
+                Some(EditEntry::Reactor(own)) => {
                     own.per == self.old.per(id)
                         && (own.kind == self.old.kind(id)
                             || !self.old.kinds.is_standard(own.kind)
@@ -326,7 +327,7 @@ impl<'a> Draft<'a> {
         for &number in &sources {
             let id = SignalId(number);
             match (self.entries.get(&number), last_setup) {
-                (Some(Entry::Source(spec)), _) => _ = assembly.listed_source(spec)?,
+                (Some(EditEntry::Source(spec)), _) => _ = assembly.listed_source(spec)?,
                 (_, Some((own, place))) if std::ptr::eq(own, old.source_setup(id)) => {
                     assembly.source(old.name(id), old.per(id), place)?;
                 }
@@ -346,7 +347,7 @@ impl<'a> Draft<'a> {
             assembly.is_typed_by_amounts =
                 old.rule_set() >= crate::RuleSet::Five && !(self.goes_on(id) && old.setup(id).takes_floats());
             match self.entries.get(&id.0) {
-                Some(Entry::Reactor(own)) => assembly.reactor(name(place), own.kind, own.per, &own.params, inputs),
+                Some(EditEntry::Reactor(own)) => assembly.reactor(name(place), own.kind, own.per, &own.params, inputs),
                 _ => assembly.reactor(name(place), old.kind(id), old.per(id), &old.setup(id).params, inputs),
             }
         })?;

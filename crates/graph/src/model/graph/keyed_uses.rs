@@ -5,18 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Which keys of a signal a part needs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Reach {
+enum KeyReach {
     /// Those of the part itself.
     Own,
     All,
 }
 
 /// Collects the signals that one reactor's parts use.
-struct Walk<'a> {
+struct UseWalk<'a> {
     graph: &'a Graph,
-    found: BTreeMap<(SignalId, Reach), Use>,
-    pulled: BTreeSet<(SignalId, Reach)>,
-    priced: BTreeSet<(SignalId, Reach)>,
+    found: BTreeMap<(SignalId, KeyReach), Use>,
+    pulled: BTreeSet<(SignalId, KeyReach)>,
+    priced: BTreeSet<(SignalId, KeyReach)>,
 }
 
 impl Graph {
@@ -43,8 +43,8 @@ impl Graph {
         for ((held, reach), used) in self.walk_from(signal) {
             match (self.space(held), reach) {
                 (None, _) => uses.push((held, used)),
-                (_, Reach::Own) => uses.push((self.part_id(Part { signal: held, index, is_partial: false }), used)),
-                (_, Reach::All) => uses.extend(self.parts_of(held, false).map(|part| (part, used))),
+                (_, KeyReach::Own) => uses.push((self.part_id(Part { signal: held, index, is_partial: false }), used)),
+                (_, KeyReach::All) => uses.extend(self.parts_of(held, false).map(|part| (part, used))),
             }
         }
         Some(uses)
@@ -101,9 +101,9 @@ impl Graph {
         self.read_over_time(reactor).chain(self.changed_prices(reactor)).filter(|id| id.index() < self.len())
     }
 
-    fn walk_from(&self, reactor: SignalId) -> BTreeMap<(SignalId, Reach), Use> {
+    fn walk_from(&self, reactor: SignalId) -> BTreeMap<(SignalId, KeyReach), Use> {
         let (found, pulled, priced) = Default::default();
-        let mut walk = Walk { graph: self, found, pulled, priced };
+        let mut walk = UseWalk { graph: self, found, pulled, priced };
         if !self.is_source(reactor) {
             walk.run(reactor);
         }
@@ -111,38 +111,38 @@ impl Graph {
     }
 }
 
-impl Walk<'_> {
+impl UseWalk<'_> {
     fn run(&mut self, reactor: SignalId) {
         let graph = self.graph;
         for input in graph.inputs(reactor).iter().copied().chain(graph.reseated(reactor)) {
             let used = if graph.is_tracking(reactor) { graph.use_of_facts(input) } else { Use::VALUE };
-            self.add(input, self.reach(reactor, input, Reach::Own), used);
+            self.add(input, self.reach(reactor, input, KeyReach::Own), used);
         }
         if graph.setup(reactor).recipe.tracking() == Some(crate::Tracking::Newest) {
             for (_, leaf) in graph.leaves(reactor) {
-                self.add_facts(leaf, Reach::Own);
+                self.add_facts(leaf, KeyReach::Own);
                 // It pulls the newest of such increments.
                 if graph.space(leaf).is_some() && graph.has_increments(leaf) && !graph.keeps_its_amounts(leaf) {
-                    self.pull(leaf, Reach::Own);
+                    self.pull(leaf, KeyReach::Own);
                 }
             }
         }
-        graph.named_sources(reactor).for_each(|(source, _)| self.add_facts(source, Reach::Own));
-        self.price(reactor, Reach::Own);
+        graph.named_sources(reactor).for_each(|(source, _)| self.add_facts(source, KeyReach::Own));
+        self.price(reactor, KeyReach::Own);
         let sort = graph.setup(reactor).kind.traits.sort;
         // A kind that takes whole updates needs only those that lay ahead when an edit changed their wiring.
         let takes_updates = graph.has_own_kind(reactor) || sort == Sort::Counting;
         let is_reseated = graph.reseated(reactor).any(|input| graph.has_increments(input));
         if graph.has_dated_wiring(reactor) && (!takes_updates || is_reseated) {
-            self.pull(reactor, Reach::Own);
+            self.pull(reactor, KeyReach::Own);
         }
         if graph.is_total(reactor) && !graph.gathers(reactor) {
-            graph.grouping_mappings(reactor).into_iter().for_each(|mapping| self.add_facts(mapping, Reach::Own));
+            graph.grouping_mappings(reactor).into_iter().for_each(|mapping| self.add_facts(mapping, KeyReach::Own));
         }
     }
 
     /// Adds the facts that tell all amounts of the reactor's inputs.
-    fn pull(&mut self, reactor: SignalId, reach: Reach) {
+    fn pull(&mut self, reactor: SignalId, reach: KeyReach) {
         let (graph, mut unvisited) = (self.graph, vec![reactor]);
         while let Some(id) = unvisited.pop() {
             self.price(id, reach);
@@ -161,7 +161,7 @@ impl Walk<'_> {
     }
 
     /// Adds the facts behind all that the reactor reads over time.
-    fn price(&mut self, reactor: SignalId, reach: Reach) {
+    fn price(&mut self, reactor: SignalId, reach: KeyReach) {
         let graph = self.graph;
         if !self.priced.insert((reactor, reach)) {
             return;
@@ -175,16 +175,16 @@ impl Walk<'_> {
         }
     }
 
-    fn reach(&self, reactor: SignalId, input: SignalId, of_reactor: Reach) -> Reach {
+    fn reach(&self, reactor: SignalId, input: SignalId, of_reactor: KeyReach) -> KeyReach {
         let is_of_another_space = self.graph.looks_up(reactor) && self.graph.per(input) != self.graph.per(reactor);
-        if is_of_another_space { Reach::All } else { of_reactor }
+        if is_of_another_space { KeyReach::All } else { of_reactor }
     }
 
-    fn add_facts(&mut self, id: SignalId, reach: Reach) {
+    fn add_facts(&mut self, id: SignalId, reach: KeyReach) {
         self.add(id, reach, self.graph.use_of_facts(id));
     }
 
-    fn add(&mut self, id: SignalId, reach: Reach, used: Use) {
+    fn add(&mut self, id: SignalId, reach: KeyReach, used: Use) {
         *self.found.entry((id, reach)).or_insert(Use::NONE) |= used;
     }
 }

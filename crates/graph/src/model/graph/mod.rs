@@ -41,8 +41,8 @@ mod wirings;
 
 pub(crate) use setup::{KeyRole, Merging, Setup, SourceSetup};
 
-use crate::model::author::ports::Port;
-use crate::past::graph::Traces;
+use crate::model::kinds::Port;
+use crate::past::seam::Traces;
 use crate::types::zones::{Atlas, Zones};
 use crate::{GraphError, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceOptions, SourceSpec, Value, ValueType};
 use directory::Directory;

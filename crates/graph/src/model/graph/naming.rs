@@ -1,6 +1,6 @@
 //! The inputs that a reactor's params name, each for a purpose of its own.
 
-use crate::standard::InvoiceParams;
+use crate::model::terms::InvoiceParams;
 use crate::types::error::excerpt;
 use crate::types::traits::{Named, Purpose};
 use crate::{Data, Graph, GraphError, Merge, RuleSet, SignalId, Sort};

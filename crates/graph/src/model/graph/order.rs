@@ -1,6 +1,6 @@
 //! Resolves reactors' inputs and puts each reactor after them, or finds the cycle that prevents it.
 
-use super::directory::Register;
+use super::directory::NameRegister;
 use super::tables::Lists;
 use crate::types::error::excerpt;
 use crate::{GraphError, ReactorSpec, SignalId};
@@ -28,7 +28,7 @@ pub(super) struct Listed {
 }
 
 #[derive(Clone, Copy)]
-enum Visit {
+enum OrderVisit {
     NotYet,
     OnPath,
     Done(SignalId),
@@ -39,7 +39,7 @@ impl Listing {
         Self { reactors: Vec::new(), inputs: Lists::new(), mentioned: IndexMap::default() }
     }
 
-    pub fn push(&mut self, reactor: &ReactorSpec, sources: &Register) -> Result<(), GraphError> {
+    pub fn push(&mut self, reactor: &ReactorSpec, sources: &NameRegister) -> Result<(), GraphError> {
         let ReactorSpec { name, kind, per, inputs, params } = reactor;
         let twin = self.mentioned.insert(name.clone(), Some(self.reactors.len() as u32)).flatten();
         if twin.is_some() || sources.find(name).is_some() {
@@ -97,16 +97,16 @@ pub(super) fn sort<'a>(
     name: impl Fn(usize) -> &'a str,
     mut each: impl FnMut(usize, &[SignalId]) -> Result<(), GraphError>,
 ) -> Result<(), GraphError> {
-    let mut visits = vec![Visit::NotYet; inputs.len()];
+    let mut visits = vec![OrderVisit::NotYet; inputs.len()];
     // Each step is a reactor and where in `ids` those of its inputs start that have been found.
     let (mut path, mut ids, mut next_id) = (Vec::new(), Vec::new(), sources as u32);
     for root in 0..inputs.len() {
-        path.extend(matches!(visits[root], Visit::NotYet).then_some((root, 0)));
+        path.extend(matches!(visits[root], OrderVisit::NotYet).then_some((root, 0)));
         while let Some(&(reactor, start)) = path.last() {
-            visits[reactor] = Visit::OnPath;
+            visits[reactor] = OrderVisit::OnPath;
             let Some(&input) = inputs.get(reactor).get(ids.len() - start) else {
                 each(reactor, &ids[start..])?;
-                (visits[reactor], next_id) = (Visit::Done(SignalId(next_id)), next_id + 1);
+                (visits[reactor], next_id) = (OrderVisit::Done(SignalId(next_id)), next_id + 1);
                 ids.truncate(start);
                 path.pop();
                 continue;
@@ -116,9 +116,9 @@ pub(super) fn sort<'a>(
                 continue;
             };
             match visits[input] {
-                Visit::Done(id) => ids.push(id),
-                Visit::NotYet => path.push((input, ids.len())),
-                Visit::OnPath => {
+                OrderVisit::Done(id) => ids.push(id),
+                OrderVisit::NotYet => path.push((input, ids.len())),
+                OrderVisit::OnPath => {
                     let members = path.iter().map(|step| step.0).skip_while(|&on| on != input);
                     return Err(cycle(members.map(|member| excerpt(name(member))).collect()));
                 }

@@ -23,10 +23,10 @@ pub(super) struct Paths {
 }
 
 /// Of the signals behind a sum, one whose amounts reach it most often, and how often. It stands for all the others.
-type Origin = (SignalId, u32);
+type PathOrigin = (SignalId, u32);
 
 /// Gives a sum's own, and whether that comes by several of its inputs.
-fn together(inputs: impl Iterator<Item = Origin>) -> Option<(Origin, bool)> {
+fn together(inputs: impl Iterator<Item = PathOrigin>) -> Option<(PathOrigin, bool)> {
     let mut counts = FxHashMap::<SignalId, (u32, bool)>::default();
     for (origin, more) in inputs {
         counts
@@ -83,7 +83,7 @@ impl Graph {
 
     fn find_paths(&self) -> Paths {
         // For each sum, back to the nearest divisor, and with all that no sum has joined.
-        let (mut paths, mut origins) = (Paths::default(), FxHashMap::<SignalId, [Origin; 2]>::default());
+        let (mut paths, mut origins) = (Paths::default(), FxHashMap::<SignalId, [PathOrigin; 2]>::default());
         let mut ids = self.ids().skip(self.source_count());
         let counted = std::cell::LazyCell::new(|| self.read_one_by_one());
         let spares_floats = self.rule_set() >= RuleSet::Six && !self.lineage.joins_floats_early;

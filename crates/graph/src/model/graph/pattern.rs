@@ -30,15 +30,15 @@ impl<'a> Glob<'a> {
     }
 
     /// In the order in which they are matched.
-    fn pieces(&self) -> impl Iterator<Item = (Place, &'a [u8])> {
-        let ends = [(Place::Start, self.prefix), (Place::End, self.suffix)];
-        let all = ends.into_iter().chain(self.middle.iter().map(|&part| (Place::Anywhere, part)));
+    fn pieces(&self) -> impl Iterator<Item = (PatternPlace, &'a [u8])> {
+        let ends = [(PatternPlace::Start, self.prefix), (PatternPlace::End, self.suffix)];
+        let all = ends.into_iter().chain(self.middle.iter().map(|&part| (PatternPlace::Anywhere, part)));
         all.filter(|(_, text)| !text.is_empty()).map(|(place, text)| (place, text.as_bytes()))
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Place {
+enum PatternPlace {
     Start,
     End,
     Anywhere,
@@ -53,14 +53,14 @@ pub struct PatternSet<'a> {
     pub(super) globs: Vec<(&'a str, usize)>,
     /// The first is the root.
     pub(super) forks: Vec<Fork>,
-    branches: FxHashMap<(usize, Place, &'a [u8]), usize>,
+    branches: FxHashMap<(usize, PatternPlace, &'a [u8]), usize>,
 }
 
 #[derive(Default)]
 pub(super) struct Fork {
     pub ends_a_glob: bool,
     /// Of the pieces that lead on.
-    lengths: Vec<(Place, usize)>,
+    lengths: Vec<(PatternPlace, usize)>,
 }
 
 impl<'a> PatternSet<'a> {
@@ -75,7 +75,7 @@ impl<'a> PatternSet<'a> {
         set
     }
 
-    fn branch(&mut self, fork: usize, place: Place, text: &'a [u8]) -> usize {
+    fn branch(&mut self, fork: usize, place: PatternPlace, text: &'a [u8]) -> usize {
         *self.branches.entry((fork, place, text)).or_insert_with(|| {
             if !self.forks[fork].lengths.contains(&(place, text.len())) {
                 self.forks[fork].lengths.push((place, text.len()));
@@ -95,20 +95,24 @@ impl<'a> PatternSet<'a> {
     /// Visits each fork once that the rest of a name leads to, beginning with this one.
     pub(super) fn walk(&self, fork: usize, rest: &[u8], visit: &mut impl FnMut(usize)) {
         visit(fork);
-        let branches: &FxHashMap<(usize, Place, &[u8]), _> = &self.branches;
+        let branches: &FxHashMap<(usize, PatternPlace, &[u8]), _> = &self.branches;
         for &(place, len) in self.forks[fork].lengths.iter().filter(|(_, len)| *len <= rest.len()) {
             let last = rest.len() - len;
             let starts = match place {
-                Place::Start => 0..1,
-                Place::End => last..last + 1,
-                Place::Anywhere => 0..last + 1,
+                PatternPlace::Start => 0..1,
+                PatternPlace::End => last..last + 1,
+                PatternPlace::Anywhere => 0..last + 1,
             };
             for start in starts.clone() {
                 let piece = &rest[start..start + len];
                 if let Some(&next) = branches.get(&(fork, place, piece))
                     && !(starts.start..start).any(|earlier| rest[earlier..].starts_with(piece))
                 {
-                    self.walk(next, if place == Place::End { &rest[..start] } else { &rest[start + len..] }, visit);
+                    self.walk(
+                        next,
+                        if place == PatternPlace::End { &rest[..start] } else { &rest[start + len..] },
+                        visit,
+                    );
                 }
             }
         }

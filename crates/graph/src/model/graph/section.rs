@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 /// Opening one takes about a quarter of a millisecond. Shorter ones compress worse.
 pub(super) const SECTION_LEN: usize = 1 << 14;
 
-pub(super) type FoldedSection = Folded<Sheet, Section>;
+pub(super) type FoldedSection = Folded<SectionSheet, Section>;
 
 /// A section as it is stored. Laid end to end, sheets are the graph's [encoding](super::Graph::encode).
 #[derive(Serialize, Deserialize)]
-pub(super) struct Sheet {
+pub(super) struct SectionSheet {
     /// For each run of signals that are set up alike, the setup and the run's length.
     pub runs: Vec<(u32, u32)>,
     pub names: Bytes,
@@ -29,7 +29,7 @@ pub(super) struct Section {
 }
 
 impl Section {
-    pub fn unfold(Sheet { runs, names, inputs }: Sheet) -> Self {
+    pub fn unfold(SectionSheet { runs, names, inputs }: SectionSheet) -> Self {
         let mut setup_of = Vec::with_capacity(runs.iter().map(|&(_, len)| len as usize).sum());
         setup_of.extend(each_setup(&runs));
         Self { setup_of, names: Names::of_packed(names.into()), inputs: InputLists::of_packed(inputs.into()) }

@@ -1,7 +1,7 @@
 //! What signals that are set up alike share.
 
+use crate::model::kinds::Recipe;
 use crate::model::kinds::{Kind, Migration};
-use crate::model::runner::Recipe;
 use crate::types::error::excerpt;
 use crate::types::guard::{Activity, isolate_for_a_writer, watched_if};
 use crate::types::limits;
@@ -152,14 +152,14 @@ pub(crate) struct Setup {
     pub kind_hash: u32,
     /// JSON.
     pub params: Arc<str>,
-    pub recipe: Arc<dyn Recipe>,
+    pub recipe: Recipe,
     pub migrations: Vec<Migration>,
     /// Changes with the rules of the time zones in its params.
     pub zone_updates: u32,
 }
 
 impl Setup {
-    pub fn new(kind: Arc<Kind>, params: &str, recipe: Arc<dyn Recipe>) -> Self {
+    pub fn new(kind: Arc<Kind>, params: &str, recipe: Recipe) -> Self {
         Self { kind_hash: kind.hash(), kind, params: params.into(), recipe, migrations: Vec::new(), zone_updates: 0 }
     }
 

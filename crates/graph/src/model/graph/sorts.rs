@@ -1,7 +1,7 @@
 //! Tells running totals from levels, and what each reader takes of its inputs.
 
 use super::Setup;
-use crate::model::author::ports::Port;
+use crate::model::kinds::Port;
 use crate::{Data, Graph, Keying, Merge, SignalId, Sort};
 use std::collections::BTreeSet;
 

@@ -4,8 +4,8 @@
 //! to own, save, move and route them.
 
 use crate::types::error::excerpt;
+use crate::types::hashes::scatter;
 use crate::types::limits;
-use crate::types::scatter::scatter;
 use crate::{Error, Graph, GraphError, KeySpaceSpec, Result, SignalId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -1,6 +1,6 @@
 //! What an engine holds for a reactor that it owns.
 
-use crate::model::author::ports::Port;
+use crate::model::kinds::Port;
 use crate::{Feed, Graph, SignalId, Sort, Tracking};
 use std::collections::BTreeSet;
 use std::ops::BitOrAssign;

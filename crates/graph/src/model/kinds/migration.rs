@@ -1,7 +1,7 @@
 //! All that must be converted when a reactor gets another kind.
 
+use super::stored::{self, StateMigration};
 use super::{Conversion, Kind, Kinds};
-use crate::model::runner::{self, StateMigration};
 use crate::{Data, Error, Value, ValueType};
 use std::sync::Arc;
 
@@ -34,15 +34,9 @@ impl Kinds {
         if new.codec.has_data() || (new.codec.is_authors() && new.output.is_keyed()) {
             let is_alike = |old: &&Arc<Kind>| old.codec.shape() == new.codec.shape() && old.output == new.output;
             let olds = self.all().filter(is_alike).filter(|old| old.hash() != new.hash());
-            found.extend(olds.map(|old| migration(old, runner::copy(), true)));
+            found.extend(olds.map(|old| migration(old, stored::copy(), true)));
         }
         found
-    }
-
-    /// Every Rust type that has this name, perhaps more than once.
-    pub(crate) fn types_named(&self, name: &str) -> impl Iterator<Item = ValueType> {
-        let of_kinds = self.all().flat_map(|kind| kind.types()).map(|it| it.of_keys().unwrap_or(it));
-        self.0.types.values().copied().chain(of_kinds).filter(move |it| it.name() == name)
     }
 
     fn timelines(&self, old: &Kind, new: &Kind) -> Option<Conversion> {

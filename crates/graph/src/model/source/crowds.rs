@@ -2,7 +2,7 @@
 //!
 //! One by one, each would look at all the others. Until then, none of those counts that has not counted before.
 
-use super::logbook::{Intake, Logbook};
+use super::logbook::{FactIntake, Logbook};
 use super::overlaps::{counted, rank};
 use crate::storage::store::{Datum, Direction, Place};
 use crate::types::change::pair_ends;
@@ -54,7 +54,7 @@ impl Logbook {
     }
 
     /// Stores a due reading.
-    pub(super) fn add_to_crowd(&mut self, new: Datum, final_ms: u64, intake: &mut Intake) {
+    pub(super) fn add_to_crowd(&mut self, new: Datum, final_ms: u64, intake: &mut FactIntake) {
         let old = self.series.dated.get(new.place());
         let crowd = self.unusual().crowds.entry(new.key).or_default();
         crowd.times.add(new.time_ms..new.end_ms());
@@ -65,7 +65,7 @@ impl Logbook {
     }
 
     /// Comes after a wave's writes, and makes the changes that follow. What stops counting comes first.
-    pub fn settle_crowds(&mut self, intake: &mut Intake) {
+    pub fn settle_crowds(&mut self, intake: &mut FactIntake) {
         let first_change = intake.changes.len();
         let crowds = self.unusual.as_mut().map(|it| std::mem::take(&mut it.crowds));
         crowds.into_iter().flatten().for_each(|(key, crowd)| self.settle_crowd(key, &crowd, intake));
@@ -73,7 +73,7 @@ impl Logbook {
         pair_ends(&mut intake.changes[first_change..], intake.rules.rule_set);
     }
 
-    fn settle_crowd(&mut self, key: u64, Crowd { times, news }: &Crowd, intake: &mut Intake) {
+    fn settle_crowd(&mut self, key: u64, Crowd { times, news }: &Crowd, intake: &mut FactIntake) {
         let (Some((&from_ms, _)), Some((_, &to_ms))) = (times.0.first_key_value(), times.0.last_key_value()) else {
             return;
         };

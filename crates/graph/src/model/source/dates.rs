@@ -26,13 +26,13 @@ pub(super) fn is_undated(stamp: u64) -> bool {
 /// The [`stamp`] of each low key, or 0. A `last` source has one.
 #[repr(align(64))]
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Dates(pub [u64; LOW_KEYS]);
+pub(crate) struct KeyDates(pub [u64; LOW_KEYS]);
 
-/// [`Dates`] by slot. Writing to them would cost an undated update a second cache miss, so those are noted in a
+/// [`KeyDates`] by slot. Writing to them would cost an undated update a second cache miss, so those are noted in a
 /// list, and entered many at a time.
 #[derive(Default)]
 pub(crate) struct DateTable {
-    table: Vec<Dates>,
+    table: Vec<KeyDates>,
     /// Each is a slot, and a bit for each of its keys.
     notes: Vec<(u32, u8)>,
     /// For each wave, where its notes end, and its stamp.
@@ -42,7 +42,7 @@ pub(crate) struct DateTable {
 impl DateTable {
     /// It lacks this source's notes, unless they were [entered](Self::enter_notes).
     #[inline]
-    pub fn of(&mut self, slot: usize) -> &mut Dates {
+    pub fn of(&mut self, slot: usize) -> &mut KeyDates {
         of(&mut self.table, slot)
     }
 
@@ -77,14 +77,14 @@ impl DateTable {
     }
 
     /// Between waves.
-    pub fn get(&self, slot: u32) -> Dates {
+    pub fn get(&self, slot: u32) -> KeyDates {
         let is_noted = self.notes.iter().any(|&(noted, _)| noted == slot);
         let table = if is_noted { self.complete() } else { Cow::from(&self.table) };
         table.get(slot as usize).copied().unwrap_or_default()
     }
 
     /// Between waves. It may end before the last source.
-    pub fn complete(&self) -> Cow<'_, [Dates]> {
+    pub fn complete(&self) -> Cow<'_, [KeyDates]> {
         let mut table = Cow::from(&self.table);
         if !self.notes.is_empty() {
             enter(table.to_mut(), &self.notes, &self.waves);
@@ -94,18 +94,18 @@ impl DateTable {
 }
 
 #[inline]
-fn of(table: &mut Vec<Dates>, slot: usize) -> &mut Dates {
+fn of(table: &mut Vec<KeyDates>, slot: usize) -> &mut KeyDates {
     if table.len() <= slot {
-        table.resize(slot + 1, Dates::default());
+        table.resize(slot + 1, KeyDates::default());
     }
     &mut table[slot]
 }
 
-fn enter(table: &mut Vec<Dates>, notes: &[(u32, u8)], waves: &[(usize, u64)]) {
+fn enter(table: &mut Vec<KeyDates>, notes: &[(u32, u8)], waves: &[(usize, u64)]) {
     let mut start = 0;
     for &(end, stamp) in waves {
         for &(slot, keys) in &notes[std::mem::replace(&mut start, end)..end] {
-            let (Dates(dates), mut keys) = (of(table, slot as usize), keys);
+            let (KeyDates(dates), mut keys) = (of(table, slot as usize), keys);
             while keys != 0 {
                 dates[keys.trailing_zeros() as usize] = stamp;
                 keys &= keys - 1;

@@ -1,7 +1,7 @@
 //! The dated updates of a `sum` source. Each counts, unless an import sends it again.
 
-use super::logbook::{Intake, Logbook};
-use crate::storage::store::{Datum, Direction, Extent, KeyedStore, KnownBy};
+use super::logbook::{FactIntake, Logbook};
+use crate::storage::store::{Datum, Direction, KeyedStore, KnownBy, ScanExtent};
 use crate::{Cause, OnConflict, Sender, Table};
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ impl Imported {
 
     fn count_equals(&self, event: &Datum) -> u32 {
         let place = |number, tag| Datum { number, tag, ..event.clone() }.place();
-        let extent = Extent { first: place(0, 0), last: place(u32::MAX, u64::MAX), direction: Direction::Falling };
+        let extent = ScanExtent { first: place(0, 0), last: place(u32::MAX, u64::MAX), direction: Direction::Falling };
         self.counted.scan(self.counted.head(event.key), extent).next().map_or(0, |last| last.number)
     }
 
@@ -52,7 +52,7 @@ impl Logbook {
         fact: &Datum,
         is_trial: bool,
         sender: Sender,
-        intake: &mut Intake,
+        intake: &mut FactIntake,
     ) -> Result<(), Cause> {
         let has_identity = sender.origin != 0 && fact.tag != 0;
         if fact.value.is_none() || (has_identity && !self.import(fact, is_trial, sender)?) || is_trial {
@@ -72,7 +72,7 @@ impl Logbook {
         held.insert(Datum { count, ..event });
     }
 
-    pub(super) fn count_event(&mut self, event: &Datum, intake: &mut Intake) {
+    pub(super) fn count_event(&mut self, event: &Datum, intake: &mut FactIntake) {
         let Some(value) = event.value.clone() else { return };
         intake.change(event, None, Some(value.clone()), u64::MAX);
         self.series.push_event(event.key, event.time_ms, event.until_ms(), value);

@@ -1,7 +1,7 @@
 //! Keeps a price or a mapping from changing for a time whose amounts have expired, which nobody could work out again.
 
 use super::Rules;
-use super::logbook::{Intake, Logbook};
+use super::logbook::{FactIntake, Logbook};
 use crate::RuleSet;
 use crate::storage::store::Datum;
 
@@ -13,7 +13,7 @@ pub(crate) struct Expiry {
     pub retain_ms: u64,
     /// A key of a keyed source has amounts only once it exists.
     pub is_by_key: bool,
-    /// It also concerns amounts that the [meters](Intake::meters) do not tell of, and must take them to exist.
+    /// It also concerns amounts that the [meters](FactIntake::meters) do not tell of, and must take them to exist.
     pub has_unseen_amounts: bool,
     /// Amounts before its first reading wait for that.
     pub is_borrowed: bool,
@@ -24,7 +24,7 @@ pub(crate) fn expired_until_ms(clock_ms: u64, retain_ms: u64) -> u64 {
     clock_ms.saturating_sub(retain_ms) / DAY_MS * DAY_MS
 }
 
-impl Intake<'_> {
+impl FactIntake<'_> {
     fn expired_until_ms(&self, retain_ms: u64) -> u64 {
         expired_until_ms(self.clock_ms, retain_ms).max(self.expired_ms)
     }
@@ -36,7 +36,7 @@ impl Logbook {
     }
 
     /// For the source's first wave as a price or a mapping. No amount that it concerns is older than that horizon.
-    pub fn note_horizon(&mut self, intake: &Intake) {
+    pub fn note_horizon(&mut self, intake: &FactIntake) {
         if let Some(Expiry { retain_ms, .. }) = intake.rules.expiry {
             self.unusual().first_horizon_ms.get_or_insert(intake.clock_ms.saturating_sub(retain_ms));
         }
@@ -61,7 +61,7 @@ impl Logbook {
 
     /// For a plain price's first wave of each day. Amounts stay expired when the clocks go back, but those that are
     /// dated from now on are new.
-    pub(super) fn follow_clocks(&mut self, intake: &mut Intake) {
+    pub(super) fn follow_clocks(&mut self, intake: &mut FactIntake) {
         self.note_horizon(intake);
         let (before_ms, now_ms) = (self.noted_expiry_ms(), self.expiry_ms(&intake.rules, intake.clock_ms));
         let unusual = self.unusual();
@@ -72,7 +72,7 @@ impl Logbook {
         now_ms.into_iter().for_each(|now_ms| _ = unusual.later_horizons.insert(0, now_ms));
     }
 
-    pub(super) fn could_change_expired(&mut self, reading: &Datum, intake: &Intake) -> bool {
+    pub(super) fn could_change_expired(&mut self, reading: &Datum, intake: &FactIntake) -> bool {
         let Some(expiry) = intake.rules.expiry else { return false };
         let (&Datum { key, time_ms, .. }, until_ms) = (reading, intake.expired_until_ms(expiry.retain_ms));
         let unseen = self.unseen_from_ms(key, expiry, intake).map(|from_ms| from_ms..until_ms);
@@ -89,7 +89,7 @@ impl Logbook {
     }
 
     /// From when the key may have had amounts that no meter tells of, once any have expired. Also notes a key that is new.
-    fn unseen_from_ms(&mut self, key: u64, expiry: Expiry, intake: &Intake) -> Option<u64> {
+    fn unseen_from_ms(&mut self, key: u64, expiry: Expiry, intake: &FactIntake) -> Option<u64> {
         let (Expiry { retain_ms, is_by_key, has_unseen_amounts, .. }, series) = (expiry, &self.series);
         let unusual = self.unusual.as_mut().filter(|_| has_unseen_amounts)?;
         let first_ms = unusual.first_horizon_ms.filter(|&it| it < intake.expired_until_ms(retain_ms))?;

@@ -48,7 +48,7 @@ pub(crate) struct Unusual {
 }
 
 /// What a fact is judged by, and where its effects go.
-pub(crate) struct Intake<'a> {
+pub(crate) struct FactIntake<'a> {
     pub rules: Rules,
     pub wave: u64,
     pub clock_ms: u64,
@@ -61,7 +61,7 @@ pub(crate) struct Intake<'a> {
     pub changes: &'a mut Vec<Change<Value>>,
 }
 
-impl Intake<'_> {
+impl FactIntake<'_> {
     pub fn is_due(&self, datum: &Datum) -> bool {
         super::held::due_ms(datum) <= self.clock_ms + DUE_LEAD_MS
     }
@@ -86,7 +86,7 @@ impl Logbook {
         self.unusual.get_or_insert_default()
     }
 
-    pub fn take(&mut self, fact: Fact, is_event: bool, sender: Sender, intake: &mut Intake) {
+    pub fn take(&mut self, fact: Fact, is_event: bool, sender: Sender, intake: &mut FactIntake) {
         let (is_replaced, datum) = (fact.is_replaced, datum_of(fact));
         let latest_ms = intake.clock_ms.saturating_add(intake.doubt_ms);
         let is_early = datum.time_ms.saturating_sub(latest_ms) > DUE_LEAD_MS.max(intake.rules.ahead_ms);
@@ -104,7 +104,7 @@ impl Logbook {
     }
 
     #[cold]
-    pub fn set_aside(&mut self, datum: &Datum, cause: Cause, intake: &Intake) {
+    pub fn set_aside(&mut self, datum: &Datum, cause: Cause, intake: &FactIntake) {
         let value = datum.value.clone().unwrap_or_else(|| Value::Json("null".into()));
         let aside = Aside { wave: intake.wave, key: datum.key, at_ms: datum.time_ms, value, cause };
         self.unusual().aside.push(aside, intake.rules.remember as usize);
@@ -115,7 +115,7 @@ impl Logbook {
     }
 
     /// Lets in the held facts whose time has come.
-    pub fn release(&mut self, intake: &mut Intake) {
+    pub fn release(&mut self, intake: &mut FactIntake) {
         while let Some(datum) = self.unusual().held.pop_due(intake.clock_ms) {
             if datum.known_by == KnownBy::Content {
                 (0..datum.count).for_each(|_| self.count_event(&datum, intake));

@@ -1,6 +1,6 @@
 //! How a source's updates become its value.
 
-use super::dates::{Dates, LOW_KEYS};
+use super::dates::{KeyDates, LOW_KEYS};
 use crate::model::graph::SourceSetup;
 use crate::types::guard::{Activity, watched_if};
 use crate::{Error, ExactSum, FloatSum, IntSum, Merge, Result, Table, Value};
@@ -24,21 +24,21 @@ pub(crate) struct Merged {
     int: i128,
     /// The ints that stand for the low keys. A source with one value for all keys has its last undated key here.
     flat: [i32; LOW_KEYS],
-    rest: Option<Box<Rest>>,
+    rest: Option<Box<HighKeys>>,
     /// In this wave.
     pub update_count: u32,
-    /// A bit for each date that is this wave's, and is not yet in the [`Dates`].
+    /// A bit for each date that is this wave's, and is not yet in the [`KeyDates`].
     pub undated_keys: u8,
     /// `None` if nobody here reads the value.
     pub merge: Option<Merge>,
     is_int: bool,
-    pub stage: Stage,
+    pub stage: MergeStage,
 }
 
 const _: () = assert!(size_of::<Merged>() == 64);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum Stage {
+pub(crate) enum MergeStage {
     #[default]
     Unwritten,
     Written,
@@ -47,7 +47,7 @@ pub(crate) enum Stage {
 }
 
 #[derive(Default)]
-struct Rest {
+struct HighKeys {
     /// The keys that are not in the array.
     keys: Table<u64, Standing>,
     /// The value, if it is the latest of some other type.
@@ -59,7 +59,7 @@ struct Rest {
 /// The update that stands for a key.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Standing {
-    /// As in [`Dates`], for the higher keys. It comes first, so that its upper bytes are the same in a whole chunk.
+    /// As in [`KeyDates`], for the higher keys. It comes first, so that its upper bytes are the same in a whole chunk.
     date: u64,
     /// A float is held as its bits.
     bits: i64,
@@ -89,7 +89,7 @@ impl Merged {
         merged
     }
 
-    fn rest(&mut self) -> &mut Rest {
+    fn rest(&mut self) -> &mut HighKeys {
         self.rest.get_or_insert_default()
     }
 
@@ -112,7 +112,7 @@ impl Merged {
         if self.is_by_key() { key } else { 0 }
     }
 
-    /// An undated update in the stage [`Plain`](Stage::Plain).
+    /// An undated update in the stage [`Plain`](MergeStage::Plain).
     #[inline(always)]
     pub fn write_plain(&mut self, key: u64, int: i64, stamp: u64) {
         self.update_count += 1;
@@ -129,7 +129,7 @@ impl Merged {
 
     /// Applies an update that stands.
     pub fn apply(&mut self, key: u64, value: &Value) {
-        self.stage = Stage::Written;
+        self.stage = MergeStage::Written;
         match *value {
             Value::Int(int) => self.merge_int(key, int),
             _ if self.merge == Some(Merge::Last) => self.rest().last = Some(value.clone()),
@@ -174,14 +174,14 @@ impl Merged {
     }
 
     /// Nothing stands for this key any more.
-    pub fn clear(&mut self, key: u64, dates: &mut Dates) {
+    pub fn clear(&mut self, key: u64, dates: &mut KeyDates) {
         self.set_date(key, 0, dates);
         if self.is_by_key() {
             self.apply(key, &self.number(0));
             self.rest.iter_mut().for_each(|rest| _ = rest.keys.remove(key));
         }
         if !self.is_by_key() || (self.keys().is_none() && dates.0 == [0; LOW_KEYS]) {
-            self.stage = Stage::Unwritten;
+            self.stage = MergeStage::Unwritten;
             self.flat = Default::default();
         }
         // As a restore would leave it.
@@ -189,11 +189,11 @@ impl Merged {
     }
 
     /// The stamp of the update that stands for this key, or 0.
-    pub fn date(&self, key: u64, Dates(mut dates): Dates) -> u64 {
+    pub fn date(&self, key: u64, KeyDates(mut dates): KeyDates) -> u64 {
         low(&mut dates, key).copied().or_else(|| Some(self.keys()?.get(key)?.date)).unwrap_or(0)
     }
 
-    pub fn set_date(&mut self, key: u64, stamp: u64, dates: &mut Dates) {
+    pub fn set_date(&mut self, key: u64, stamp: u64, dates: &mut KeyDates) {
         match low(&mut dates.0, key) {
             Some(date) => *date = stamp,
             None => self.set_high_date(key, stamp),
@@ -206,7 +206,7 @@ impl Merged {
     }
 
     /// Each key for which an update stands, with its stamp.
-    pub fn dates(&self, Dates(dates): Dates) -> impl Iterator<Item = (u64, u64)> {
+    pub fn dates(&self, KeyDates(dates): KeyDates) -> impl Iterator<Item = (u64, u64)> {
         let low = (0..).zip(dates).take(if self.is_by_key() { LOW_KEYS } else { 1 });
         let high = self.keys().into_iter().flat_map(|keys| keys.range(LOW_KEYS as u64..));
         low.chain(high.map(|(key, standing)| (key, standing.date))).filter(|&(_, date)| date > 0)
@@ -238,18 +238,18 @@ impl Merged {
     /// The usual case of [`value`](Self::value).
     #[inline]
     pub fn int(&self) -> Option<i64> {
-        self.int.try_into().ok().filter(|_| self.is_int & (self.stage != Stage::Unwritten))
+        self.int.try_into().ok().filter(|_| self.is_int & (self.stage != MergeStage::Unwritten))
     }
 
     /// `None` if it is not read, or no update stands.
     pub fn value(&self) -> Option<Result<Value>> {
-        if self.stage == Stage::Unwritten {
+        if self.stage == MergeStage::Unwritten {
             return None;
         }
         if self.is_int {
             return Some(IntSum::from(self.int).get().map(Value::Int));
         }
-        let Rest { last, floats, .. } = self.rest.as_deref()?;
+        let HighKeys { last, floats, .. } = self.rest.as_deref()?;
         last.clone().map(Ok).or_else(|| Some(floats.as_ref()?.get().map(Value::Float)))
     }
 
@@ -261,7 +261,7 @@ impl Merged {
             sum
         };
         match (setup.merge, &setup.initial) {
-            _ if self.stage == Stage::Unwritten => SavedMerge::Unwritten,
+            _ if self.stage == MergeStage::Unwritten => SavedMerge::Unwritten,
             (Merge::Sum, &Value::Int(initial)) => SavedMerge::IntSum(self.undated_key(), ints_less(initial)),
             (Merge::Sum, &Value::Float(initial)) => SavedMerge::FloatSum(self.undated_key(), floats_less(initial)),
             (Merge::SumByKey, &Value::Int(initial)) => SavedMerge::IntByKey(self.flat, ints_less(initial), self.keys()),
@@ -271,10 +271,10 @@ impl Merged {
     }
 
     pub fn restore(setup: &SourceSetup, value: &Value, saved: SavedMerge) -> Result<Self> {
-        let mut merged = Self { stage: Stage::Written, ..Self::new(setup) };
+        let mut merged = Self { stage: MergeStage::Written, ..Self::new(setup) };
         let (mut ints, mut floats, mut keys, mut undated_key) = (0, None, None, None);
         match (setup.merge, merged.is_int, saved) {
-            (.., SavedMerge::Unwritten) => merged.stage = Stage::Unwritten,
+            (.., SavedMerge::Unwritten) => merged.stage = MergeStage::Unwritten,
             (Merge::Last, _, SavedMerge::Last(key)) => {
                 let admit = || setup.value_type.admit_stored(value.clone());
                 merged.apply(0, &watched_if(setup.value_type.is_custom(), Activity::State, admit)?);

@@ -23,8 +23,8 @@ use crate::types::piece::Arrival;
 use crate::{Change, Fact, Merge, Result, RuleSet, Sender, SetAside, Value, WaveTime};
 use dates::DateTable;
 use expiry::Expiry;
-use logbook::{Intake, Logbook};
-use merged::{Merged, Stage};
+use logbook::{FactIntake, Logbook};
+use merged::{MergeStage, Merged};
 use std::collections::BTreeSet;
 
 /// What the graph says about a source's facts.
@@ -131,14 +131,19 @@ impl Sources {
         self.crowded.pop_first().inspect(|&slot| self.judge(slot, changes, Logbook::settle_crowds))
     }
 
-    fn judge(&mut self, slot: u32, changes: &mut Vec<Change<Value>>, judge: impl FnOnce(&mut Logbook, &mut Intake)) {
+    fn judge(
+        &mut self,
+        slot: u32,
+        changes: &mut Vec<Change<Value>>,
+        judge: impl FnOnce(&mut Logbook, &mut FactIntake),
+    ) {
         self.open(slot);
         let (merged, Details { book, rules, .. }) = (&mut self.merged[slot as usize], &mut self.details[slot as usize]);
         let book = book.get_or_insert_default();
         let (first, due_ms) = (changes.len(), book.first_due_ms());
         judge(
             book,
-            &mut Intake {
+            &mut FactIntake {
                 rules: *rules,
                 wave: self.wave,
                 clock_ms: self.time.clock_ms(),
@@ -164,8 +169,8 @@ impl Sources {
             self.opened.push(slot);
         }
         let merged = &mut self.merged[slot as usize];
-        if merged.stage == Stage::Plain {
-            merged.stage = Stage::Written;
+        if merged.stage == MergeStage::Plain {
+            merged.stage = MergeStage::Written;
             self.dates.note(slot, std::mem::take(&mut merged.undated_keys));
             self.dates.enter_notes(self.stamp);
         }
@@ -175,7 +180,7 @@ impl Sources {
     #[inline(always)]
     pub fn write_int(&mut self, slot: u32, key: u64, int: i64) {
         match &mut self.merged[slot as usize] {
-            merged if merged.stage == Stage::Plain => merged.write_plain(key, int, self.stamp),
+            merged if merged.stage == MergeStage::Plain => merged.write_plain(key, int, self.stamp),
             _ => self.write(slot, key, &Value::Int(int)),
         }
     }
@@ -185,7 +190,7 @@ impl Sources {
     pub fn write(&mut self, slot: u32, key: u64, value: &Value) {
         match (&mut self.merged[slot as usize], value) {
             (merged, _) if merged.merge.is_none() => return,
-            (merged, &Value::Int(int)) if merged.stage == Stage::Plain => {
+            (merged, &Value::Int(int)) if merged.stage == MergeStage::Plain => {
                 return merged.write_plain(key, int, self.stamp);
             }
             _ => {}
@@ -201,7 +206,7 @@ impl Sources {
         standing::write(merged, self.dates.of(slot as usize), book, (key, self.stamp, value));
         merged.update_count += 1;
         if is_plain {
-            merged.stage = Stage::Plain;
+            merged.stage = MergeStage::Plain;
         }
     }
 
@@ -303,6 +308,6 @@ impl Sources {
     /// Whether it has ever taken one, even if that is held or withdrawn.
     pub fn has_updates(&self, slot: u32) -> bool {
         let has_facts = |book: &Logbook| !book.series.dated.is_blank() || book.first_due_ms().is_some();
-        self.merged[slot as usize].stage != Stage::Unwritten || self.book(slot).is_some_and(has_facts)
+        self.merged[slot as usize].stage != MergeStage::Unwritten || self.book(slot).is_some_and(has_facts)
     }
 }

@@ -3,7 +3,7 @@
 //! An interval gives way to any that overlaps it and ranks higher, even one that gives way itself. So a change reaches
 //! only its neighbours, and never runs along a chain into what has expired.
 
-use super::logbook::{Intake, Logbook};
+use super::logbook::{FactIntake, Logbook};
 use crate::storage::store::{Datum, Direction};
 use crate::types::change::pair_ends;
 use crate::{Cause, Change, Reading, RuleSet, Value};
@@ -42,14 +42,14 @@ impl Logbook {
     }
 
     /// Stores a due reading that overlaps no other, in place of the `old` one.
-    pub(super) fn count_alone(&mut self, old: Option<&Datum>, new: &Datum, final_ms: u64, intake: &mut Intake) {
+    pub(super) fn count_alone(&mut self, old: Option<&Datum>, new: &Datum, final_ms: u64, intake: &mut FactIntake) {
         let new = Datum { count: new.value.is_some().into(), ..new.clone() };
         intake.replace(old, &new, final_ms);
         if old.is_some() { self.series.dated.replace(new) } else { self.insert_reading(new) }
     }
 
     /// Stores due readings of one key and time, and makes the changes that follow. What stops counting comes first.
-    pub(super) fn recount(&mut self, changed: Vec<Datum>, final_ms: u64, intake: &mut Intake) {
+    pub(super) fn recount(&mut self, changed: Vec<Datum>, final_ms: u64, intake: &mut FactIntake) {
         let Some(longest) = changed.iter().max_by_key(|reading| reading.span_ms) else { return };
         if intake.rules.rule_set >= RuleSet::Five && self.is_crowded(longest) {
             return changed.into_iter().for_each(|reading| self.add_to_crowd(reading, final_ms, intake));
@@ -86,7 +86,7 @@ impl Logbook {
         stored: &Datum,
         counts: bool,
         final_ms: u64,
-        intake: &mut Intake,
+        intake: &mut FactIntake,
     ) {
         let new = Datum { count: counts.into(), ..stored.clone() };
         let is_news = old.is_none_or(|old| old.count > 0 || old.value != new.value);
@@ -105,7 +105,7 @@ impl Logbook {
     }
 }
 
-impl Intake<'_> {
+impl FactIntake<'_> {
     /// An actual reading that confirms an estimate is a change too, since an `invoice` tells how much was estimated.
     pub(super) fn replace(&mut self, old: Option<&Datum>, new: &Datum, final_ms: u64) {
         let (was, is) = (old.and_then(counted), counted(new));

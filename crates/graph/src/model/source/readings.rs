@@ -3,7 +3,7 @@
 //! A key and time have one reading for each span. A fact without a span is a value for all of them, also for later
 //! ones, so its own reading stays beside them, though it no longer counts.
 
-use super::logbook::{Intake, Logbook, Unusual, datum_of};
+use super::logbook::{FactIntake, Logbook, Unusual, datum_of};
 use super::overlaps::SHORT_SPAN_MS_MAX;
 use crate::limits::DUE_LEAD_MS;
 use crate::storage::store::{Datum, Direction, KeyHead, KnownBy};
@@ -77,7 +77,7 @@ impl Logbook {
     }
 
     /// Takes a reading that is [revised](Arrived::Revised).
-    pub fn revise(&mut self, run: Run, revision: Revision, old: i64, final_ms: u64, intake: &mut Intake) {
+    pub fn revise(&mut self, run: Run, revision: Revision, old: i64, final_ms: u64, intake: &mut FactIntake) {
         let reading = first_of(run, revision);
         intake.change(&reading, Some(crate::Value::Int(old)), reading.value.clone(), final_ms);
         self.series.dated.replace(reading);
@@ -88,7 +88,7 @@ impl Logbook {
         fact: &Datum,
         is_replaced: bool,
         sender: Sender,
-        intake: &mut Intake,
+        intake: &mut FactIntake,
     ) -> Result<(), Cause> {
         let fact = &fact.clone().with_revision(Revision::unpack(fact.tag, intake.rules.rule_set));
         let head = self.series.dated.head(fact.key);
@@ -118,7 +118,7 @@ impl Logbook {
         fact: &Datum,
         addressed: &[Addressed],
         sender: Sender,
-        intake: &Intake,
+        intake: &FactIntake,
     ) -> Result<bool, Cause> {
         if addressed.iter().any(|it| rivals(fact, &it.reading)) && self.may_be_repeat(fact, sender) {
             return if sender.on_conflict == OnConflict::SameEvents { Ok(false) } else { Err(Cause::Conflict) };
@@ -136,7 +136,7 @@ impl Logbook {
         (fact, head): (&Datum, KeyHead),
         is_replaced: bool,
         sender: Sender,
-        intake: &mut Intake,
+        intake: &mut FactIntake,
     ) -> Result<(), Cause> {
         let addressed = self.addressed(fact, head);
         // An interval that is held is judged when it is due, and until then keeps nothing from counting.
@@ -171,7 +171,7 @@ impl Logbook {
         Ok(())
     }
 
-    pub(super) fn release_reading(&mut self, reading: &Datum, intake: &mut Intake) -> Result<(), Cause> {
+    pub(super) fn release_reading(&mut self, reading: &Datum, intake: &mut FactIntake) -> Result<(), Cause> {
         let head = self.series.dated.head(reading.key);
         self.check_remembered(reading, reading.span_ms > 0, head)?;
         self.recount(vec![reading.clone()], head.horizon_ms(), intake);

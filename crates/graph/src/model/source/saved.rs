@@ -1,8 +1,8 @@
 //! A source's state between two waves.
 
-use super::dates::Dates;
+use super::dates::KeyDates;
 use super::logbook::Logbook;
-use super::merged::{Merged, SavedMerge, Stage};
+use super::merged::{MergeStage, Merged, SavedMerge};
 use super::{Rules, Sources, standing};
 use crate::model::graph::SourceSetup;
 use crate::storage::chunk::scoped;
@@ -16,17 +16,17 @@ const FORM: u8 = 8;
 /// The dates are the greatest, and for each 0 or how far it lies before that, plus 1.
 type SavedSource = (u8, SavedMerge, (u64, Vec<u64>), Option<Box<Logbook>>);
 
-pub(crate) type SourceState = (Merged, Dates, Option<Box<Logbook>>);
+pub(crate) type SourceState = (Merged, KeyDates, Option<Box<Logbook>>);
 
 pub(crate) struct SourceSaver<'a> {
     sources: &'a Sources,
-    dates: Cow<'a, [Dates]>,
+    dates: Cow<'a, [KeyDates]>,
 }
 
 impl SourceSaver<'_> {
     /// Within a [scope](scoped). All copies of a source that have its value save the same.
     pub fn save(&self, slot: u32, setup: &SourceSetup, out: &mut Vec<u8>) {
-        let Dates(dates) = self.dates.get(slot as usize).copied().unwrap_or_default();
+        let KeyDates(dates) = self.dates.get(slot as usize).copied().unwrap_or_default();
         let newest = dates.into_iter().max().unwrap_or(0);
         let used = dates.iter().rposition(|&date| date > 0).map_or(0, |last| last + 1);
         let ages = dates.map(|date| if date == 0 { 0 } else { newest - date + 1 });
@@ -60,7 +60,7 @@ impl Sources {
         };
         let merged = if is_read { Merged::restore(setup, value, merged)? } else { Merged::default() };
         let date = |key| ages.get(key).filter(|&&age| is_read && age > 0).map_or(0, |age| newest.wrapping_sub(age - 1));
-        self.adopt(setup, rules, (merged, Dates(std::array::from_fn(date)), book));
+        self.adopt(setup, rules, (merged, KeyDates(std::array::from_fn(date)), book));
         Ok(rest)
     }
 
@@ -68,8 +68,8 @@ impl Sources {
     pub fn take_state(&mut self, slot: u32) -> SourceState {
         self.enter_dates();
         let mut merged = std::mem::take(&mut self.merged[slot as usize]);
-        if merged.stage == Stage::Plain {
-            merged.stage = Stage::Written;
+        if merged.stage == MergeStage::Plain {
+            merged.stage = MergeStage::Written;
         }
         (merged, self.dates.get(slot), self.details[slot as usize].book.take())
     }

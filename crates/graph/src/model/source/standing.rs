@@ -1,6 +1,6 @@
 //! Which update gives a source its value: of each key, or of all, the newest that counts.
 
-use super::dates::{Dates, is_undated, stamp, time_of};
+use super::dates::{KeyDates, is_undated, stamp, time_of};
 use super::logbook::Logbook;
 use super::merged::{FIRST_UNDATED, KEYED, Merged, UNKNOWN_KEY};
 use crate::storage::store::Sample;
@@ -9,7 +9,7 @@ use crate::{Change, Merge, Value};
 use std::ops::Range;
 
 /// Applies an undated update with this stamp.
-pub(crate) fn write(merged: &mut Merged, dates: &mut Dates, book: Option<&mut Logbook>, update: (u64, u64, &Value)) {
+pub(crate) fn write(merged: &mut Merged, dates: &mut KeyDates, book: Option<&mut Logbook>, update: (u64, u64, &Value)) {
     let (key, stamp, value) = update;
     if !merged.is_by_key() {
         merged.set_undated_key(key);
@@ -26,7 +26,7 @@ pub(crate) fn write(merged: &mut Merged, dates: &mut Dates, book: Option<&mut Lo
 }
 
 /// Applies the changes that the logbook has just made.
-pub(super) fn follow(merged: &mut Merged, dates: &mut Dates, book: &mut Logbook, changes: &[Change<Value>]) {
+pub(super) fn follow(merged: &mut Merged, dates: &mut KeyDates, book: &mut Logbook, changes: &[Change<Value>]) {
     for &Change { key, at_ms, ref old, ref new, is_paired, .. } in changes {
         merged.update_count += u32::from(old.is_none() && !is_paired);
         match new {
@@ -39,12 +39,12 @@ pub(super) fn follow(merged: &mut Merged, dates: &mut Dates, book: &mut Logbook,
 }
 
 /// The stamp and key of the update with which a reading of this key competes.
-fn standing(merged: &Merged, dates: &Dates, book: &Logbook, key: u64) -> (u64, u64) {
+fn standing(merged: &Merged, dates: &KeyDates, book: &Logbook, key: u64) -> (u64, u64) {
     (merged.date(merged.standing_key(key), *dates), if merged.is_by_key() { key } else { book.newest_key })
 }
 
 /// Lets a reading with this stamp stand if it is the newest. Of two at one time, that with the higher key is.
-pub(crate) fn offer(merged: &mut Merged, dates: &mut Dates, book: &mut Logbook, reading: (u64, u64, &Value)) {
+pub(crate) fn offer(merged: &mut Merged, dates: &mut KeyDates, book: &mut Logbook, reading: (u64, u64, &Value)) {
     let ((key, stamp, value), standing) = (reading, standing(merged, dates, book, reading.0));
     if (stamp, key) < standing {
         return;
@@ -60,7 +60,7 @@ pub(crate) fn offer(merged: &mut Merged, dates: &mut Dates, book: &mut Logbook, 
 
 /// The reading of this key that stood no longer counts.
 #[cold]
-fn fall_back(merged: &mut Merged, dates: &mut Dates, book: &mut Logbook, key: u64) {
+fn fall_back(merged: &mut Merged, dates: &mut KeyDates, book: &mut Logbook, key: u64) {
     let (key, series) = (merged.standing_key(key), &book.series);
     let newest = match merged.is_by_key() {
         true => series.newest_dated(key),
@@ -81,7 +81,7 @@ fn fall_back(merged: &mut Merged, dates: &mut Dates, book: &mut Logbook, key: u6
 /// Each standing key that has had an undated update, with the stamp of the last, and its value unless it is a `sum`'s.
 fn last_undated(
     merged: &Merged,
-    dates: Dates,
+    dates: KeyDates,
     book: Option<&Logbook>,
 ) -> impl Iterator<Item = (u64, u64, Option<Value>)> {
     merged.dates(dates).filter_map(move |(key, stamp)| match is_undated(stamp) {
@@ -91,7 +91,7 @@ fn last_undated(
 }
 
 /// The last undated update of each key for which that is known. Its wave is not, and is given as the first.
-pub(super) fn undated(merged: &Merged, dates: Dates, book: Option<&Logbook>) -> Vec<Sample> {
+pub(super) fn undated(merged: &Merged, dates: KeyDates, book: Option<&Logbook>) -> Vec<Sample> {
     let sample = |(key, stamp, value): (u64, u64, Option<Value>)| {
         let key = if merged.is_by_key() { key } else { Some(merged.undated_key()).filter(|&it| it != UNKNOWN_KEY)? };
         Some(Sample::undated(key, value?, Arrival { wave: 1, time_ms: time_of(stamp), behind_ms: 0 }))
@@ -100,7 +100,7 @@ pub(super) fn undated(merged: &Merged, dates: Dates, book: Option<&Logbook>) -> 
 }
 
 /// The same for a `sum`, which knows only when that was. Its value is an error.
-pub(super) fn undated_event(merged: &Merged, dates: Dates, book: Option<&Logbook>) -> Option<Sample> {
+pub(super) fn undated_event(merged: &Merged, dates: KeyDates, book: Option<&Logbook>) -> Option<Sample> {
     let (_, stamp, _) = last_undated(merged, dates, book).next().filter(|_| merged.merge == Some(Merge::Sum))?;
     let arrival = Arrival { wave: 1, time_ms: time_of(stamp), behind_ms: 0 };
     let key = Some(merged.undated_key()).filter(|&it| it != UNKNOWN_KEY)?;
@@ -108,13 +108,13 @@ pub(super) fn undated_event(merged: &Merged, dates: Dates, book: Option<&Logbook
 }
 
 /// The hull of the wave times of its undated updates.
-pub(super) fn undated_times(merged: &Merged, dates: Dates, book: Option<&Logbook>) -> Option<Range<u64>> {
+pub(super) fn undated_times(merged: &Merged, dates: KeyDates, book: Option<&Logbook>) -> Option<Range<u64>> {
     let first = if merged.is_by_key() { 0 } else { dates.0[FIRST_UNDATED] };
     Some(time_of(first)..time_of(last_undated(merged, dates, book).map(|(_, stamp, _)| stamp).max()?) + 1)
 }
 
 /// Starts the series' undated samples from what the source knows of those that it has had.
-pub(super) fn begin_keeping(merged: &Merged, dates: Dates, book: &mut Option<Box<Logbook>>) {
+pub(super) fn begin_keeping(merged: &Merged, dates: KeyDates, book: &mut Option<Box<Logbook>>) {
     let Some(times) = undated_times(merged, dates, book.as_deref()) else { return };
     let floors = undated(merged, dates, book.as_deref());
     let series = &mut book.get_or_insert_default().series;

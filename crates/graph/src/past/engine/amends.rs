@@ -1,14 +1,14 @@
 //! Sends a correction to the reactors that [counted](crate::past::counted) its reading, and takes it back from the others.
 
-use super::{Engine, Owned};
+use super::{OldEngine, OldOwned};
 use crate::limits::DUE_LEAD_MS;
 use crate::past::counted::{Counted, End};
-use crate::past::formula::name_hash;
+use crate::types::hashes::name_hash;
 use crate::{Amend, Amending, Change, Graph, SignalId, Tenure, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
-pub(super) struct Amends {
+pub(super) struct OldAmends {
     /// By a signal's slot, the places of the reactors that have a tenure of it.
     holders: BTreeMap<u32, Vec<u32>>,
     /// By a source's slot, the places of the `register` and `energy` reactors that have lost it.
@@ -21,8 +21,8 @@ pub(super) struct Amends {
     pub made: BTreeSet<(SignalId, SignalId)>,
 }
 
-impl Amends {
-    pub fn new(graph: &Graph, reactors: &[Owned], slot_of: impl Fn(SignalId) -> usize) -> Self {
+impl OldAmends {
+    pub fn new(graph: &Graph, reactors: &[OldOwned], slot_of: impl Fn(SignalId) -> usize) -> Self {
         let mut amends = Self::default();
         for (owned, place) in reactors.iter().zip(0..) {
             let mut listed = None;
@@ -61,7 +61,7 @@ impl Amends {
     }
 }
 
-impl Engine {
+impl OldEngine {
     /// The signals that made amends to an owned reactor in the last wave.
     #[doc(hidden)]
     pub fn amended_by(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {

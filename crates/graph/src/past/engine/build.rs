@@ -1,14 +1,15 @@
 //! Lays out an engine for a part of a graph, and starts each signal from its saved state or from scratch.
 
 use super::source::Restored;
-use super::{Alarm, Amends, Engine, Inlet, Marks, Owned, SignalState, Source, on_reactor};
-use crate::model::author::ports::Port;
-use crate::model::author::reactor::Moment;
+use super::{Alarm, Marks, OldAmends, OldEngine, OldInlet, OldOwned, OldSource, SignalState, on_reactor};
+use crate::engine::author::reactor::Moment;
+use crate::engine::live::{Board, Live, Role, Tallied};
+use crate::engine::runner::Runner;
 use crate::model::graph::partition::{Classes, Partition};
 use crate::model::graph::tables::Lists;
-use crate::model::live::{Board, Live, Role, Tallied};
-use crate::model::runner::Runner;
-use crate::past::formula::{Formula, Leaf};
+use crate::model::kinds::Port;
+use crate::past::board::OldBoard;
+use crate::past::formula::{Leaf, OldFormula};
 use crate::past::graph::uses::Wants;
 use crate::past::graph::{Wirings, has_lookalike, shows_other_inputs};
 use crate::past::history::Recalled;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 pub(super) use crate::engine::plain::Saved;
 use crate::engine::plain::{evaluate_unsaved_imports, refusal};
 
-impl Engine {
+impl OldEngine {
     /// Holds the `owned` signals, every source that they read, and the values of the other reactors that they read.
     ///
     /// Without a saved state, a source starts from `initial` and a reactor
@@ -35,7 +36,7 @@ impl Engine {
         let mut states: Vec<_> = engine.ids.iter().map(|&id| saved(id)).collect();
         engine.recall_earlier(&states, saved)?;
         engine.take_redefinitions(&mut states);
-        let priced = engine.board.formulas.values().flat_map(Formula::sources);
+        let priced = engine.board.past.formulas.values().flat_map(OldFormula::sources);
         let held = priced.filter_map(|(id, _)| Some((id, states[engine.ids.get_index_of(&id)?].clone())));
         let mut behind_formulas: BTreeMap<_, _> = held.collect();
         let metered = engine.metered_states(&states);
@@ -53,12 +54,12 @@ impl Engine {
                 _ => on_reactor(&graph, id, || engine.start_reactor(slot, state, &mut wirings)),
             };
             let value = started.map_err(|error| refusal(&engine.graph, id, &error))?;
-            engine.board.recent.clear();
+            engine.board.past.recent.clear();
             engine.set(slot, value);
             engine.board.signals[slot].end_wave();
         }
-        engine.board.earlier.clear();
-        engine.board.recalled.clear();
+        engine.board.past.earlier.clear();
+        engine.board.past.recalled.clear();
         engine
             .complete_histories(&unwritten, &mut |id| behind_formulas.entry(id).or_insert_with(|| saved(id)).clone())?;
         engine.offer_recent(metered);
@@ -69,7 +70,7 @@ impl Engine {
     /// Tells reactors that stay what the sources remember that are new to their formulas.
     fn complete_histories(&mut self, unwritten: &[SignalId], saved: Saved) -> Result<(), GraphError> {
         for owned in self.reactors.iter_mut().filter(|owned| owned.wake_edge + 1 < owned.end_edge) {
-            let formula = self.board.formulas.get(&self.edge_slots[owned.wake_edge as usize + 1]);
+            let formula = self.board.past.formulas.get(&self.edge_slots[owned.wake_edge as usize + 1]);
             let Some(formula) = formula else { continue };
             let Some((history, is_outdated)) = owned.runner.history() else { continue };
             let was_by_waves = is_outdated && history.is_by_waves();
@@ -77,7 +78,7 @@ impl Engine {
                 let lacks = is_outdated && history.lacks(leaf);
                 let has_missed = || self.graph.rule_set() > RuleSet::Two && history.has_missed(leaf);
                 if lacks || (has_missed() && saved(id).is_some_and(|saved| !saved.state.is_empty())) {
-                    let recalled = recall(&mut self.board.recalled, &self.graph, id, saved)?;
+                    let recalled = recall(&mut self.board.past.recalled, &self.graph, id, saved)?;
                     if lacks { history.recall(leaf, recalled) } else { history.catch_up(formula, leaf, recalled) }
                 }
             }
@@ -86,13 +87,13 @@ impl Engine {
                 owned.runner.note_no_amounts();
             }
         }
-        self.board.recalled.clear();
+        self.board.past.recalled.clear();
         // Where an author's kind keeps its histories is not known, so they help themselves in the first wave.
         let is_authors = |id| self.graph.rule_set() > RuleSet::Two && self.graph.setup(id).kind.codec.is_authors();
         for owned in self.reactors.iter().filter(|owned| owned.runner.is_outdated() && is_authors(owned.id)) {
             let inputs = self.edge_slots[owned.wake_edge as usize + 1..owned.end_edge as usize].iter();
-            for (id, _) in inputs.filter_map(|slot| self.board.formulas.get(slot)).flat_map(Formula::sources) {
-                recall(&mut self.board.recalled, &self.graph, id, saved)?;
+            for (id, _) in inputs.filter_map(|slot| self.board.past.formulas.get(slot)).flat_map(OldFormula::sources) {
+                recall(&mut self.board.past.recalled, &self.graph, id, saved)?;
             }
         }
         Ok(())
@@ -108,7 +109,7 @@ impl Engine {
         let slot_of = |id: SignalId| ids.get_index_of(&id).expect("all that is owned or read is held");
         let (owned_sources, owned_reactors) = owned.split_at(owned.partition_point(|&id| graph.is_source(id)));
         let mut sources: Vec<_> =
-            ids.iter().take_while(|&&id| graph.is_source(id)).map(|_| Source::default()).collect();
+            ids.iter().take_while(|&&id| graph.is_source(id)).map(|_| OldSource::default()).collect();
         let is_tallied = |&(input, port): &(SignalId, &Port)| port.is_tally() && graph.is_source(input);
 
         let mut partition = Partition::with_capacity(sources.len());
@@ -121,12 +122,12 @@ impl Engine {
         let tallies_of = Lists::grouped(owned_reactors.len(), (0..roots.len()).flat_map(listed), 0);
         let inlet = |&class: &u32| {
             let tally = if labels.get(class as usize).is_empty() { u32::MAX } else { class };
-            Inlet { tally, is_owned: false, is_watched: false, is_logged: false, has_readings: false }
+            OldInlet { tally, is_owned: false, is_watched: false, is_logged: false, has_readings: false }
         };
         let mut inlets: Vec<_> = class_of.iter().map(inlet).collect();
         for &id in owned_sources {
             let slot = slot_of(id);
-            sources[slot] = Source::new(graph.source_setup(id));
+            sources[slot] = OldSource::new(graph.source_setup(id));
             (inlets[slot].is_owned, inlets[slot].is_watched) = (true, true);
         }
 
@@ -152,13 +153,13 @@ impl Engine {
                 edge_wants.push(graph.wants(id, input, port));
                 edge_slots.push(slot as u32);
                 if port.reads_past && !formulas.contains_key(&(slot as u32)) {
-                    formulas.extend(Formula::of(&graph, input).map(|formula| (slot as u32, formula)));
+                    formulas.extend(OldFormula::of(&graph, input).map(|formula| (slot as u32, formula)));
                 }
                 let Some(inlet) = inlets.get_mut(slot) else { continue };
                 inlet.is_watched = true;
                 inlet.is_logged |= port.reads_each_update || port.reads_past || passing.sources;
                 if !sources[slot].is_read() && graph.read_value(id, input, port) {
-                    sources[slot] = Source::new(graph.source_setup(input));
+                    sources[slot] = OldSource::new(graph.source_setup(input));
                 }
             }
             edge_reactors.resize(edge_slots.len(), place as u32);
@@ -166,9 +167,9 @@ impl Engine {
             let (slot, end_edge) = (slot_of(id) as u32, edge_slots.len() as u32);
             let alarm = Alarm::of(&graph, id);
             let outputs = Default::default();
-            reactors.push(Owned { runner, id, slot, wake_edge, end_edge, errors: 0, outputs, alarm, passing });
+            reactors.push(OldOwned { runner, id, slot, wake_edge, end_edge, errors: 0, outputs, alarm, passing });
         }
-        let amends = Amends::new(&graph, &reactors, slot_of);
+        let amends = OldAmends::new(&graph, &reactors, slot_of);
         for slot in amends.relayed() {
             (inlets[slot as usize].is_watched, inlets[slot as usize].is_logged) = (true, true);
         }
@@ -183,9 +184,7 @@ impl Engine {
                 signals,
                 tallies,
                 amounts,
-                formulas,
-                followed,
-                tuner: Some(graph.tuner()),
+                past: OldBoard { formulas, followed, tuner: Some(graph.tuner()), ..OldBoard::default() },
                 room: graph.room(),
                 needs_former: Some(crate::past::trial::needs),
                 dated_room: if reactors.is_empty() { 0 } else { graph.dated_room() },
@@ -240,7 +239,7 @@ impl Engine {
             return Ok(if is_read { saved.value } else { self.source_value(slot) });
         }
         let Restored { source, dates, memory, last_old_wave_ms, is_unwritten } =
-            scoped(&saved.chunks, || Source::restore(setup, is_read, &saved.value, &saved.state)).0?;
+            scoped(&saved.chunks, || OldSource::restore(setup, is_read, &saved.value, &saved.state)).0?;
         (self.sources[slot], self.last_old_wave_ms) = (source, self.last_old_wave_ms.max(last_old_wave_ms));
         dates.into_iter().for_each(|dates| *self.dates.of(slot) = dates);
         unwritten.extend(is_unwritten.then_some(self.ids[slot]));
@@ -266,7 +265,7 @@ impl Engine {
             let wake_edge = self.reactors[place].wake_edge;
             self.evaluate(place, Moment::START);
             let slots = self.graph.read_over_time(self.ids[slot]).filter_map(|input| self.ids.get_index_of(&input));
-            if slots.filter_map(|input| self.board.earlier.get(&(input as u32))).any(|it| it.awaits_a_wave()) {
+            if slots.filter_map(|input| self.board.past.earlier.get(&(input as u32))).any(|it| it.awaits_a_wave()) {
                 self.reactors[place].runner.outdate();
                 self.marked.insert(wake_edge);
             }
@@ -308,7 +307,7 @@ pub(super) fn recall<'a>(
 fn remembered(graph: &Graph, id: SignalId, leaf: &Leaf, saved: Option<SignalState>) -> Result<Recalled, GraphError> {
     let Some(SignalState { value, state, chunks, .. }) = saved else { return Ok(Recalled::default()) };
     let Restored { mut source, mut dates, memory, last_old_wave_ms, .. } =
-        scoped(&chunks, || Source::restore(graph.source_setup(id), true, &value, &state))
+        scoped(&chunks, || OldSource::restore(graph.source_setup(id), true, &value, &state))
             .0
             .map_err(|error| refusal(graph, id, &error))?;
     // A restore takes a state of format 1 before any wave has dropped its dates, for which it has no readings.

@@ -1,18 +1,18 @@
 //! Gives the readings of [sources that have left a price](crate::past::graph::former_prices) to that price's readers.
 
-use super::Engine;
+use super::OldEngine;
 use crate::{Change, Value};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
-pub(super) struct FormerPrices {
+pub(super) struct FormerPricePlaces {
     /// By a source's slot, the places of its former readers.
     readers: BTreeMap<u32, Vec<usize>>,
     /// Those of the open wave, by the reader's place.
     pub waiting: BTreeMap<usize, Vec<Change<Value>>>,
 }
 
-impl Engine {
+impl OldEngine {
     pub(super) fn watch_former_prices(&mut self) {
         for (place, owned) in self.reactors.iter().enumerate() {
             for source in self.graph.former_prices(owned.id) {
@@ -26,7 +26,7 @@ impl Engine {
     /// Once the sources are settled.
     #[inline]
     pub(super) fn relay_former_prices(&mut self) {
-        let FormerPrices { readers, waiting } = &mut self.former_prices;
+        let FormerPricePlaces { readers, waiting } = &mut self.former_prices;
         for &slot in self.touched.iter().take_while(|_| !readers.is_empty()) {
             let Some(places) = readers.get(&slot) else { continue };
             let (source, signal) = (self.ids[slot as usize], &self.board.signals[slot as usize]);

@@ -1,7 +1,7 @@
 //! Dates the edits that have [changed a part of a price](crate::past::graph::formers), and tells new readers of them.
 
 use super::build::{Saved, recall};
-use super::{Engine, SignalState};
+use super::{OldEngine, SignalState};
 use crate::past::formula::Definition;
 use crate::past::history::Earlier;
 use crate::{GraphError, RuleSet, SignalId};
@@ -23,7 +23,7 @@ impl Redefined {
     }
 }
 
-impl Engine {
+impl OldEngine {
     /// Takes the times out of the states, by slot.
     pub(super) fn take_redefinitions(&mut self, states: &mut [Option<SignalState>]) {
         for (slot, state) in (0..).zip(states) {
@@ -59,9 +59,9 @@ impl Engine {
         let is_old = graph.rule_set() == RuleSet::Two;
         for input in new.flat_map(|owned| graph.read_over_time(owned.id)) {
             let slot = self.ids.get_index_of(&input).expect("an input is held");
-            let Entry::Vacant(entry) = self.board.earlier.entry(slot as u32) else { continue };
+            let Entry::Vacant(entry) = self.board.past.earlier.entry(slot as u32) else { continue };
             let has_changed = !is_old && states[slot].as_ref().is_some_and(|state| state.outputs.last_change > 0);
-            let Some(formula) = self.board.formulas.get(&(slot as u32)) else {
+            let Some(formula) = self.board.past.formulas.get(&(slot as u32)) else {
                 let has_a_past =
                     has_changed || !graph.formers_of(input).is_empty() || graph.untraced_until_ms(input).is_some();
                 entry.insert(Earlier { undated: has_a_past.then_some(Definition::UNKNOWN), ..Earlier::default() });
@@ -89,7 +89,7 @@ impl Engine {
                 earlier.ended.splice(..0, graph.untraced_formula(input));
             }
             for id in sources.into_iter().chain(formula.sources().map(|(id, _)| id)) {
-                recall(&mut self.board.recalled, graph, id, &mut state_of)?;
+                recall(&mut self.board.past.recalled, graph, id, &mut state_of)?;
             }
         }
         Ok(())

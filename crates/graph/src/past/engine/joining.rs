@@ -1,7 +1,7 @@
 //! Tells the kinds that follow meters what the sources know which a change of the graph has given them.
 
 use super::source::Restored;
-use super::{Engine, SignalState, Source};
+use super::{OldEngine, OldSource, SignalState};
 use crate::model::graph::SourceSetup;
 use crate::past::memory::Memory;
 use crate::past::series::{stamp, time_of};
@@ -14,7 +14,7 @@ const RECENT_MAX: usize = 8;
 /// Stands for the keys of undated updates that a source has not kept.
 pub(crate) const ANY_KEY: u64 = u64::MAX;
 
-impl Engine {
+impl OldEngine {
     /// By slot, the states of the sources that such kinds read.
     pub(super) fn metered_states(&self, states: &[Option<SignalState>]) -> BTreeMap<u32, SignalState> {
         let readers = self.reactors.iter().filter(|owned| self.graph.follows_meters(owned.id));
@@ -55,13 +55,16 @@ impl Engine {
 
     fn offer(&mut self, slot: u32, state: SignalState) {
         let (graph, id) = (self.graph.clone(), self.ids[slot as usize]);
-        self.board.recent.insert(slot, Box::new(move || recent(graph.source_setup(id), &state).unwrap_or_default()));
+        self.board
+            .past
+            .recent
+            .insert(slot, Box::new(move || recent(graph.source_setup(id), &state).unwrap_or_default()));
     }
 }
 
 /// A key whose readings may be older than an undated update of it has only that update's time, with no value.
 fn recent(setup: &SourceSetup, saved: &SignalState) -> Option<Vec<Change<Value>>> {
-    let restore = || Source::restore(setup, true, &saved.value, &saved.state).ok();
+    let restore = || OldSource::restore(setup, true, &saved.value, &saved.state).ok();
     let Restored { source, dates, memory, .. } =
         (setup.merge != Merge::Sum).then(|| scoped(&saved.chunks, restore).0)??;
     let (dates, mut keys) = (dates.unwrap_or_default(), BTreeMap::<u64, VecDeque<Change<Value>>>::new());

@@ -13,25 +13,24 @@ mod former_prices;
 mod formers;
 mod joining;
 mod save;
-mod seam;
 pub(super) mod source;
 mod write;
 
+use crate::engine::author::reactor::Moment;
+use crate::engine::live::{Board, Tallied, Wires};
 use crate::engine::plain::{Alarm, AlarmRun, Marks, Outputs, Passed, SignalState, Slot, on_reactor};
-use crate::model::author::reactor::Moment;
+use crate::engine::runner::{Call, Outcome, Runner};
 use crate::model::graph::tables::Lists;
-use crate::model::live::{Board, Tallied, Wires};
-use crate::model::runner::{Call, Outcome, Runner};
 use crate::model::source::dates::{self, DateTable};
 use crate::past::graph::Passing;
 use crate::past::graph::uses::Wants;
 use crate::types::guard::{Watch, on_signal};
 use crate::{Change, Graph, SetAside, SignalId, Value, WaveTime};
-use amends::Amends;
+use amends::OldAmends;
 use indexmap::IndexSet;
 pub(crate) use joining::ANY_KEY;
 use rustc_hash::FxBuildHasher;
-use source::Source;
+use source::OldSource;
 pub(crate) use source::convert_readings;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -41,27 +40,27 @@ use write::Remembered;
 ///
 /// For each wave, call [`begin`](Self::begin), then [`write`](Self::write) and [`import`](Self::import) any number of
 /// times, and then [`run`](Self::run). Call [`save`](Self::save) only between waves.
-pub struct Engine {
+pub struct OldEngine {
     graph: Arc<Graph>,
     /// Rising, so sources come first. An id's index is its slot.
     ids: IndexSet<SignalId, FxBuildHasher>,
     board: Board,
     /// All five by source.
-    inlets: Vec<Inlet>,
-    sources: Vec<Source>,
+    inlets: Vec<OldInlet>,
+    sources: Vec<OldSource>,
     /// The last wave in which its value changed, if that is read here.
     source_changes: Vec<u64>,
     dates: DateTable,
     memories: Vec<Remembered>,
     /// The times from which sources have held readings due, each with the source's slot.
     held: BTreeSet<(u64, u32)>,
-    amends: Amends,
+    amends: OldAmends,
     redefined: formers::Redefined,
-    former_prices: former_prices::FormerPrices,
+    former_prices: former_prices::FormerPricePlaces,
     /// The slots of the reactors whose updates are increments.
     incrementing: Vec<u32>,
     /// The owned ones, rising.
-    reactors: Vec<Owned>,
+    reactors: Vec<OldOwned>,
     /// For each slot, the edges that read it.
     readers: Lists<u32>,
     /// For each edge, the slot that it reads, its place in `reactors`, and the news that marks it.
@@ -98,7 +97,7 @@ pub struct Engine {
 
 /// What is done with a source's updates.
 #[derive(Clone, Copy)]
-struct Inlet {
+struct OldInlet {
     /// Past the end of the tallies if it is in none.
     tally: u32,
     is_owned: bool,
@@ -110,7 +109,7 @@ struct Inlet {
     has_readings: bool,
 }
 
-struct Owned {
+struct OldOwned {
     runner: Runner,
     id: SignalId,
     slot: u32,
@@ -124,13 +123,13 @@ struct Owned {
     passing: Passing,
 }
 
-impl Owned {
+impl OldOwned {
     fn set_aside(&self) -> Option<&SetAside> {
         on_signal(self.id, || self.runner.set_aside())
     }
 }
 
-impl Engine {
+impl OldEngine {
     pub fn graph(&self) -> &Arc<Graph> {
         &self.graph
     }
@@ -169,7 +168,7 @@ impl Engine {
         let mut floor = 0;
         while let Some(edge) = self.marked.first(floor) {
             let place = self.edge_reactors[edge as usize] as usize;
-            let Owned { id, slot, end_edge, alarm, .. } = self.reactors[place];
+            let OldOwned { id, slot, end_edge, alarm, .. } = self.reactors[place];
             let wake_ms = self.reactors[place].runner.wake_ms();
             self.changed_edges.clear();
             self.marked.drain_below(edge, end_edge, |edge| self.changed_edges.push(edge));
@@ -178,10 +177,10 @@ impl Engine {
                 self.board.amends = self.amends.take(place);
             }
             if !self.former_prices.waiting.is_empty() {
-                self.board.former_prices = self.former_prices.waiting.remove(&place).unwrap_or_default();
+                self.board.past.former_prices = self.former_prices.waiting.remove(&place).unwrap_or_default();
             }
             let has_changed = self.evaluate(place, Moment::wave(wave, time));
-            self.board.former_prices.clear();
+            self.board.past.former_prices.clear();
             self.board.amends.clear();
             if has_changed {
                 self.announce(slot);
@@ -210,12 +209,12 @@ impl Engine {
         }
         self.tallied.drain(..).for_each(|tally| self.board.tallies[tally as usize] = Tallied::default());
         self.board.log.clear();
-        self.board.recalled.clear();
-        self.board.recent.clear();
+        self.board.past.recalled.clear();
+        self.board.past.recent.clear();
     }
 
     fn note_rise(&mut self, place: usize, old_wake_ms: Option<u64>) {
-        let Owned { id, slot, wake_edge, alarm, ref runner, ref mut outputs, .. } = self.reactors[place];
+        let OldOwned { id, slot, wake_edge, alarm, ref runner, ref mut outputs, .. } = self.reactors[place];
         let value_of = |slot: u32| &self.board.signals[slot as usize].value;
         let level = (alarm == Alarm::OnALevel).then(|| value_of(self.edge_slots[wake_edge as usize + 1]));
         let (wave, time, wakes_ms) = (self.wave, self.time, [old_wake_ms, runner.wake_ms()]);
@@ -224,7 +223,7 @@ impl Engine {
 
     #[inline(never)]
     fn pass_on(&mut self, place: usize) {
-        let Owned { id, slot, ref runner, .. } = self.reactors[place];
+        let OldOwned { id, slot, ref runner, .. } = self.reactors[place];
         let mut passed = std::mem::take(&mut self.passed);
         passed.extend(runner.counted.as_ref().map(|counted| counted.handovers(&passed)).unwrap_or_default());
         for change in passed.drain(..) {
@@ -277,7 +276,7 @@ impl Engine {
     /// How many readings the owned signals have set aside. It looks at each that may have some.
     pub fn set_aside_count(&self) -> u64 {
         let sources = self.memories.iter().zip(&self.inlets).filter(|(_, inlet)| inlet.is_owned);
-        let reactors = self.reactors.iter().map(Owned::set_aside);
+        let reactors = self.reactors.iter().map(OldOwned::set_aside);
         sources.map(|(it, _)| it.memory.aside()).chain(reactors).flatten().map(|aside| aside.count).sum()
     }
 
@@ -400,7 +399,7 @@ impl Engine {
     pub fn value_near(&self, id: SignalId, next: &mut usize) -> Option<&Value> {
         let slot = if self.ids.get_index(*next) == Some(&id) { *next } else { self.ids.get_index_of(&id)? };
         *next = slot + 1;
-        self.sources.get(slot).is_none_or(Source::is_read).then(|| &self.board.signals[slot].value)
+        self.sources.get(slot).is_none_or(OldSource::is_read).then(|| &self.board.signals[slot].value)
     }
 
     pub fn runner(&self, id: SignalId) -> Option<&Runner> {
@@ -408,15 +407,13 @@ impl Engine {
     }
 
     /// From the next wave on, the reactor's value is this error and its code is never called again.
-    /// Does nothing if it is not owned here, or is in quarantine already. See also [`crate::PriceBar::blamed_by`].
-    pub fn quarantine(&mut self, reactor: SignalId, cause: &str) {
+    /// Does nothing if it is not owned here, or is in quarantine already.
+    pub fn quarantine(&mut self, reactor: SignalId, cause: &crate::Stoppage) {
         let Some(Slot(slot)) = self.slot(reactor) else { return };
         if let Some(place) = self.place(slot) {
             self.unsaved.insert(slot);
             self.reactors[place].runner.quarantine(cause);
-            self.marked.insert_all(
-                crate::PriceBar::blamed_by(cause).is_none().then_some(self.reactors[place].wake_edge).as_slice(),
-            );
+            self.marked.insert_all(cause.price().is_none().then_some(self.reactors[place].wake_edge).as_slice());
         }
     }
 }

@@ -1,13 +1,13 @@
 //! An engine's state between two waves.
 
-use super::Engine;
-use super::dates::Dates;
+use super::OldEngine;
+use super::dates::KeyDates;
 use crate::engine::plain::{Borrowed, on_reactor};
 use crate::past::memory::Memory;
 use crate::storage::chunk::scoped;
 use crate::{Outputs, SignalId, SignalState, Unsaved};
 
-impl Engine {
+impl OldEngine {
     /// Of a signal that is owned.
     pub fn outputs(&self, id: crate::SignalId) -> Option<Outputs> {
         let slot = self.ids.get_index_of(&id)?;
@@ -59,7 +59,7 @@ impl Engine {
     fn save_slots(
         &self,
         slots: impl Iterator<Item = usize>,
-        dates: &[Dates],
+        dates: &[KeyDates],
         mut each: impl FnMut(SignalId, Borrowed),
     ) -> Unsaved {
         let (mut state, mut unsaved) = (Vec::new(), Vec::new());

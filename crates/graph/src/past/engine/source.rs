@@ -1,6 +1,6 @@
 //! How a source's updates become its value.
 
-use super::dates::{Dates, LOW_KEYS};
+use super::dates::{KeyDates, LOW_KEYS};
 use crate::model::graph::SourceSetup;
 use crate::model::source::merged::{FIRST_UNDATED, KEYED, SavedMerge};
 use crate::past::memory::Memory;
@@ -19,14 +19,14 @@ const ELSEWHERE: i32 = i32::MIN;
 /// An update of an int source usually touches only this one cache line.
 #[repr(align(64))]
 #[derive(Default)]
-pub(crate) struct Source {
+pub(crate) struct OldSource {
     /// The value of an int source.
     int: i128,
     flat: [i32; FLAT_KEYS],
-    rest: Option<Box<Rest>>,
+    rest: Option<Box<OldHighKeys>>,
     /// In this wave.
     pub update_count: u32,
-    /// A bit for each low key whose date is this wave's, and is not yet in the [`Dates`].
+    /// A bit for each low key whose date is this wave's, and is not yet in the [`KeyDates`].
     pub undated_keys: u8,
     /// `None` if nobody here reads the value.
     merge: Option<Merge>,
@@ -34,12 +34,12 @@ pub(crate) struct Source {
     is_written: bool,
 }
 
-const _: () = assert!(size_of::<Source>() == 64);
+const _: () = assert!(size_of::<OldSource>() == 64);
 
 #[derive(Default)]
-struct Rest {
+struct OldHighKeys {
     /// The keys that are not in the array.
-    keys: Table<u64, Latest>,
+    keys: Table<u64, OldStanding>,
     /// The value, if it is the latest of some other type.
     last: Option<Value>,
     /// The value, if it is a sum of floats.
@@ -48,16 +48,16 @@ struct Rest {
 
 /// The update that stands for a key.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Latest {
-    /// As in [`Dates`], for the higher keys. It comes first, so that its upper bytes are the same in a whole chunk.
+struct OldStanding {
+    /// As in [`KeyDates`], for the higher keys. It comes first, so that its upper bytes are the same in a whole chunk.
     date: u64,
     /// A float is held as its bits.
     bits: i64,
 }
 
 /// All that format 1 saved. The dates have since moved to the [`Tail`].
-type Head = (Saved, Option<OldKeys>, Option<[u64; LOW_KEYS]>);
-/// The [`Latest`] of each key: the bits, and the dates.
+type OldSourceHead = (OldSavedSource, Option<OldKeys>, Option<[u64; LOW_KEYS]>);
+/// The [`OldStanding`] of each key: the bits, and the dates.
 type OldKeys = (Vec<(u64, i64)>, Vec<(u64, u64)>);
 
 #[derive(Serialize, Deserialize)]
@@ -90,8 +90,8 @@ fn appendix(memory: Option<&Memory>) -> Option<impl Serialize> {
 }
 
 pub(crate) struct Restored {
-    pub source: Source,
-    pub dates: Option<Dates>,
+    pub source: OldSource,
+    pub dates: Option<KeyDates>,
     pub memory: Option<Memory>,
     pub last_old_wave_ms: Option<u64>,
     /// False if a copy without the value saved it.
@@ -100,7 +100,7 @@ pub(crate) struct Restored {
 
 /// Leaves `initial` out, so that it can change.
 #[derive(Serialize, Deserialize)]
-enum Saved<T = Table<u64, Latest>> {
+enum OldSavedSource<T = Table<u64, OldStanding>> {
     Last {
         is_written: bool,
     },
@@ -115,7 +115,7 @@ enum Saved<T = Table<u64, Latest>> {
     FloatTable(Box<FloatSum>, T),
 }
 
-impl Source {
+impl OldSource {
     pub fn new(setup: &SourceSetup) -> Self {
         let mut source = Self { merge: Some(setup.merge), ..Self::default() };
         match setup.initial {
@@ -126,7 +126,7 @@ impl Source {
         source
     }
 
-    fn rest(&mut self) -> &mut Rest {
+    fn rest(&mut self) -> &mut OldHighKeys {
         self.rest.get_or_insert_default()
     }
 
@@ -140,7 +140,7 @@ impl Source {
     }
 
     /// Before an undated update with this stamp, if no reading has outdone one.
-    pub fn note_if_first(&self, stamp: u64, Dates(dates): &mut Dates) {
+    pub fn note_if_first(&self, stamp: u64, KeyDates(dates): &mut KeyDates) {
         let has_only_readings = dates[0] > 0 && dates[0].is_multiple_of(2) && dates[FIRST_UNDATED] == 0;
         if self.merge == Some(Merge::Last) && (!self.is_written || has_only_readings) {
             dates[FIRST_UNDATED] = stamp;
@@ -148,7 +148,7 @@ impl Source {
     }
 
     /// The stamp of its first undated update, if it knows that.
-    pub fn first_undated(&self, Dates(dates): Dates) -> Option<u64> {
+    pub fn first_undated(&self, KeyDates(dates): KeyDates) -> Option<u64> {
         Some(dates[FIRST_UNDATED]).filter(|&stamp| stamp > 0 && self.merge == Some(Merge::Last))
     }
 
@@ -233,7 +233,7 @@ impl Source {
 
     /// Notes an update's date, and gives that of the one which it replaces, or 0. `None` if that is later, and stays.
     #[inline]
-    pub fn takes(&mut self, key: u64, date: u64, dates: &mut Dates) -> Option<u64> {
+    pub fn takes(&mut self, key: u64, date: u64, dates: &mut KeyDates) -> Option<u64> {
         if self.merge == Some(Merge::Last) && key != 0 {
             dates.0[KEYED] = date;
         }
@@ -247,7 +247,7 @@ impl Source {
 
     /// The same for a reading. Of two at one time on a `last` source, that with the higher key stands.
     #[inline]
-    pub fn takes_reading(&mut self, key: u64, date: u64, dates: &mut Dates, newest_key: &mut u64) -> Option<u64> {
+    pub fn takes_reading(&mut self, key: u64, date: u64, dates: &mut KeyDates, newest_key: &mut u64) -> Option<u64> {
         if self.merge == Some(Merge::Last) && (date, key) >= (dates.0[0], *newest_key) {
             *newest_key = key;
             return Some(std::mem::replace(&mut dates.0[0], date));
@@ -271,19 +271,19 @@ impl Source {
     }
 
     /// The stamp of the last undated update whose key was not 0, if it keeps no such keys.
-    pub fn lost_key_stamp(&self, Dates(dates): Dates) -> Option<u64> {
+    pub fn lost_key_stamp(&self, KeyDates(dates): KeyDates) -> Option<u64> {
         Some(dates[KEYED]).filter(|&stamp| stamp > 0 && self.merge == Some(Merge::Last))
     }
 
     pub fn forget_high_dates(&mut self) {
-        for Rest { keys, .. } in self.rest.as_deref_mut().into_iter() {
-            *keys = keys.iter().map(|(key, latest)| (key, Latest { date: 0, ..latest })).collect();
+        for OldHighKeys { keys, .. } in self.rest.as_deref_mut().into_iter() {
+            *keys = keys.iter().map(|(key, latest)| (key, OldStanding { date: 0, ..latest })).collect();
         }
     }
 
     /// The update that stands for each key, unless it is a reading. Its time is its `final_ms`, as what came before it
     /// is not known.
-    pub fn recall(&self, Dates(dates): Dates) -> Vec<Change<Value>> {
+    pub fn recall(&self, KeyDates(dates): KeyDates) -> Vec<Change<Value>> {
         let keys = self.rest.iter().map(|rest| &rest.keys);
         let low = (0..).zip(self.flat).filter(|&(key, int)| int != ELSEWHERE && (int != 0 || dates[key] > 0));
         let low = low.map(|(key, int)| (key as u64, int.into())).filter(|_| self.is_int);
@@ -312,10 +312,10 @@ impl Source {
 
     #[inline(never)]
     fn replace_high_date(&mut self, key: u64, new: impl FnOnce(u64) -> u64) -> u64 {
-        self.rest().keys.update(key, |Latest { date, .. }| std::mem::replace(date, new(*date)))
+        self.rest().keys.update(key, |OldStanding { date, .. }| std::mem::replace(date, new(*date)))
     }
 
-    /// The usual case of [`Source::value`].
+    /// The usual case of [`OldSource::value`].
     #[inline]
     pub fn int(&self) -> Option<i64> {
         self.int.try_into().ok().filter(|_| self.is_int & self.is_written)
@@ -329,14 +329,14 @@ impl Source {
         if self.is_int {
             return Some(IntSum::from(self.int).get().map(Value::Int));
         }
-        let Rest { last, floats, .. } = self.rest.as_deref()?;
+        let OldHighKeys { last, floats, .. } = self.rest.as_deref()?;
         last.clone().map(Ok).or_else(|| Some(floats.as_ref()?.get().map(Value::Float)))
     }
 
     pub fn save(
         &self,
         setup: &SourceSetup,
-        Dates(dates): Dates,
+        KeyDates(dates): KeyDates,
         memory: Option<&Memory>,
         last_old_wave_ms: Option<u64>,
         out: &mut Vec<u8>,
@@ -348,16 +348,16 @@ impl Source {
             sum
         };
         let saved = match (setup.merge, &setup.initial) {
-            _ if !self.is_read() => Saved::Unread,
-            (Merge::Sum, &Value::Int(initial)) => Saved::IntSum(self.int - i128::from(initial)),
-            (Merge::Sum, &Value::Float(initial)) => Saved::FloatSum(floats_less(initial)),
-            (Merge::SumByKey, &Value::Int(initial)) => keys.map_or(Saved::IntByKey(self.flat), |keys| {
-                Saved::IntTable(self.flat, self.int - i128::from(initial), keys)
+            _ if !self.is_read() => OldSavedSource::Unread,
+            (Merge::Sum, &Value::Int(initial)) => OldSavedSource::IntSum(self.int - i128::from(initial)),
+            (Merge::Sum, &Value::Float(initial)) => OldSavedSource::FloatSum(floats_less(initial)),
+            (Merge::SumByKey, &Value::Int(initial)) => keys.map_or(OldSavedSource::IntByKey(self.flat), |keys| {
+                OldSavedSource::IntTable(self.flat, self.int - i128::from(initial), keys)
             }),
             (Merge::SumByKey, &Value::Float(initial)) => {
-                keys.map_or(Saved::FloatByKey, |keys| Saved::FloatTable(floats_less(initial), keys))
+                keys.map_or(OldSavedSource::FloatByKey, |keys| OldSavedSource::FloatTable(floats_less(initial), keys))
             }
-            _ => Saved::Last { is_written: self.is_written },
+            _ => OldSavedSource::Last { is_written: self.is_written },
         };
         let newest = dates.into_iter().max().unwrap_or(0);
         let used = dates.iter().rposition(|&date| date > 0).map_or(0, |last| last + 1);
@@ -381,12 +381,12 @@ impl Source {
 
     /// Without `is_read`, only the memory is restored.
     pub fn restore(setup: &SourceSetup, is_read: bool, value: &Value, bytes: &[u8]) -> Result<Restored> {
-        let ((saved, keys, mut dates), rest): (Head, _) = postcard::take_from_bytes(bytes)?;
+        let ((saved, keys, mut dates), rest): (OldSourceHead, _) = postcard::take_from_bytes(bytes)?;
         // Format 1 did not note whether a sum was written. One that has left no trace shows the same either way.
         let mut is_written = match &saved {
-            Saved::IntSum(sum) => *sum != 0,
-            Saved::FloatSum(sum) => *sum != Default::default(),
-            Saved::IntByKey(flat) => flat.iter().any(|&int| int != 0),
+            OldSavedSource::IntSum(sum) => *sum != 0,
+            OldSavedSource::FloatSum(sum) => *sum != Default::default(),
+            OldSavedSource::IntByKey(flat) => flat.iter().any(|&int| int != 0),
             _ => false,
         };
         let has_keys = keys.as_ref().is_some_and(|(bits, dates)| !bits.is_empty() || !dates.is_empty());
@@ -399,39 +399,42 @@ impl Source {
             let date = |key| ages.get(key).filter(|&&age| age > 0).map_or(0, |age| newest.wrapping_sub(age - 1));
             dates = Some(std::array::from_fn(date));
         }
-        let is_unwritten = !is_written && !matches!(saved, Saved::Unread | Saved::Last { is_written: true });
+        let is_unwritten =
+            !is_written && !matches!(saved, OldSavedSource::Unread | OldSavedSource::Last { is_written: true });
         let mut source = if is_read { Self::of_saved(setup, value, saved, keys)? } else { Self::default() };
         if is_read {
             source.is_written |= is_written;
         }
-        Ok(Restored { source, dates: dates.filter(|_| is_read).map(Dates), memory, last_old_wave_ms, is_unwritten })
+        Ok(Restored { source, dates: dates.filter(|_| is_read).map(KeyDates), memory, last_old_wave_ms, is_unwritten })
     }
 
-    fn of_saved(setup: &SourceSetup, value: &Value, saved: Saved, keys: Option<OldKeys>) -> Result<Self> {
+    fn of_saved(setup: &SourceSetup, value: &Value, saved: OldSavedSource, keys: Option<OldKeys>) -> Result<Self> {
         let (old_bits, old_dates) = keys.unwrap_or_default();
         let latest = old_bits.iter().map(|&(_, bits)| bits);
         let mut source = Self::new(setup);
         match (setup.merge, source.is_int, saved) {
-            (Merge::Last, _, Saved::Last { is_written: false }) => {}
-            (Merge::Last, _, Saved::Last { is_written: true }) => {
+            (Merge::Last, _, OldSavedSource::Last { is_written: false }) => {}
+            (Merge::Last, _, OldSavedSource::Last { is_written: true }) => {
                 let admit = || setup.value_type.admit_stored(value.clone());
                 source.merge(0, &watched_if(setup.value_type.is_custom(), Activity::State, admit)?);
             }
-            (Merge::Sum, true, Saved::IntSum(sum)) => {
+            (Merge::Sum, true, OldSavedSource::IntSum(sum)) => {
                 source.int = source.int.checked_add(sum).ok_or_else(Error::overflow)?;
             }
-            (Merge::SumByKey, true, Saved::IntByKey(flat)) => {
+            (Merge::SumByKey, true, OldSavedSource::IntByKey(flat)) => {
                 let small = flat.iter().filter(|&&int| int != ELSEWHERE).map(|&int| i64::from(int));
                 source.int += small.chain(latest).map(i128::from).sum::<i128>();
                 source.flat = flat;
             }
-            (Merge::Sum, false, Saved::FloatSum(sum)) => source.floats().add_sum(&sum),
-            (Merge::SumByKey, false, Saved::FloatByKey) => latest.for_each(|bits| source.floats().add(float_of(bits))),
-            (Merge::SumByKey, true, Saved::IntTable(flat, sum, keys)) => {
+            (Merge::Sum, false, OldSavedSource::FloatSum(sum)) => source.floats().add_sum(&sum),
+            (Merge::SumByKey, false, OldSavedSource::FloatByKey) => {
+                latest.for_each(|bits| source.floats().add(float_of(bits)))
+            }
+            (Merge::SumByKey, true, OldSavedSource::IntTable(flat, sum, keys)) => {
                 source.int = source.int.checked_add(sum).ok_or_else(Error::overflow)?;
                 (source.flat, source.rest().keys) = (flat, keys);
             }
-            (Merge::SumByKey, false, Saved::FloatTable(sum, keys)) => {
+            (Merge::SumByKey, false, OldSavedSource::FloatTable(sum, keys)) => {
                 source.floats().add_sum(&sum);
                 source.rest().keys = keys;
             }
@@ -449,7 +452,7 @@ pub(crate) fn convert_readings(
     chunks: &[Chunk],
     convert: impl Fn(&Value) -> Result<Value>,
 ) -> Result<(Vec<u8>, Vec<Chunk>)> {
-    let read = || -> Result<(Head, Option<Tail>)> {
+    let read = || -> Result<(OldSourceHead, Option<Tail>)> {
         let (head, rest) = postcard::take_from_bytes(root)?;
         Ok((head, (!rest.is_empty()).then(|| Tail::read(rest)).transpose()?))
     };

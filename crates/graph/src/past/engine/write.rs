@@ -1,8 +1,8 @@
 //! Takes a wave's updates to sources. An undated int goes a short way of its own, since most updates are such.
 
-use super::{Engine, Inlet, Slot};
-use crate::model::live::{Role, as_int};
-use crate::past::memory::{Dated, Memory, Rules, Taken};
+use super::{OldEngine, OldInlet, Slot};
+use crate::engine::live::{Role, as_int};
+use crate::past::memory::{DatedUpdate, Memory, OldRules, Taken};
 use crate::past::series::stamp;
 use crate::storage::chunk::set_chunk_bytes;
 use crate::{Change, Provenance, Reading, RuleSet, Value, WaveTime, limits};
@@ -13,10 +13,10 @@ use crate::{Change, Provenance, Reading, RuleSet, Value, WaveTime, limits};
 pub(super) struct Remembered {
     pub memory: Memory,
     /// Filled in at the first reading.
-    rules: Rules,
+    rules: OldRules,
 }
 
-impl Engine {
+impl OldEngine {
     /// Opens a wave, and lets in the held readings whose time has come.
     pub fn begin(&mut self, wave: u64, time: impl Into<WaveTime>) {
         (self.wave, self.time) = (wave, time.into());
@@ -91,7 +91,7 @@ impl Engine {
     pub fn write(&mut self, slot: Slot, key: u64, value: Value, at_ms: Option<u64>, revision: u64) {
         match (value, at_ms) {
             (Value::Int(int), _) if at_ms.is_none() || revision == 0 => self.write_int(slot, key, int, at_ms),
-            (value, Some(at_ms)) => self.write_dated(slot.0, Dated { key, at_ms, value, revision }),
+            (value, Some(at_ms)) => self.write_dated(slot.0, DatedUpdate { key, at_ms, value, revision }),
             (value, None) if self.count(slot.0, as_int(&value)).is_watched => {
                 self.write_plain(slot.0, Reading { value, key, at_ms })
             }
@@ -105,7 +105,7 @@ impl Engine {
         let rules = self.graph.rules(self.ids[slot as usize]);
         if let Some(at_ms) = at_ms.filter(|_| rules.has_identity && rules.rule_set > crate::RuleSet::Two) {
             let provenance = self.provenance;
-            self.remembered(slot).memory.note_replaced(&Dated { key, at_ms, value, revision }, provenance);
+            self.remembered(slot).memory.note_replaced(&DatedUpdate { key, at_ms, value, revision }, provenance);
             self.unsaved.insert(slot);
         }
     }
@@ -146,7 +146,7 @@ impl Engine {
     }
 
     #[inline(always)]
-    fn count(&mut self, slot: u32, int: i64) -> Inlet {
+    fn count(&mut self, slot: u32, int: i64) -> OldInlet {
         let inlet = self.inlets[slot as usize];
         if let Some(tally) = self.board.tallies.get_mut(inlet.tally as usize) {
             if tally.count == 0 {
@@ -199,7 +199,7 @@ impl Engine {
             !inlet.is_logged && it.rules.has_identity && it.memory.take_newest(key, at_ms, int, it.rules, clock_ms)
         };
         if self.provenance.yields || !self.memories.get_mut(slot as usize).is_some_and(is_usual) {
-            return self.write_dated(slot, Dated { key, at_ms, value: Value::Int(int), revision: 0 });
+            return self.write_dated(slot, DatedUpdate { key, at_ms, value: Value::Int(int), revision: 0 });
         }
         if self.count_reading(slot, key, at_ms, None, int) {
             self.sources[slot as usize].merge_int(key, int);
@@ -238,8 +238,8 @@ impl Engine {
     }
 
     #[inline(never)]
-    fn write_dated(&mut self, slot: u32, reading: Dated) {
-        let Dated { key, at_ms, .. } = reading;
+    fn write_dated(&mut self, slot: u32, reading: DatedUpdate) {
+        let DatedUpdate { key, at_ms, .. } = reading;
         self.unsaved.insert(slot);
         if self.stamp == 0 {
             if self.count(slot, as_int(&reading.value)).is_watched {

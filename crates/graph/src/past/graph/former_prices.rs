@@ -1,6 +1,6 @@
 //! The sources that have left a reader's price. Their late readings and corrections still hold for the times before that.
 
-use crate::past::formula::{Formula, Leaf};
+use crate::past::formula::{Leaf, OldFormula};
 use crate::{Change, Graph, Merge, RuleSet, SignalId, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,14 +15,13 @@ impl Graph {
     }
 
     /// The same, each with how often it has left. Any earlier stay under its name was another source's.
-    pub(crate) fn stays(&self, reader: SignalId) -> impl Iterator<Item = (SignalId, u64)> + Clone {
+    pub(in crate::past) fn stays(&self, reader: SignalId) -> impl Iterator<Item = (SignalId, u64)> + Clone {
         let rest = &self.past.former_prices[self.past.former_prices.partition_point(|&(other, ..)| other < reader)..];
         rest.iter().take_while(move |&&(other, ..)| other == reader).map(|&(_, source, stays)| (source, stays))
     }
 
     /// Those of a source's changes that such a reader gets, each marked with the source, and with its stays as `via`.
-    #[doc(hidden)]
-    pub fn as_former_price<'a>(
+    pub(in crate::past) fn as_former_price<'a>(
         &self,
         reader: SignalId,
         source: SignalId,
@@ -34,7 +33,7 @@ impl Graph {
     }
 
     /// It must have its [formers](super::formers).
-    pub(super) fn with_former_prices_after(self, old: &Graph, namesakes: &[Option<SignalId>]) -> Self {
+    pub(in crate::past) fn with_former_prices_after(self, old: &Graph, namesakes: &[Option<SignalId>]) -> Self {
         let has_timelines = self.setups.iter().flat_map(|setup| &setup.kind.ports).any(|port| port.reads_past);
         if self.rule_set() == RuleSet::Two || !has_timelines {
             return self.with_former_prices(Vec::new());
@@ -61,7 +60,7 @@ impl Graph {
         self.with_former_prices(pairs)
     }
 
-    pub(super) fn with_former_prices(mut self, mut former_prices: FormerPrices) -> Self {
+    pub(in crate::past) fn with_former_prices(mut self, mut former_prices: FormerPrices) -> Self {
         former_prices.retain(|&(reader, source, _)| {
             (self.source_count()..self.len()).contains(&reader.index())
                 && (self.is_source(source) && self.merge(source) != Merge::Sum)
@@ -77,7 +76,7 @@ impl Graph {
     }
 
     fn sources_behind(&self, input: SignalId) -> BTreeSet<SignalId> {
-        Formula::of(self, input).iter().flat_map(Formula::sources).map(|(source, _)| source).collect()
+        OldFormula::of(self, input).iter().flat_map(OldFormula::sources).map(|(source, _)| source).collect()
     }
 
     /// For a reader that is added now. Each comes once for each stay.

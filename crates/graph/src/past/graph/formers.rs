@@ -29,7 +29,7 @@ pub(crate) struct FormerFormula {
 }
 
 /// The terms of a formula as they were before an edit.
-struct Walk<'a> {
+struct FormerWalk<'a> {
     graph: &'a Graph,
     edit: u64,
     terms: Vec<SavedTerm>,
@@ -38,19 +38,19 @@ struct Walk<'a> {
 
 impl Graph {
     /// Oldest first.
-    pub(crate) fn formers_of(&self, id: SignalId) -> &[Former] {
+    pub(in crate::past) fn formers_of(&self, id: SignalId) -> &[Former] {
         let rest = &self.past.formers[self.past.formers.partition_point(|former| former.signal < id)..];
         &rest[..rest.partition_point(|former| former.signal == id)]
     }
 
     /// The earlier formulas of a signal that is one now, oldest first.
-    pub(crate) fn former_formulas(&self, id: SignalId) -> Vec<FormerFormula> {
-        let (mut formulas, mut walk) = (Vec::new(), Walk::before(self, id, u64::MAX));
+    pub(in crate::past) fn former_formulas(&self, id: SignalId) -> Vec<FormerFormula> {
+        let (mut formulas, mut walk) = (Vec::new(), FormerWalk::before(self, id, u64::MAX));
         while let Some(later) = walk.take() {
             let formers = later.places.keys().flat_map(|&member| self.formers_of(member));
             let last = formers.filter(|former| former.edit < later.edit).max_by_key(|former| former.edit);
             let Some(&Former { signal, edit, .. }) = last else { break };
-            walk = Walk::before(self, id, edit)
+            walk = FormerWalk::before(self, id, edit)
                 .filter(|_| formulas.len() < FORMERS_MAX.min(self.dated_room() / FORMER_SIZE));
             let definition = walk.as_ref().map_or(Definition::UNKNOWN, |walk| Definition(walk.terms.clone()));
             let sources = walk.iter().flat_map(|walk| walk.places.keys().copied()).filter(|&it| self.is_source(it));
@@ -62,8 +62,8 @@ impl Graph {
 
     /// What is known of a formula before the last [untraced](super::untraced) edit, with the time of that.
     /// A `last` source has its updates, whatever else it was. Any other old signal leaves nothing known.
-    pub(crate) fn untraced_formula(&self, id: SignalId) -> Option<(u64, Definition)> {
-        let Walk { mut terms, places, .. } = Walk::before(self, id, 0)?;
+    pub(in crate::past) fn untraced_formula(&self, id: SignalId) -> Option<(u64, Definition)> {
+        let FormerWalk { mut terms, places, .. } = FormerWalk::before(self, id, 0)?;
         let mut until_ms = None;
         for (member, place) in places {
             let Some(time_ms) = self.untraced_until_ms(member) else { continue };
@@ -88,7 +88,7 @@ impl Graph {
     }
 
     /// This graph's count of edits must include the one from the `old` graph.
-    pub(super) fn with_formers_after(self, old: &Graph, plan: &ChangePlan) -> Self {
+    pub(in crate::past) fn with_formers_after(self, old: &Graph, plan: &ChangePlan) -> Self {
         if self.rule_set() == RuleSet::Two {
             return self;
         }
@@ -128,7 +128,7 @@ impl Graph {
     }
 
     /// Keeps the newest that fit, and of the others only that there were some.
-    pub(super) fn with_formers(mut self, mut formers: Vec<Former>) -> Self {
+    pub(in crate::past) fn with_formers(mut self, mut formers: Vec<Former>) -> Self {
         formers.retain(|former| former.signal.index() < self.len());
         formers.sort_by_key(|former| (std::cmp::Reverse(former.edit), former.signal));
         let (mut bytes, mut counts) = (0, BTreeMap::<SignalId, usize>::new());
@@ -152,7 +152,7 @@ impl Graph {
     }
 }
 
-impl<'a> Walk<'a> {
+impl<'a> FormerWalk<'a> {
     /// `None` if the signal was no formula then, or that is forgotten.
     fn before(graph: &'a Graph, id: SignalId, edit: u64) -> Option<Self> {
         let mut walk = Self { graph, edit, terms: Vec::new(), places: BTreeMap::new() };

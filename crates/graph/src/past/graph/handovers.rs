@@ -3,8 +3,8 @@
 //! A source cannot tell that: it keeps one undated update, and knows neither which readings were bad nor by which
 //! params they counted.
 
-use crate::model::runner::Runner;
-use crate::past::formula::name_hash;
+use crate::engine::runner::Runner;
+use crate::types::hashes::name_hash;
 use crate::{Graph, GraphError, SignalId, SignalState};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,12 +20,12 @@ pub struct Handover {
 }
 
 /// How many times a reactor lists each input.
-type Times<'a> = BTreeMap<&'a str, u32>;
+type Listings<'a> = BTreeMap<&'a str, u32>;
 
 /// Those of the old graph, each with its list before and, if it goes on, after the change.
 struct Donors<'a> {
     graphs: [&'a Graph; 2],
-    lists: BTreeMap<SignalId, (Times<'a>, Option<Times<'a>>)>,
+    lists: BTreeMap<SignalId, (Listings<'a>, Option<Listings<'a>>)>,
 }
 
 impl Graph {
@@ -86,8 +86,8 @@ impl Graph {
         self.is_mended(self.kind(id), &[kind])
     }
 
-    fn times_by_name(&self, id: SignalId) -> Times<'_> {
-        let mut times = Times::new();
+    fn times_by_name(&self, id: SignalId) -> Listings<'_> {
+        let mut times = Listings::new();
         self.inputs(id).iter().for_each(|&input| *times.entry(self.name(input)).or_default() += 1);
         times
     }

@@ -14,11 +14,10 @@ mod wiring;
 pub(crate) use passing::Passing;
 pub(crate) use wiring::{Wirings, has_lookalike, shows_other_inputs};
 
-use super::memory::Rules;
-use crate::model::graph::Setup;
+use super::memory::OldRules;
 use crate::model::graph::lineage::Lineage;
-use crate::past::formula::{Formula, Tuner};
-use crate::{Chunk, Graph, GraphError, Merge, RuleSet, SignalId, SignalState, Use, Value};
+use crate::past::formula::{OldFormula, Tuner};
+use crate::{Chunk, Graph, GraphError, Merge, RuleSet, SignalId, SignalState, Value};
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
@@ -32,7 +31,7 @@ pub(crate) struct Traces {
     /// A time by which the graph's last edit was in force. It and the rest are not stored.
     changed_ms: Option<u64>,
     recollections: recollection::Recollections,
-    passing: Arc<OnceLock<passing::Survey>>,
+    passing: Arc<OnceLock<passing::ReactorSurvey>>,
 }
 
 impl Traces {
@@ -43,16 +42,6 @@ impl Traces {
     }
 }
 
-impl Setup {
-    pub fn is_stateless(&self, rule_set: RuleSet) -> bool {
-        match rule_set {
-            RuleSet::Two => !self.recipe.starts_with_state() && self.kind.ports.iter().all(|port| port.reads_value),
-            _ => self.is_pure(),
-        }
-    }
-}
-
-/// All that present code asks of past rules.
 impl Graph {
     /// The same signals by the next rules. The last wave of an earlier release was by this time.
     #[doc(hidden)]
@@ -90,53 +79,6 @@ impl Graph {
         self.with_lineage(lineage).marking_the_untraced(before)
     }
 
-    /// This graph as what an edit has made of the `old` one, if that has past rules.
-    pub(crate) fn traced_after(mut self, old: &Graph, namesakes: &[Option<SignalId>]) -> Result<Self, GraphError> {
-        let plan = old.plan_by(&self, namesakes);
-        if !plan.migrated.is_empty() {
-            self.check_migrated_prices(old, namesakes)?;
-        }
-        self.lineage.edits += u64::from(!plan.is_empty());
-        let graph = self.with_tenures_after(old, namesakes).with_formers_after(old, &plan);
-        Ok(graph.with_former_prices_after(old, namesakes).with_untraced_after(old, namesakes))
-    }
-
-    /// Releases before rule set three kept neither all of a price's updates nor its definitions. So a reader that is
-    /// added now knows no price before this time, unless an edit's date says that those which are kept hold.
-    pub(crate) fn prices_known_from_ms(&self) -> u64 {
-        self.lineage.stopped_ms.unwrap_or(0)
-    }
-
-    /// Until then a source may have had undated updates of which it kept no trace. Rule set four overlooks that.
-    pub(crate) fn unrecorded_until_ms(&self) -> Option<u64> {
-        self.lineage.stopped_ms.filter(|_| self.rule_set() >= RuleSet::Five)
-    }
-
-    /// Whether its first wave must tell periods which undated updates nobody kept. Any other edit that needs those is refused.
-    pub(crate) fn reports_unkept(&self) -> bool {
-        let is_upgrade = self.is_upgrade() && self.lineage.upgraded_to.is_some();
-        is_upgrade || (self.mends_from_ms().is_some() && self.rule_set() >= RuleSet::Five)
-    }
-
-    /// With those of the decoded traces that fit it.
-    pub(crate) fn with_traces(mut self, Traces { tenures, formers, former_prices, untraced, .. }: Traces) -> Self {
-        self.past.untraced = untraced;
-        self.with_former_prices(former_prices).with_tenures(tenures).with_formers(formers)
-    }
-
-    /// What a reactor's engine holds beside its inputs, if the graph has past rules.
-    pub(crate) fn uses_by_past_rules(&self, id: SignalId) -> Option<Vec<(SignalId, Use)>> {
-        self.rule_set().is_past().then(|| {
-            let tenured = self.tenured(id).map(|it| (it, if self.is_source(it) { Use::HELD } else { Use::VALUE }));
-            tenured.chain(self.former_prices(id).map(|source| (source, Use::EACH_UPDATE))).collect()
-        })
-    }
-
-    /// The reactors that must stay ahead of this one, if the graph has past rules.
-    pub(crate) fn forerunners_by_past_rules(&self, id: SignalId) -> Option<Vec<SignalId>> {
-        self.rule_set().is_past().then(|| self.correcting_reactors(id).collect())
-    }
-
     /// If the rules were raised: signals, each with one whose whole state its first engine must be given.
     #[doc(hidden)]
     pub fn recalled_after(&self, old: &Graph) -> Vec<(SignalId, SignalId)> {
@@ -154,7 +96,7 @@ impl Graph {
 
 impl Graph {
     /// A reader keeps the past of the sources behind a price, and would give it to kinds that read the new type.
-    fn check_migrated_prices(&self, old: &Graph, namesakes: &[Option<SignalId>]) -> Result<(), GraphError> {
+    pub(super) fn check_migrated_prices(&self, old: &Graph, namesakes: &[Option<SignalId>]) -> Result<(), GraphError> {
         let kept =
             self.ids().zip(namesakes).filter_map(|(id, was)| Some((id, was.filter(|&it| self.inherits(id, old, it))?)));
         let converted = kept.clone().filter(|&(id, was)| self.is_source(id) && self.converts(id, old, was));
@@ -189,11 +131,11 @@ impl Graph {
         kept.filter(|&(id, _)| !self.is_source(id)).filter(differs).map(|(id, _)| id).collect()
     }
 
-    fn formulas(&self, reactor: SignalId) -> impl Iterator<Item = Formula> {
-        self.read_over_time(reactor).filter_map(|input| Formula::of(self, input))
+    fn formulas(&self, reactor: SignalId) -> impl Iterator<Item = OldFormula> {
+        self.read_over_time(reactor).filter_map(|input| OldFormula::of(self, input))
     }
 
-    pub(crate) fn tuner(&self) -> Tuner {
+    pub(super) fn tuner(&self) -> Tuner {
         Tuner {
             kinds: self.kinds.clone(),
             zones: self.zones.clone(),
@@ -202,9 +144,9 @@ impl Graph {
         }
     }
 
-    pub(crate) fn rules(&self, source: SignalId) -> Rules {
+    pub(super) fn rules(&self, source: SignalId) -> OldRules {
         let (has_identity, ahead_ms) = (self.merge(source) != Merge::Sum, self.options(source).ahead_ms);
-        Rules { remember: self.remember_as_a_meter(source), has_identity, ahead_ms, rule_set: self.rule_set() }
+        OldRules { remember: self.remember_as_a_meter(source), has_identity, ahead_ms, rule_set: self.rule_set() }
     }
 }
 

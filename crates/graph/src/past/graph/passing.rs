@@ -1,7 +1,7 @@
 //! Finds the reactors whose dated changes some reader needs. The others pass on only their values.
 
-use crate::model::author::reactor::Passed;
-use crate::model::runner::Call;
+use crate::engine::author::reactor::PassedChanges;
+use crate::engine::runner::Call;
 use crate::{Graph, limits};
 use crate::{RuleSet, SignalId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ const STATEFUL: u8 = u8::MAX;
 pub(crate) struct Passing {
     /// What it gives to [`Wave::pass_on`](crate::Wave::pass_on).
     pub own: bool,
-    /// The changes of the sources upstream, since it is part of a [`Formula`](crate::past::formula::Formula).
+    /// The changes of the sources upstream, since it is part of a [`Formula`](crate::past::formula::OldFormula).
     pub sources: bool,
     /// Its own reach an author's kind. The standard ones need only the quarter hour of each term of growth.
     pub dates: bool,
@@ -24,7 +24,7 @@ pub(crate) struct Passing {
 
 /// What takes a look at every reactor.
 #[derive(Default)]
-pub(super) struct Survey {
+pub(super) struct ReactorSurvey {
     passing: BTreeMap<SignalId, Passing>,
     /// How many reactors read an input over time.
     histories: usize,
@@ -40,7 +40,7 @@ impl Passing {
 
     /// Passes on the sources' changes for a run, and lets the reactor add its own if they are wanted.
     #[inline(never)]
-    pub fn open<'a>(self, call: &mut Call<'a>, passed: &'a mut Passed) {
+    pub fn open<'a>(self, call: &mut Call<'a>, passed: &'a mut PassedChanges) {
         if call.moment.time.clocks.is_some() {
             if self.sources {
                 call.wires.pass_sources(passed);
@@ -53,25 +53,25 @@ impl Passing {
 
 impl Graph {
     /// The first call reads all reactors' inputs, if some kind of the graph takes dated changes.
-    pub(crate) fn passing(&self, reactor: SignalId) -> Passing {
+    pub(in crate::past) fn passing(&self, reactor: SignalId) -> Passing {
         let found = self.survey().passing.get(&reactor).copied().unwrap_or_default();
         Passing { own: found.own || self.setup(reactor).kind.has_increments, ..found }
     }
 
     /// How many changes a [`History`](crate::History) keeps once it has met a date. Only those that have one share the room.
-    pub(crate) fn dated_room(&self) -> usize {
+    pub(in crate::past) fn dated_room(&self) -> usize {
         if self.rule_set() == RuleSet::Two { self.room() } else { limits::room(self.survey().histories) }
     }
 
-    fn survey(&self) -> &Survey {
+    fn survey(&self) -> &ReactorSurvey {
         self.past.passing.get_or_init(|| self.find_passing())
     }
 
-    fn find_passing(&self) -> Survey {
+    fn find_passing(&self) -> ReactorSurvey {
         let (mut passing, mut histories) = (BTreeMap::<SignalId, Passing>::new(), 0);
         let mut ports = self.setups.iter().flat_map(|setup| &setup.kind.ports);
         if !ports.any(|port| port.reads_past || port.reads_each_update) {
-            return Survey::default();
+            return ReactorSurvey::default();
         }
         let is_stateless: Vec<_> = self.setups.iter().map(|setup| setup.is_stateless(self.rule_set())).collect();
         let is_authors: Vec<_> = self.setups.iter().map(|setup| !self.kinds.is_standard(&setup.kind.name)).collect();
@@ -109,31 +109,7 @@ impl Graph {
             }
             end = reactor;
         }
-        Survey { passing, histories }
-    }
-
-    /// The reader and all others that would run the same price of this kind for a time in the past, rising.
-    pub(crate) fn fellow_readers_by_past_rules(&self, reader: SignalId, kind: &str) -> Option<Vec<SignalId>> {
-        self.rule_set().is_past().then_some(())?;
-        let is_in_formula = |id: &SignalId| !self.is_source(*id) && self.passing(*id).sources;
-        let inputs =
-            Vec::from_iter((!self.is_source(reader)).then(|| self.read_over_time(reader)).into_iter().flatten());
-        let (mut behind, mut unvisited) = (BTreeSet::new(), inputs.clone());
-        while let Some(id) = unvisited.pop() {
-            if is_in_formula(&id) && behind.insert(id) {
-                unvisited.extend(self.inputs(id));
-            }
-        }
-        behind.retain(|&id| self.kind(id) == kind);
-        // Or else the kind is of a price's earlier definition, which that price's readers keep.
-        let mut prices = if behind.is_empty() { BTreeSet::from_iter(inputs) } else { behind };
-        let mut fellows = BTreeSet::from([reader]);
-        while let Some(price) = prices.pop_first() {
-            let readers = self.readers(price).iter().copied();
-            fellows.extend(readers.clone().filter(|&id| self.read_over_time(id).any(|input| input == price)));
-            prices.extend(readers.filter(is_in_formula));
-        }
-        Some(fellows.into_iter().collect())
+        ReactorSurvey { passing, histories }
     }
 
     /// Whether the signal and all upstream of it are few enough for a formula, when each is counted once.

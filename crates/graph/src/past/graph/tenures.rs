@@ -1,6 +1,6 @@
 //! Which reactors have added up a meter for only a part of its life. A correction goes to those that counted the reading.
 
-use crate::model::author::ports::Port;
+use crate::model::kinds::Port;
 use crate::{Graph, Merge, RuleSet, SignalId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -25,12 +25,11 @@ impl Graph {
     }
 
     /// The signals of which it has a tenure, rising. It may no longer list them.
-    #[doc(hidden)]
-    pub fn tenured(&self, id: SignalId) -> impl Iterator<Item = SignalId> + Clone {
+    pub(in crate::past) fn tenured(&self, id: SignalId) -> impl Iterator<Item = SignalId> + Clone {
         self.tenures_of(id).iter().map(|tenure| tenure.input)
     }
 
-    pub(crate) fn tenures_of(&self, id: SignalId) -> &[Tenure] {
+    pub(in crate::past) fn tenures_of(&self, id: SignalId) -> &[Tenure] {
         let rest = &self.past.tenures[self.past.tenures.partition_point(|tenure| tenure.reactor < id)..];
         &rest[..rest.partition_point(|tenure| tenure.reactor == id)]
     }
@@ -42,7 +41,7 @@ impl Graph {
     }
 
     /// How many times a reactor's list has each signal whose updates can be corrected.
-    pub(crate) fn times_listed(&self, reactor: SignalId) -> BTreeMap<SignalId, u32> {
+    pub(in crate::past) fn times_listed(&self, reactor: SignalId) -> BTreeMap<SignalId, u32> {
         let mut times = BTreeMap::new();
         for (input, _) in self.ported(reactor).filter(|&(input, port)| port.is_list && self.has_corrections(input)) {
             *times.entry(input).or_default() += 1;
@@ -59,8 +58,7 @@ impl Graph {
     }
 
     /// The sources of a `register` or an `energy` that another has lost. If it is new, it goes on from their last updates.
-    #[doc(hidden)]
-    pub fn taken_over_sources(&self, id: SignalId) -> Vec<SignalId> {
+    pub(in crate::past) fn taken_over_sources(&self, id: SignalId) -> Vec<SignalId> {
         if self.past.tenures.is_empty() || !self.keeps_samples(id) {
             return Vec::new();
         }
@@ -71,16 +69,8 @@ impl Graph {
         self.inputs(id).iter().copied().filter(was_lost).collect()
     }
 
-    /// The inputs in its list, if it may add up their updates.
-    #[doc(hidden)]
-    pub fn summed_inputs(&self, id: SignalId) -> impl Iterator<Item = SignalId> {
-        let is_summed = self.added_list(id).is_some();
-        self.ported(id).filter(move |(_, port)| is_summed && port.is_list).map(|(input, _)| input)
-    }
-
     /// Whether it has such a list, and that takes the signal's type.
-    #[doc(hidden)]
-    pub fn could_sum(&self, reactor: SignalId, input: SignalId) -> bool {
+    pub(in crate::past) fn could_sum(&self, reactor: SignalId, input: SignalId) -> bool {
         self.added_list(reactor).is_some_and(|port| self.value_type(input).feeds(port.value_type))
     }
 
@@ -92,12 +82,12 @@ impl Graph {
     }
 
     /// The reactors that must stay ahead of this one, so that it can get their corrections whatever it then lists.
-    pub(super) fn correcting_reactors(&self, id: SignalId) -> impl Iterator<Item = SignalId> {
+    pub(in crate::past) fn correcting_reactors(&self, id: SignalId) -> impl Iterator<Item = SignalId> {
         let inputs = self.added_list(id).into_iter().flat_map(move |_| self.inputs(id).iter().copied());
         inputs.chain(self.tenured(id)).filter(|&input| !self.is_source(input) && self.has_corrections(input))
     }
 
-    pub(super) fn with_tenures_after(self, old: &Graph, namesakes: &[Option<SignalId>]) -> Self {
+    pub(in crate::past) fn with_tenures_after(self, old: &Graph, namesakes: &[Option<SignalId>]) -> Self {
         if self.rule_set() == RuleSet::Two {
             return self.with_tenures(Vec::new());
         }
@@ -126,7 +116,7 @@ impl Graph {
     }
 
     /// Keeps those by which a correction can come.
-    pub(super) fn with_tenures(mut self, mut tenures: Vec<Tenure>) -> Self {
+    pub(in crate::past) fn with_tenures(mut self, mut tenures: Vec<Tenure>) -> Self {
         tenures.retain(|&Tenure { reactor, input, times_before }| {
             (input < reactor && reactor.index() < self.len() && times_before as usize <= crate::limits::EDGES_MAX)
                 && self.has_corrections(input)

@@ -18,11 +18,11 @@ pub(crate) struct Followed {
 
 impl Graph {
     /// The input, if the reactor is one of those two.
-    pub(crate) fn followed_by(&self, reactor: SignalId) -> Option<SignalId> {
+    pub(in crate::past) fn followed_by(&self, reactor: SignalId) -> Option<SignalId> {
         self.is_mended(self.kind(reactor), &["so_far", "close"]).then(|| self.inputs(reactor)[0])
     }
 
-    pub(crate) fn followed(&self, input: SignalId) -> Followed {
+    pub(in crate::past) fn followed(&self, input: SignalId) -> Followed {
         Followed {
             shape: self.shape(input),
             tells_all: self.value_type(input) == f64::TYPE && self.tells_all(input),

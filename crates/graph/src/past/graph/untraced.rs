@@ -24,12 +24,12 @@ impl Graph {
     }
 
     /// The time before which the signal may have been another.
-    pub(crate) fn untraced_until_ms(&self, id: SignalId) -> Option<u64> {
+    pub(in crate::past) fn untraced_until_ms(&self, id: SignalId) -> Option<u64> {
         let Untraced { until_ms, ends } = self.past.untraced.as_ref()?;
         ends.partition_point(|&end| end <= id.0).is_multiple_of(2).then_some(*until_ms)
     }
 
-    pub(super) fn with_untraced_after(mut self, old: &Graph, namesakes: &[Option<SignalId>]) -> Self {
+    pub(in crate::past) fn with_untraced_after(mut self, old: &Graph, namesakes: &[Option<SignalId>]) -> Self {
         let untraced = old.past.untraced.as_ref().map(|&Untraced { until_ms, .. }| {
             let mut ends = Vec::new();
             for (was, number) in namesakes.iter().zip(0..) {
@@ -43,7 +43,7 @@ impl Graph {
     }
 
     /// The meters of a bill from before the upgrade, if they are sources and it has never had others.
-    pub(crate) fn only_meters(&self, id: SignalId) -> Option<&[SignalId]> {
+    pub(in crate::past) fn only_meters(&self, id: SignalId) -> Option<&[SignalId]> {
         let is_as_founded = self.lineage.stopped_ms.is_some() && self.past.untraced.is_none() && self.edits() == 0;
         let meters = (is_as_founded && self.is_mended(self.kind(id), &["bill"])).then(|| &self.inputs(id)[1..]);
         meters.filter(|meters| meters.iter().all(|&meter| self.is_source(meter)))
@@ -51,8 +51,7 @@ impl Graph {
 
     /// Those, if only the step from the `old` graph's rules makes its price a formula. The first engine that takes its
     /// state must be given theirs.
-    #[doc(hidden)]
-    pub fn meters_to_ask(&self, id: SignalId, old: &Graph) -> &[SignalId] {
+    pub(in crate::past) fn meters_to_ask(&self, id: SignalId, old: &Graph) -> &[SignalId] {
         let was_by_waves = |price| !old.is_source(price) && !old.passing(price).sources;
         let is_raised = self.rule_set() > old.rule_set() && self.read_over_time(id).any(was_by_waves);
         is_raised.then(|| self.only_meters(id)).flatten().unwrap_or_default()

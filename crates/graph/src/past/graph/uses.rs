@@ -1,6 +1,6 @@
 //! What a reactor needs of its inputs by past rules.
 
-use crate::model::author::ports::Port;
+use crate::model::kinds::Port;
 use crate::types::change::{HANDOVER, REPORT, SPLIT};
 use crate::{Change, Graph, RuleSet, SignalId, Value};
 
@@ -38,11 +38,11 @@ impl Wants {
 }
 
 impl Graph {
-    pub(crate) fn read_value(&self, reactor: SignalId, input: SignalId, port: &Port) -> bool {
+    pub(in crate::past) fn read_value(&self, reactor: SignalId, input: SignalId, port: &Port) -> bool {
         port.reads_value || (self.rule_set() > RuleSet::Two && self.reads_value(reactor, input, port))
     }
 
-    pub(crate) fn wants(&self, reactor: SignalId, input: SignalId, port: &Port) -> Wants {
+    pub(in crate::past) fn wants(&self, reactor: SignalId, input: SignalId, port: &Port) -> Wants {
         if self.rule_set() == RuleSet::Two {
             return Wants::ALL;
         }
@@ -57,29 +57,13 @@ impl Graph {
             .with(Wants::REPORTS, self.hears_reports(self.kind(reactor)))
     }
 
-    /// Whether the reactor reads this change that another has passed on.
-    #[doc(hidden)]
-    pub fn reads_passed(&self, reactor: SignalId, input: SignalId, change: &Change<Value>) -> bool {
-        self.wants_of(reactor, input, Wants::sort_of(change))
-    }
-
-    /// Whether it reads the changes of the sources behind another.
-    #[doc(hidden)]
-    pub fn reads_as_formula(&self, reactor: SignalId, input: SignalId) -> bool {
-        self.passing(input).sources && self.wants_of(reactor, input, Wants::SOURCES)
-    }
-
-    fn wants_of(&self, reactor: SignalId, input: SignalId, news: Wants) -> bool {
-        self.ported(reactor).any(|(id, port)| id == input && self.wants(reactor, input, port).has(news))
-    }
-
     /// Whether it is of a kind that goes on from what a source knows when that becomes its input.
-    pub(crate) fn follows_meters(&self, id: SignalId) -> bool {
+    pub(in crate::past) fn follows_meters(&self, id: SignalId) -> bool {
         self.hears_reports(self.kind(id)) || self.keeps_samples(id)
     }
 
     /// Whether it is a `register` or an `energy`, which keep what they counted of an input that they lose.
-    pub(crate) fn keeps_samples(&self, id: SignalId) -> bool {
+    pub(in crate::past) fn keeps_samples(&self, id: SignalId) -> bool {
         self.is_mended(self.kind(id), &["register", "energy"])
     }
 
@@ -94,8 +78,7 @@ impl Graph {
     }
 
     /// The sources of the formulas that a signal reads over time.
-    #[doc(hidden)]
-    pub fn formula_sources(&self, id: SignalId) -> Vec<SignalId> {
+    pub(in crate::past) fn formula_sources(&self, id: SignalId) -> Vec<SignalId> {
         let formulas = (!self.is_source(id)).then(|| self.formulas(id)).into_iter().flatten();
         formulas.flat_map(|formula| Vec::from_iter(formula.sources().map(|(source, _)| source))).collect()
     }

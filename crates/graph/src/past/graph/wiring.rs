@@ -1,6 +1,6 @@
 //! Hashes of reactors' kinds, params and inputs. They mean the same in another graph, and so tell who must run in it.
 
-use crate::past::formula::Formula;
+use crate::past::formula::OldFormula;
 use crate::{Graph, RuleSet, SignalId, Value};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -27,7 +27,7 @@ impl<'a> Wirings<'a> {
         let Self { graph, formulas } = self;
         let inputs = graph.inputs(reactor).iter();
         // It must learn of a new formula in that formula's first wave, even if the value stays.
-        let hash_of = |input| Formula::of(graph, input).map(|formula| formula.definition().hash());
+        let hash_of = |input| OldFormula::of(graph, input).map(|formula| formula.definition().hash());
         let formulas =
             graph.read_over_time(reactor).filter_map(|id| *formulas.entry(id).or_insert_with(|| hash_of(id)));
         if rule_set == RuleSet::Two {

@@ -1,8 +1,8 @@
 //! A history that begins after its input did.
 
-use super::{End, History};
-use crate::model::author::ports::reads::OverTime;
-use crate::past::formula::{Definition, Formula};
+use super::{DefinitionEnd, History};
+use crate::engine::author::ports::reads::OverTime;
+use crate::past::formula::{Definition, OldFormula};
 use crate::{Data, InputView};
 
 /// What the graph and the states tell a new reader of an input's past.
@@ -31,7 +31,7 @@ impl History {
     /// Goes through the definitions as a reader would have that was there all the time.
     #[cold]
     pub(super) fn begin_with<T: Data>(&mut self, earlier: &Earlier, input: &InputView<T, OverTime>, room: usize) {
-        let present = input.formula().map(Formula::definition);
+        let present = input.formula().map(OldFormula::definition);
         let definitions = earlier.ended.iter().map(|(_, it)| it).chain(earlier.undated.as_ref().or(present.as_ref()));
         let starts = [None].into_iter().chain(earlier.ended.iter().map(|&(end_ms, _)| Some(end_ms)));
         // One that is blank lacks nothing.
@@ -39,7 +39,9 @@ impl History {
         for (start_ms, definition) in starts.zip(definitions) {
             self.recall_lacking(definition.leaves(), input);
             match start_ms {
-                Some(time_ms) => self.past().begin_era(Some(definition.clone()), End { time_ms, old_wave: None }, room),
+                Some(time_ms) => {
+                    self.past().begin_era(Some(definition.clone()), DefinitionEnd { time_ms, old_wave: None }, room)
+                }
                 None => self.past().eras.present = Some(definition.clone()),
             }
         }

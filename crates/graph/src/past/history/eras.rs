@@ -1,6 +1,6 @@
 //! The definitions that an input has had, so that a change of the graph does not reach into the past.
 
-use crate::past::formula::{Definition, Formula, Leaf, Tuner};
+use crate::past::formula::{Definition, Leaf, OldFormula, Tuner};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -9,25 +9,25 @@ use std::collections::VecDeque;
 pub(super) struct Eras {
     pub present: Option<Definition>,
     /// Oldest first.
-    earlier: VecDeque<Era>,
+    earlier: VecDeque<DefinitionEra>,
     /// Those before this time are forgotten.
     first_ms: u64,
     /// Of the present one, once that has ended with the upgrade.
     #[serde(skip)]
-    last_formula: std::cell::OnceCell<Option<Formula>>,
+    last_formula: std::cell::OnceCell<Option<OldFormula>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Era {
+pub(super) struct DefinitionEra {
     pub end_ms: u64,
     pub definition: Option<Definition>,
     #[serde(skip)]
-    formula: std::cell::OnceCell<Option<Formula>>,
+    formula: std::cell::OnceCell<Option<OldFormula>>,
 }
 
-impl Era {
+impl DefinitionEra {
     /// `None` if it had none, or the program no longer has one of its kinds.
-    pub fn formula(&self, tuner: Option<&Tuner>) -> Option<&Formula> {
+    pub fn formula(&self, tuner: Option<&Tuner>) -> Option<&OldFormula> {
         self.formula.get_or_init(|| self.definition.as_ref()?.formula(tuner?)).as_ref()
     }
 }
@@ -36,18 +36,18 @@ impl Eras {
     /// The present one ends at this time. It keeps `count` earlier ones.
     pub fn begin(&mut self, definition: Option<Definition>, time_ms: u64, count: usize) {
         let definition = std::mem::replace(&mut self.present, definition);
-        self.earlier.push_back(Era { end_ms: time_ms, definition, formula: Default::default() });
+        self.earlier.push_back(DefinitionEra { end_ms: time_ms, definition, formula: Default::default() });
         for era in self.earlier.drain(..self.earlier.len().saturating_sub(count)) {
             self.first_ms = era.end_ms;
         }
     }
 
     /// Oldest first.
-    pub fn earlier(&self) -> impl DoubleEndedIterator<Item = &Era> {
+    pub fn earlier(&self) -> impl DoubleEndedIterator<Item = &DefinitionEra> {
         self.earlier.iter()
     }
 
-    pub fn last(&self) -> Option<&Era> {
+    pub fn last(&self) -> Option<&DefinitionEra> {
         self.earlier.back()
     }
 
@@ -62,7 +62,7 @@ impl Eras {
     }
 
     /// `None` if it is not known, and `Some(None)` if the input was no formula then.
-    pub fn formula_at(&self, at_ms: u64, tuner: impl FnOnce() -> Tuner) -> Option<Option<&Formula>> {
+    pub fn formula_at(&self, at_ms: u64, tuner: impl FnOnce() -> Tuner) -> Option<Option<&OldFormula>> {
         let (definition, formula) =
             self.at(at_ms).map_or((&self.present, &self.last_formula), |era| (&era.definition, &era.formula));
         match definition {
@@ -77,7 +77,7 @@ impl Eras {
     }
 
     /// `None` for the present one.
-    pub fn at(&self, at_ms: u64) -> Option<&Era> {
+    pub fn at(&self, at_ms: u64) -> Option<&DefinitionEra> {
         self.earlier.get(self.earlier.partition_point(|era| era.end_ms <= at_ms))
     }
 

@@ -1,19 +1,19 @@
 //! Sources that have left an input's definition. Each keeps its readings under another hash, apart from any later stay.
 
-use super::{History, Past, Shift};
+use super::{History, OldPast, Shift};
 use crate::past::formula::{Definition, Leaf};
 use crate::{Change, Graph, RuleSet, SignalId, Value, Wave};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// When a definition ends.
 #[derive(Clone, Copy)]
-pub(super) struct End {
+pub(super) struct DefinitionEnd {
     pub time_ms: u64,
     /// By rule set two, the wave's number gives the hash, and a source that has left is not followed.
     pub old_wave: Option<u64>,
 }
 
-impl End {
+impl DefinitionEnd {
     pub fn at<P>(wave: &Wave<P>) -> Self {
         Self { time_ms: wave.time_ms(), old_wave: (wave.rule_set() == RuleSet::Two).then(|| wave.number()) }
     }
@@ -35,20 +35,20 @@ pub(crate) fn stay_hash_of(graph: &Graph, source: SignalId, end_ms: u64) -> u64 
 pub type Stays = Vec<(u64, u64)>;
 
 impl History {
-    pub(crate) fn former_stays(&self) -> Stays {
+    pub(in crate::past) fn former_stays(&self) -> Stays {
         let eras = self.past.iter().flat_map(|past| past.eras.earlier());
         eras.flat_map(|era| era.definition.iter().flat_map(Definition::leaves).map(|leaf| (era.end_ms, leaf.name_hash)))
             .collect()
     }
 
     /// The end of its last earlier definition that has sources, or 0. A late reading can change its value before then.
-    pub(crate) fn former_end_ms(&self) -> u64 {
+    pub(in crate::past) fn former_end_ms(&self) -> u64 {
         let mut eras = self.past.iter().flat_map(|past| past.eras.earlier().rev());
         eras.find(|era| era.definition.iter().flat_map(Definition::leaves).next().is_some()).map_or(0, |era| era.end_ms)
     }
 }
 
-impl Past {
+impl OldPast {
     #[cold]
     pub(super) fn follow_former<P>(&mut self, changes: &[Change<Value>], wave: &Wave<P>, shift: &mut Shift) {
         for change in changes {

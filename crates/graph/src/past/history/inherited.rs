@@ -2,11 +2,11 @@
 //! sources and their values in the waves. So it goes on telling the times before the upgrade.
 
 use super::former::stay_hash;
-use super::{History, Past, Shift};
+use super::{History, OldPast, Shift};
 use crate::engine::metering::prices::{Quote, Stamp, When};
 use crate::engine::plain::Facts;
-use crate::past::formula::{Formula, Leaf, Tuner};
-use crate::past::series::{Series, stamp, time_of};
+use crate::past::formula::{Leaf, OldFormula, Tuner};
+use crate::past::series::{OldSeries, stamp, time_of};
 use crate::types::calendar::MINUTE_MS;
 use crate::{Change, Graph, RuleSet, SignalId, Value};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,9 +15,9 @@ use std::ops::Range;
 /// Such a history in one wave.
 pub(crate) struct InheritedPrice<'a> {
     graph: &'a Graph,
-    past: &'a Past,
+    past: &'a OldPast,
     /// As it was before the wave, if that has changed it.
-    before: Option<Past>,
+    before: Option<OldPast>,
     shift: Shift,
     /// It tells the times before this. An edit that is back-dated further takes over from its date.
     pub until_ms: u64,
@@ -25,14 +25,18 @@ pub(crate) struct InheritedPrice<'a> {
 }
 
 impl History {
-    pub(crate) fn inherited<'a>(&'a mut self, facts: Facts<'a>, until_ms: u64) -> Option<InheritedPrice<'a>> {
+    pub(in crate::past) fn inherited<'a>(&'a mut self, facts: Facts<'a>, until_ms: u64) -> Option<InheritedPrice<'a>> {
         let until_ms = facts.graph().upgrade().filter(|_| !self.is_blank())?.at_ms.min(until_ms);
         let (graph, shift) = (&**facts.graph(), Shift::default());
         Some(InheritedPrice { graph, past: self.past(), before: None, shift, until_ms, former_until_ms: until_ms })
     }
 
     /// The same, once it has taken this wave's readings for those times.
-    pub(crate) fn follow_inherited<'a>(&'a mut self, facts: Facts<'a>, until_ms: u64) -> Option<InheritedPrice<'a>> {
+    pub(in crate::past) fn follow_inherited<'a>(
+        &'a mut self,
+        facts: Facts<'a>,
+        until_ms: u64,
+    ) -> Option<InheritedPrice<'a>> {
         let until_ms = self.inherited(facts, until_ms)?.until_ms;
         let (past, mut before, mut shift) = (self.past(), None, Shift::default());
         let inputs = facts.graph().read_over_time(facts.reactor());
@@ -57,25 +61,25 @@ impl History {
     }
 
     /// Whether its input has always had its present definition, and that is a formula.
-    pub(crate) fn has_one_formula(&self) -> bool {
-        let has_one = |past: &Past| past.eras.present.is_some() && past.eras.last().is_none();
+    pub(in crate::past) fn has_one_formula(&self) -> bool {
+        let has_one = |past: &OldPast| past.eras.present.is_some() && past.eras.last().is_none();
         self.past.as_deref().is_some_and(has_one)
     }
 }
 
-fn set(series: &mut Series, stamp: u64, value: Option<&Value>) {
+fn set(series: &mut OldSeries, stamp: u64, value: Option<&Value>) {
     if stamp < series.first() || series.has_forgotten_around(stamp) {
         return;
     }
     if let Some(value) = value {
         return series.set(stamp, value, 0, usize::MAX);
     }
-    let Series(all) = std::mem::take(series);
+    let OldSeries(all) = std::mem::take(series);
     series.0.note_forgotten(all.forgotten_before());
     all.range(..).filter(|&(other, _)| other != stamp).for_each(|(stamp, value)| _ = series.0.insert(stamp, value));
 }
 
-impl Past {
+impl OldPast {
     /// Those under which it keeps a source's readings: one for each stay.
     pub(super) fn hashes_of(&self, graph: &Graph, source: SignalId) -> BTreeSet<u64> {
         let leaf = Leaf::new(graph.name(source), graph.source_setup(source));
@@ -83,7 +87,7 @@ impl Past {
         &stays.chain([leaf.name_hash]).collect::<BTreeSet<_>>() & &self.eras.leaves().map(|it| it.name_hash).collect()
     }
 
-    fn formula_at(&self, at_ms: u64, graph: &Graph) -> Option<Option<&Formula>> {
+    fn formula_at(&self, at_ms: u64, graph: &Graph) -> Option<Option<&OldFormula>> {
         let rule_set = RuleSet::Three;
         self.eras.formula_at(at_ms, || Tuner { kinds: graph.kinds().under(rule_set), rule_set, ..graph.tuner() })
     }
@@ -112,7 +116,7 @@ impl InheritedPrice<'_> {
             (self.before.as_ref().filter(|_| is_before).unwrap_or(self.past), when.clock_ms.unwrap_or(at_ms));
         let formula = past.formula_at(at_ms, self.graph);
         let value = formula.and_then(|formula| past.value_at(formula, at_ms, clock_ms));
-        let goes_by_time = formula.flatten().is_some_and(Formula::may_go_by_time);
+        let goes_by_time = formula.flatten().is_some_and(OldFormula::may_go_by_time);
         let remembered_ms = Some(past.eras.first_ms()).filter(|&first_ms| first_ms > at_ms);
         let next_ms = past.next_change(at_ms).into_iter().chain(remembered_ms).fold(until_ms, u64::min);
         Some(Quote {

@@ -16,12 +16,12 @@ pub(crate) use migration::converting_histories;
 pub(crate) use recalled::Recalled;
 pub(crate) use tape::Tape;
 
-use crate::model::author::ports::reads::OverTime;
-use crate::past::formula::{Definition, Formula, Leaf, Unworked};
-use crate::past::series::{Series, stamp, time_of};
+use crate::engine::author::ports::reads::OverTime;
+use crate::past::formula::{Definition, Leaf, OldFormula, OldUnworked};
+use crate::past::series::{OldSeries, stamp, time_of};
 use crate::{Change, Data, Error, ExactSum, History, InputView, Merge, Number, Result, RuleSet, Shift, Value, Wave};
 use eras::Eras;
-use former::End;
+use former::DefinitionEnd;
 pub(crate) use former::{Stays, stay_hash_of};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,11 +32,11 @@ const UNDATED_SHARE: usize = 8;
 const ERA_SIZE: usize = 16;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Past {
+pub(crate) struct OldPast {
     /// By wave time, where the sources do not tell.
-    waves: Series,
+    waves: OldSeries,
     /// By the hash of a source's name and a key, and then by [`stamp`].
-    readings: BTreeMap<(u64, u64), Series>,
+    readings: BTreeMap<(u64, u64), OldSeries>,
     /// The sources that have been followed from their start.
     whole: BTreeSet<u64>,
     has_met_a_date: bool,
@@ -45,7 +45,7 @@ pub(crate) struct Past {
 
 impl History {
     #[inline(always)]
-    pub(crate) fn follow_own<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> Shift {
+    pub(in crate::past) fn follow_own<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> Shift {
         if wave.has_old_rules() {
             self.start_anew(input);
             return Shift::default();
@@ -91,8 +91,8 @@ impl History {
             self.begin_with(earlier, input, wave.dated_room);
             return false;
         }
-        self.recall_lacking(input.formula().into_iter().flat_map(Formula::leaves), input);
-        let definition = input.formula().map(Formula::definition);
+        self.recall_lacking(input.formula().into_iter().flat_map(OldFormula::leaves), input);
+        let definition = input.formula().map(OldFormula::definition);
         if self.past.as_ref().and_then(|past| past.eras.present.as_ref()) == definition.as_ref() {
             return false;
         }
@@ -103,14 +103,14 @@ impl History {
             );
             past.eras.present = definition;
         } else {
-            past.begin_era(definition, End::at(wave), wave.dated_room);
+            past.begin_era(definition, DefinitionEnd::at(wave), wave.dated_room);
         }
         !is_blank
     }
 
     /// Whether a change of the graph has brought in this source, and its past is yet to be recalled.
-    pub(crate) fn lacks(&self, leaf: &Leaf) -> bool {
-        let has = |past: &Past| {
+    pub(in crate::past) fn lacks(&self, leaf: &Leaf) -> bool {
+        let has = |past: &OldPast| {
             past.whole.contains(&leaf.name_hash) || past.eras.leaves().any(|it| it.name_hash == leaf.name_hash)
         };
         !self.is_blank() && !self.past.as_deref().is_some_and(has)
@@ -124,19 +124,19 @@ impl History {
         }
     }
 
-    fn past(&mut self) -> &mut Past {
-        let new = || Box::new(Past { waves: std::mem::take(&mut self.tape).into_series(), ..Past::default() });
+    fn past(&mut self) -> &mut OldPast {
+        let new = || Box::new(OldPast { waves: std::mem::take(&mut self.tape).into_series(), ..OldPast::default() });
         self.past.get_or_insert_with(new)
     }
 
     /// How many changes it keeps for now, under these rules.
     #[inline]
-    pub(crate) fn own_room<P>(&self, wave: &Wave<P>) -> Option<usize> {
+    pub(in crate::past) fn own_room<P>(&self, wave: &Wave<P>) -> Option<usize> {
         let room = self.past.as_ref().map_or(wave.dated_room / UNDATED_SHARE, |past| past.room(wave));
         wave.rule_set().is_past().then_some(room)
     }
 
-    pub(crate) fn own_value<T: Data>(
+    pub(in crate::past) fn own_value<T: Data>(
         &mut self,
         input: &InputView<T, OverTime>,
         at_ms: u64,
@@ -154,8 +154,8 @@ impl History {
     }
 
     #[inline(always)]
-    pub(crate) fn own_now<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> Result<T> {
-        let is_ahead = |series: &Series| series.newest() > Some(stamp(None, wave.time_ms()));
+    pub(in crate::past) fn own_now<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> Result<T> {
+        let is_ahead = |series: &OldSeries| series.newest() > Some(stamp(None, wave.time_ms()));
         let is_ahead = self.past.as_ref().is_some_and(|past| past.readings.values().any(is_ahead));
         match is_ahead.then(|| self.at_wave(input, wave.time_ms(), wave.clock_ms())) {
             Some(None) if wave.rule_set() > RuleSet::Two => Err(Error::unknown(wave.clock_ms())),
@@ -164,14 +164,14 @@ impl History {
     }
 
     /// Up to which later time the value stays for sure, as long as the clocks show the same minute.
-    pub(crate) fn steady_until<T: Data>(&mut self, input: &InputView<T, OverTime>, at_ms: u64) -> u64 {
+    pub(in crate::past) fn steady_until<T: Data>(&mut self, input: &InputView<T, OverTime>, at_ms: u64) -> u64 {
         let era = self.past().eras.at(at_ms);
         let formula = era.map_or(input.formula(), |era| era.formula(input.tuner()));
         let is_standard = formula.is_none_or(|it| input.tuner().is_some_and(|tuner| it.is_standard(&tuner.kinds)));
         if is_standard { self.own_next_change(at_ms).unwrap_or(u64::MAX) } else { at_ms + 1 }
     }
 
-    pub(crate) fn own_next_change(&mut self, at_ms: u64) -> Option<u64> {
+    pub(in crate::past) fn own_next_change(&mut self, at_ms: u64) -> Option<u64> {
         self.past().next_change(at_ms)
     }
 }
@@ -195,15 +195,15 @@ fn follow_waves<T: Data, P>(
     has_moved
 }
 
-impl Past {
-    fn value_at(&self, formula: Option<&Formula>, at_ms: u64, clock_ms: u64) -> Option<Value> {
+impl OldPast {
+    fn value_at(&self, formula: Option<&OldFormula>, at_ms: u64, clock_ms: u64) -> Option<Value> {
         let shown = || self.waves.as_of(at_ms).map(|(_, value)| value);
         match formula {
             Some(formula) if formula.leaves().all(|leaf| self.knows(leaf, at_ms)) => {
                 match formula.at(clock_ms, |leaf| self.value_of(leaf, at_ms)) {
                     Ok(value) => Some(value),
-                    Err(Unworked::LooksBack) => shown(),
-                    Err(Unworked::Barred) if formula.leaves().all(|leaf| self.was_shown(leaf, at_ms)) => shown(),
+                    Err(OldUnworked::LooksBack) => shown(),
+                    Err(OldUnworked::Barred) if formula.leaves().all(|leaf| self.was_shown(leaf, at_ms)) => shown(),
                     Err(_) => None,
                 }
             }
@@ -219,7 +219,7 @@ impl Past {
         readings.map(time_of).chain(self.waves.after(at_ms)).chain(era.map(|era| era.end_ms)).min()
     }
 
-    fn begin_era(&mut self, definition: Option<Definition>, end: End, room: usize) {
+    fn begin_era(&mut self, definition: Option<Definition>, end: DefinitionEnd, room: usize) {
         let goes_on = |old: &Leaf| definition.iter().flat_map(Definition::leaves).any(|new| old.goes_on_as(new));
         let old = self.eras.present.iter().flat_map(Definition::leaves);
         let left: BTreeMap<_, _> =
@@ -249,7 +249,7 @@ impl Past {
     #[inline(never)]
     fn follow_sources<T: Data, P>(
         &mut self,
-        formula: &Formula,
+        formula: &OldFormula,
         input: &InputView<T, OverTime>,
         wave: &Wave<P>,
     ) -> Shift {
@@ -288,7 +288,7 @@ impl Past {
         shift.widen(from_ms, series.after(stamp).map_or(u64::MAX, time_of));
     }
 
-    fn enter(&mut self, leaf: &Leaf, change: &Change<Value>, wave_time_ms: u64, room: usize) -> &mut Series {
+    fn enter(&mut self, leaf: &Leaf, change: &Change<Value>, wave_time_ms: u64, room: usize) -> &mut OldSeries {
         let key = if leaf.merge == Merge::Last && change.at_ms.is_none() { 0 } else { change.key };
         let (stamp, series) =
             (stamp(change.at_ms, wave_time_ms), self.readings.entry((leaf.name_hash, key)).or_default());
@@ -304,12 +304,12 @@ impl Past {
         if self.has_met_a_date { wave.dated_room } else { wave.dated_room / UNDATED_SHARE }
     }
 
-    fn keys_of(&self, leaf: &Leaf) -> impl Iterator<Item = &Series> {
+    fn keys_of(&self, leaf: &Leaf) -> impl Iterator<Item = &OldSeries> {
         self.readings.range((leaf.name_hash, 0)..=(leaf.name_hash, u64::MAX)).map(|(_, series)| series)
     }
 
     fn knows(&self, leaf: &Leaf, at_ms: u64) -> bool {
-        let has_reading = |series: &Series| series.as_of(stamp(None, at_ms)).is_some();
+        let has_reading = |series: &OldSeries| series.as_of(stamp(None, at_ms)).is_some();
         self.whole.contains(&leaf.name_hash) || (leaf.merge == Merge::Last && self.keys_of(leaf).any(has_reading))
     }
 

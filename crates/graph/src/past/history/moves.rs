@@ -6,7 +6,7 @@ use crate::{Graph, History, PriceForm, SignalId, Spell, Term};
 
 impl History {
     /// A [spell](spell_of) for each part of each such price, as far as the bill goes by this history.
-    pub(crate) fn other_prices(&self, graph: &Graph, bill: SignalId, until_ms: u64) -> Vec<Spell> {
+    pub(in crate::past) fn other_prices(&self, graph: &Graph, bill: SignalId, until_ms: u64) -> Vec<Spell> {
         let Some(past) = &self.past else { return Vec::new() };
         let is_same = |(saved, term): (&SavedTerm, &Term)| match (saved, term) {
             (SavedTerm::Reactor { kind, params, .. }, Term::Reactor { kind: own, params: own_params, .. }) => {

@@ -1,14 +1,14 @@
 //! What a source remembers, in the form that a history keeps. It is made once, since thousands of bills may need it.
 
-use super::{History, Past};
-use crate::past::formula::{Formula, Leaf};
-use crate::past::series::{Series, stamp};
+use super::{History, OldPast};
+use crate::past::formula::{Leaf, OldFormula};
+use crate::past::series::{OldSeries, stamp};
 use crate::{Change, Merge, Value};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub(crate) struct Recalled {
-    past: Past,
+    past: OldPast,
     dated_keys: BTreeSet<u64>,
 }
 
@@ -16,7 +16,7 @@ impl Recalled {
     /// A reading's `final_ms` is the time before which its key's are forgotten, and an undated update's is its own time.
     /// `first` is the stamp of the source's first undated update, if that is known.
     pub fn new(leaf: &Leaf, changes: impl Iterator<Item = Change<Value>>, first: Option<u64>, room: usize) -> Self {
-        let (mut past, mut dated_keys) = (Past::default(), BTreeSet::new());
+        let (mut past, mut dated_keys) = (OldPast::default(), BTreeSet::new());
         for change in changes {
             dated_keys.extend(change.at_ms.map(|_| change.key));
             let (series, last) = (past.enter(leaf, &change, change.final_ms, room), stamp(None, change.final_ms));
@@ -31,7 +31,7 @@ impl Recalled {
 
 impl History {
     /// Takes all that the source remembers of the keys that it has not followed.
-    pub(crate) fn recall(&mut self, leaf: &Leaf, recalled: &Recalled) {
+    pub(in crate::past) fn recall(&mut self, leaf: &Leaf, recalled: &Recalled) {
         let past = self.past();
         past.whole.insert(leaf.name_hash);
         for (&place @ (_, key), series) in &recalled.past.readings {
@@ -43,19 +43,20 @@ impl History {
     }
 
     /// Whether it began after the source did, as in a folder of format 1, and cannot tell the source's value without it.
-    pub(crate) fn has_missed(&self, leaf: &Leaf) -> bool {
-        let knows = |past: &Past| {
+    pub(in crate::past) fn has_missed(&self, leaf: &Leaf) -> bool {
+        let knows = |past: &OldPast| {
             past.whole.contains(&leaf.name_hash) || (leaf.merge == Merge::Last && past.keys_of(leaf).next().is_some())
         };
         !self.past.as_deref().is_some_and(knows)
     }
 
     /// For a source that it [has missed](Self::has_missed).
-    pub(crate) fn catch_up(&mut self, formula: &Formula, leaf: &Leaf, recalled: &Recalled) {
+    pub(in crate::past) fn catch_up(&mut self, formula: &OldFormula, leaf: &Leaf, recalled: &Recalled) {
         if self.is_blank() {
             self.past().eras.present = Some(formula.definition());
         }
-        for (_, Series(followed)) in self.past().readings.range_mut((leaf.name_hash, 0)..=(leaf.name_hash, u64::MAX)) {
+        for (_, OldSeries(followed)) in self.past().readings.range_mut((leaf.name_hash, 0)..=(leaf.name_hash, u64::MAX))
+        {
             followed.note_forgotten(followed.oldest().unwrap_or(0));
         }
         self.recall(leaf, recalled);

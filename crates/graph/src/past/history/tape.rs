@@ -1,7 +1,7 @@
 //! The latest values of a signal, for when they are written in every wave and hardly ever read.
 
 use crate::Value;
-use crate::past::series::Series;
+use crate::past::series::OldSeries;
 use crate::types::append::append;
 use serde::{Deserialize, Serialize};
 
@@ -50,8 +50,8 @@ impl Tape {
         append(&mut self.bytes, &(LONG, gap_ms, value)).expect("numbers and values encode");
     }
 
-    pub fn into_series(self) -> Series {
-        let (mut series, mut time_ms, mut bytes) = (Series::default(), self.base_ms, &self.bytes[..]);
+    pub fn into_series(self) -> OldSeries {
+        let (mut series, mut time_ms, mut bytes) = (OldSeries::default(), self.base_ms, &self.bytes[..]);
         while let Some(((gap_ms, value), rest)) = take_entry(bytes) {
             (time_ms, bytes) = (time_ms + gap_ms, rest);
             series.set(time_ms, &value, 0, usize::MAX);

@@ -1,6 +1,6 @@
 //! What corrections have replaced, so that a file which still has the old value does not bring it back.
 
-use super::Dated;
+use super::DatedUpdate;
 use crate::past::counted::forget_final;
 use crate::{Aside, Cause, Result, SetAside, Table, Value};
 use serde::{Deserialize, Serialize};
@@ -27,13 +27,13 @@ pub struct Provenance {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Corrections {
     /// By key and time. Only readings that were corrected without a higher revision are here, and those that began by yielding.
-    pasts: Table<(u64, u64), Past>,
+    pasts: Table<(u64, u64), OldValues>,
     /// The rows of files that would have undone one.
     pub kept_out: SetAside,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Past {
+struct OldValues {
     /// The file of the value that stands.
     file: u64,
     /// The latest last.
@@ -41,7 +41,7 @@ struct Past {
     had_more: bool,
 }
 
-impl Past {
+impl OldValues {
     fn push(&mut self, value: Value) {
         if self.former.len() == FORMER_MAX {
             self.former.remove(0);
@@ -53,8 +53,8 @@ impl Past {
 
 impl Corrections {
     /// Takes another value for a reading, of the same revision as the one that stands. False if it is kept out.
-    pub(super) fn admit(&mut self, reading: &Dated, standing: Value, provenance: Provenance, wave: u64) -> bool {
-        let &Dated { key, at_ms, ref value, .. } = reading;
+    pub(super) fn admit(&mut self, reading: &DatedUpdate, standing: Value, provenance: Provenance, wave: u64) -> bool {
+        let &DatedUpdate { key, at_ms, ref value, .. } = reading;
         let mut past = self.pasts.get((key, at_ms)).unwrap_or_default();
         let is_foreign = provenance.file != 0 && provenance.file != past.file;
         let may_be_old = provenance.yields || past.former.contains(value) || (past.had_more && !provenance.is_latest);
@@ -64,13 +64,13 @@ impl Corrections {
         }
         past.former.retain(|it| it != value);
         past.push(standing);
-        self.pasts.insert((key, at_ms), Past { file: provenance.file, ..past });
+        self.pasts.insert((key, at_ms), OldValues { file: provenance.file, ..past });
         true
     }
 
     /// Takes a value that the reading had in this file, before the one that stands.
-    pub(super) fn note_replaced(&mut self, &Dated { key, at_ms, ref value, .. }: &Dated, file: u64) {
-        let mut past = self.pasts.get((key, at_ms)).unwrap_or(Past { file, ..Past::default() });
+    pub(super) fn note_replaced(&mut self, &DatedUpdate { key, at_ms, ref value, .. }: &DatedUpdate, file: u64) {
+        let mut past = self.pasts.get((key, at_ms)).unwrap_or(OldValues { file, ..OldValues::default() });
         if !past.had_more && !past.former.contains(value) {
             past.push(value.clone());
             self.pasts.insert((key, at_ms), past);
@@ -78,19 +78,19 @@ impl Corrections {
     }
 
     /// Lets this file take back the value that stands, which it holds too.
-    pub(super) fn adopt(&mut self, &Dated { key, at_ms, .. }: &Dated, file: u64) {
+    pub(super) fn adopt(&mut self, &DatedUpdate { key, at_ms, .. }: &DatedUpdate, file: u64) {
         if let Some(past) = self.pasts.get((key, at_ms)) {
-            self.pasts.insert((key, at_ms), Past { file, ..past });
+            self.pasts.insert((key, at_ms), OldValues { file, ..past });
         }
     }
 
     /// Takes a reading's first value, which this file may then correct though it yields.
-    pub(super) fn begin(&mut self, reading: &Dated, file: u64) {
-        self.pasts.insert((reading.key, reading.at_ms), Past { file, ..Past::default() });
+    pub(super) fn begin(&mut self, reading: &DatedUpdate, file: u64) {
+        self.pasts.insert((reading.key, reading.at_ms), OldValues { file, ..OldValues::default() });
     }
 
     /// A higher revision keeps the earlier values out by itself.
-    pub(super) fn supersede(&mut self, reading: &Dated) {
+    pub(super) fn supersede(&mut self, reading: &DatedUpdate) {
         self.pasts.remove((reading.key, reading.at_ms));
     }
 
@@ -111,7 +111,7 @@ impl Corrections {
     /// A value that has no form in the new type cannot come again, and is dropped.
     pub(super) fn convert(&mut self, convert: &impl Fn(&Value) -> Result<Value>) {
         let converted = |former: Vec<Value>| former.iter().flat_map(convert).collect();
-        let past = |past: Past| Past { former: converted(past.former), ..past };
+        let past = |past: OldValues| OldValues { former: converted(past.former), ..past };
         self.pasts = self.pasts.iter().map(|(place, it)| (place, past(it))).collect();
     }
 }

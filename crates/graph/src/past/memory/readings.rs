@@ -1,6 +1,6 @@
 //! The newest readings of each key of one source.
 
-use crate::past::series::{Revised, Series};
+use crate::past::series::{OldSeries, Revised};
 use crate::{Result, Table, Value};
 use serde::{Deserialize, Serialize};
 
@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 const LOW_KEYS: u64 = 8;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Readings {
-    low: Vec<Series>,
+pub(super) struct OldReadings {
+    low: Vec<OldSeries>,
     high: Option<Box<High>>,
 }
 
@@ -29,14 +29,14 @@ struct Span {
     count: usize,
 }
 
-impl Readings {
+impl OldReadings {
     pub fn is_empty(&self) -> bool {
         self.low.is_empty() && self.high.is_none()
     }
 
     pub fn newest_ms(&self) -> Option<u64> {
         let high = self.high.iter().flat_map(|high| high.spans.iter().map(|(_, span)| span.newest_ms));
-        self.low.iter().filter_map(Series::newest).chain(high).max()
+        self.low.iter().filter_map(OldSeries::newest).chain(high).max()
     }
 
     pub fn has_key(&self, key: u64) -> bool {
@@ -51,7 +51,7 @@ impl Readings {
     pub fn first_ms(&self, key: u64) -> u64 {
         match &self.high {
             Some(high) if key >= LOW_KEYS => high.spans.get(key).map_or(0, |span| span.first_ms),
-            _ => self.low(key).map_or(0, Series::first),
+            _ => self.low(key).map_or(0, OldSeries::first),
         }
     }
 
@@ -76,7 +76,7 @@ impl Readings {
         }
         if self.low.len() <= key as usize {
             self.low.reserve_exact(key as usize + 1 - self.low.len());
-            self.low.resize_with(key as usize + 1, Series::default);
+            self.low.resize_with(key as usize + 1, OldSeries::default);
         }
         self.low[key as usize].set(at_ms, value, revision, count);
         self.low[key as usize].first()
@@ -85,7 +85,7 @@ impl Readings {
     /// The usual case of [`set`](Self::set). It does nothing, and gives false, unless this is a low key's newest.
     #[inline(always)]
     pub fn push_int(&mut self, key: u64, at_ms: u64, int: i64, count: usize) -> bool {
-        let is_older = |series: &&mut Series| series.newest().is_some_and(|newest_ms| newest_ms < at_ms);
+        let is_older = |series: &&mut OldSeries| series.newest().is_some_and(|newest_ms| newest_ms < at_ms);
         let series = self.low.get_mut(key as usize).filter(is_older);
         series.map(|series| series.set(at_ms, &Value::Int(int), 0, count)).is_some()
     }
@@ -97,7 +97,7 @@ impl Readings {
     }
 
     #[inline]
-    fn low(&self, key: u64) -> Option<&Series> {
+    fn low(&self, key: u64) -> Option<&OldSeries> {
         self.low.get(key as usize)
     }
 

@@ -1,6 +1,6 @@
 //! What a memory holds, in the form of the present store.
 
-use super::{Dated, Memory};
+use super::{DatedUpdate, Memory};
 use crate::Value;
 use crate::storage::store::Datum;
 
@@ -26,7 +26,7 @@ impl Memory {
     /// The values that readings had at the revisions that stand.
     pub fn replaced(&self) -> impl Iterator<Item = Datum> {
         self.corrections.iter().flat_map(|it| it.replaced()).filter_map(|((key, at_ms), value)| {
-            let reading = Dated { key, at_ms, value, revision: 0 };
+            let reading = DatedUpdate { key, at_ms, value, revision: 0 };
             let (_, revision) = self.standing(&reading)?;
             Some(datum((key, at_ms), (reading.value, revision)))
         })

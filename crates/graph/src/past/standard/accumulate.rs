@@ -8,11 +8,11 @@ use std::marker::PhantomData;
 /// `total`: the sum of all updates of all inputs so far.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Total<N: Number = i64> {
+pub struct OldTotal<N: Number = i64> {
     total: N::Sum,
 }
 
-impl<N: Number> Reactor for Total<N> {
+impl<N: Number> Reactor for OldTotal<N> {
     type Inputs = Tally<N>;
     type Output = N;
     type Params = ();
@@ -34,12 +34,12 @@ impl<N: Number> Reactor for Total<N> {
 /// `count`: how many updates all inputs have had so far. It needs no value, so no error passes to it.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Count<T: Data = i64> {
+pub struct OldCount<T: Data = i64> {
     count: u64,
     inputs: PhantomData<fn(T)>,
 }
 
-impl<T: Data> Reactor for Count<T> {
+impl<T: Data> Reactor for OldCount<T> {
     type Inputs = Tally<T>;
     type Output = i64;
     type Params = ();

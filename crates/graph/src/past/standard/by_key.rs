@@ -7,13 +7,13 @@ use std::collections::BTreeSet;
 /// `total_by_key`: as `total`, for each key by itself. Inputs that have the same key add up in it.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct TotalByKey<N: Number = i64> {
+pub struct OldTotalByKey<N: Number = i64> {
     totals: Table<u64, N::Sum>,
     /// The keys that have grown since the last output, which was before an input became an error.
     unshown: BTreeSet<u64>,
 }
 
-impl<N: Number> Reactor for TotalByKey<N> {
+impl<N: Number> Reactor for OldTotalByKey<N> {
     type Inputs = Updates<N>;
     type Output = Keyed<N>;
     type Params = ();

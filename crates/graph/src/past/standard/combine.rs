@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 /// `sum`: of the inputs' values.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Sum<N: Number = i64>(#[serde(skip)] standard::Sum<N>);
+pub struct OldSum<N: Number = i64>(#[serde(skip)] standard::Sum<N>);
 
-impl<N: Number> Reactor for Sum<N> {
+impl<N: Number> Reactor for OldSum<N> {
     type Inputs = Levels<N>;
     type Output = N;
     type Params = ();
@@ -71,9 +71,9 @@ fn each_growth<N: Number>(inputs: &View<Levels<N>>, mut each: impl FnMut(usize, 
 /// `linear`: (offset + Σ weight × value) / divisor. Ints round toward zero.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Linear<N: Number = i64>(#[serde(skip)] standard::Linear<N>);
+pub struct OldLinear<N: Number = i64>(#[serde(skip)] standard::Linear<N>);
 
-impl<N: Number> Reactor for Linear<N> {
+impl<N: Number> Reactor for OldLinear<N> {
     type Inputs = Levels<N>;
     type Output = N;
     type Params = LinearParams<N>;

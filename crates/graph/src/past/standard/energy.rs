@@ -1,6 +1,6 @@
 //! Energy from samples of power.
 
-use super::meters::{Increment, Meters, Rule, Step, read_pasts, write_pasts};
+use super::meters::{Increment, OldMeters, OldRule, Step, read_pasts, write_pasts};
 use crate::past::upgrade::meters::Bequest;
 use crate::standard::{EnergyParams, Metering};
 use crate::{Reactor, Result, SetAside, Updates, View, Wave};
@@ -13,7 +13,7 @@ const HOUR_MS: u64 = 3_600_000;
 /// Its updates are its increments, each dated as its sample.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Energy<P = EnergyParams>(Meters<f64, Power>, PhantomData<fn(P)>);
+pub struct OldEnergy<P = EnergyParams>(OldMeters<f64, Power>, PhantomData<fn(P)>);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Power {
@@ -27,7 +27,7 @@ fn energy(power: f64, ms: u64) -> f64 {
     power * (ms as f64 / HOUR_MS as f64)
 }
 
-impl Rule<f64> for Power {
+impl OldRule<f64> for Power {
     type Tuning = EnergyParams;
     type Increment = f64;
     const HANDS_OVER_TUNINGS: bool = true;
@@ -61,7 +61,7 @@ impl Rule<f64> for Power {
     }
 }
 
-impl<P: Metering<EnergyParams>> Reactor for Energy<P> {
+impl<P: Metering<EnergyParams>> Reactor for OldEnergy<P> {
     type Inputs = Updates<f64>;
     type Output = f64;
     type Params = P;
@@ -78,7 +78,7 @@ impl<P: Metering<EnergyParams>> Reactor for Energy<P> {
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
         let power = |held| Power { held, gap_ms: None };
-        super::saved_as(0, version, state, |saved| Self(Meters::of_format_2(saved, power), PhantomData))
+        super::saved_as(0, version, state, |saved| Self(OldMeters::of_format_2(saved, power), PhantomData))
     }
 
     fn complete_upgrade(&mut self, params: &P) {
@@ -94,7 +94,7 @@ impl<P: Metering<EnergyParams>> Reactor for Energy<P> {
     }
 }
 
-impl Energy {
+impl OldEnergy {
     pub(crate) fn bequeath(self) -> Bequest<f64> {
         self.0.bequeath(|power| Some(power.held?.1), |params| crate::standard::Energy::tracking(&params))
     }

@@ -16,7 +16,7 @@ const OUTAGES_MAX: usize = 64;
 /// `fresh`: how many inputs have a reading under `ms` old. Time in which the cluster made no waves does not count.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Fresh<T: Data = f64> {
+pub struct OldFresh<T: Data = f64> {
     uptime: Uptime,
     /// The uptime of each input's newest reading. Rule set two forgets it once it is stale.
     heard_ms: PerInput<Option<u64>>,
@@ -103,7 +103,7 @@ impl Uptime {
     }
 }
 
-impl<T: Data> Reactor for Fresh<T> {
+impl<T: Data> Reactor for OldFresh<T> {
     type Inputs = Updates<T>;
     type Output = i64;
     type Params = FreshParams;
@@ -150,7 +150,7 @@ impl<T: Data> Reactor for Fresh<T> {
     }
 }
 
-impl Fresh {
+impl OldFresh {
     pub(crate) fn testify(self) -> Testimony {
         let Uptime { now_ms, last_run_ms, outages, .. } = self.uptime;
         let wave_time = |heard_ms: u64| {

@@ -1,8 +1,8 @@
 //! One wave's growth of a running total, on its way to the readers that want it by date.
 
-use crate::model::author::growth::Bundle;
 use crate::types::calendar::QUARTER_HOUR_MS;
 use crate::types::exact::parts;
+use crate::types::growth::Bundle;
 use crate::{Amount, Change, ExactSum, Growth, Number, RuleSet, Wave};
 use std::collections::BTreeMap;
 
@@ -10,12 +10,12 @@ use std::collections::BTreeMap;
 const LOOSE_MAX: usize = 16;
 
 pub(super) struct Growing<N: Number> {
-    terms: Terms<N>,
+    terms: GrowthTerms<N>,
     /// By rule set two: the total had no value before this wave, so the change of its value tells nothing.
     pub follows_error: bool,
 }
 
-enum Terms<N: Number> {
+enum GrowthTerms<N: Number> {
     Unwanted,
     /// By rule set two, in which a term travels once along each path.
     Each(Vec<Growth<N>>),
@@ -26,9 +26,9 @@ impl<N: Number> Growing<N> {
     #[inline]
     pub fn new<P>(wave: &Wave<P>) -> Self {
         let terms = match wave.rule_set() {
-            _ if !wave.is_passing_on() => Terms::Unwanted,
-            RuleSet::Two => Terms::Each(Vec::new()),
-            _ => Terms::Summed(ByDate::new(if wave.moment.dates_are_read { 1 } else { QUARTER_HOUR_MS })),
+            _ if !wave.is_passing_on() => GrowthTerms::Unwanted,
+            RuleSet::Two => GrowthTerms::Each(Vec::new()),
+            _ => GrowthTerms::Summed(ByDate::new(if wave.moment.dates_are_read { 1 } else { QUARTER_HOUR_MS })),
         };
         Self { terms, follows_error: false }
     }
@@ -36,33 +36,33 @@ impl<N: Number> Growing<N> {
     #[inline]
     pub fn add(&mut self, growth: impl Into<Growth<N>>) {
         match &mut self.terms {
-            Terms::Unwanted => {}
-            Terms::Each(terms) => terms.push(growth.into()),
-            Terms::Summed(sums) => sums.add(growth.into()),
+            GrowthTerms::Unwanted => {}
+            GrowthTerms::Each(terms) => terms.push(growth.into()),
+            GrowthTerms::Summed(sums) => sums.add(growth.into()),
         }
     }
 
     pub fn is_summed(&self) -> bool {
-        matches!(self.terms, Terms::Summed(_))
+        matches!(self.terms, GrowthTerms::Summed(_))
     }
 
     /// These two have no date. A float is rounded before it is multiplied.
     #[inline]
     pub fn add_undated(&mut self, sum: &N::Sum, factor: N) {
         match &mut self.terms {
-            Terms::Unwanted => {}
-            Terms::Each(terms) => {
+            GrowthTerms::Unwanted => {}
+            GrowthTerms::Each(terms) => {
                 terms.extend(parts::<N>(sum.clone()).map(|part| Growth::product(Amount::undated(part), factor)));
             }
-            Terms::Summed(sums) => sums.undated.get_or_insert_default().add_scaled(sum, factor),
+            GrowthTerms::Summed(sums) => sums.undated.get_or_insert_default().add_scaled(sum, factor),
         }
     }
 
     #[inline]
     pub fn add_sum(&mut self, sum: &N::Sum) {
         match &mut self.terms {
-            Terms::Summed(_) if *sum == N::Sum::default() => {}
-            Terms::Summed(sums) => sums.undated.get_or_insert_default().add_sum(sum),
+            GrowthTerms::Summed(_) if *sum == N::Sum::default() => {}
+            GrowthTerms::Summed(sums) => sums.undated.get_or_insert_default().add_sum(sum),
             _ => self.add_undated(sum, N::from(1)),
         }
     }
@@ -72,10 +72,12 @@ impl<N: Number> Growing<N> {
         let Some(passed) = &mut wave.passed else { return };
         match self.terms {
             // Floats without a date were left to the change of the value.
-            Terms::Each(terms) if N::IS_EXACT || self.follows_error || terms.iter().any(|it| it.at_ms().is_some()) => {
+            GrowthTerms::Each(terms)
+                if N::IS_EXACT || self.follows_error || terms.iter().any(|it| it.at_ms().is_some()) =>
+            {
                 passed.extend(terms.into_iter().flat_map(Growth::into_change));
             }
-            Terms::Summed(sums) => sums.pass_on(passed),
+            GrowthTerms::Summed(sums) => sums.pass_on(passed),
             _ => {}
         }
     }

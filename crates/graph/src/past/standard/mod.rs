@@ -16,38 +16,38 @@ pub(crate) mod stale;
 pub(crate) mod window;
 
 use crate::Result;
-use crate::model::kinds::StandardKinds;
+use crate::engine::author::registering::StandardKinds;
 use crate::standard::{FallbackPrice, LenientEnergy, LenientRegister, SteppedWindow};
-use accumulate::{Count, Total};
-use bill::Bill;
-use by_key::TotalByKey;
-use combine::{Linear, Sum};
-use energy::Energy;
-use fresh::Fresh;
-use peak::Peak;
-use periods::{Close, SoFar};
-use register::Register;
+use accumulate::{OldCount, OldTotal};
+use bill::OldBill;
+use by_key::OldTotalByKey;
+use combine::{OldLinear, OldSum};
+use energy::OldEnergy;
+use fresh::OldFresh;
+use peak::OldPeak;
+use periods::{OldClose, OldSoFar};
+use register::OldRegister;
 use serde::de::DeserializeOwned;
-use stale::{FreshKeys, FreshSum, StaleKeys};
-use window::Window;
+use stale::{OldFreshKeys, OldFreshSum, OldStaleKeys};
+use window::OldWindow;
 
 pub(crate) fn register(kinds: StandardKinds) -> StandardKinds {
     crate::standard::with_both_forms!(
-        kinds, "sum" => Sum, "linear" => Linear, "total" => Total, "count" => Count, "window" => Window, "bill" => Bill,
-        "peak" => Peak, "close" => Close, "so_far" => SoFar, "register" => Register, "fresh_sum" => FreshSum,
-        "total_by_key" => TotalByKey
+        kinds, "sum" => OldSum, "linear" => OldLinear, "total" => OldTotal, "count" => OldCount, "window" => OldWindow, "bill" => OldBill,
+        "peak" => OldPeak, "close" => OldClose, "so_far" => OldSoFar, "register" => OldRegister, "fresh_sum" => OldFreshSum,
+        "total_by_key" => OldTotalByKey
     )
-    .overload::<Bill<i64, FallbackPrice<i64>>>("bill")
-    .overload::<Bill<f64, FallbackPrice<f64>>>("bill")
-    .overload::<Window<i64, SteppedWindow>>("window")
-    .overload::<Window<f64, SteppedWindow>>("window")
-    .kind::<Fresh>("fresh")
-    .kind::<FreshKeys>("fresh_keys")
-    .kind::<StaleKeys>("stale_keys")
-    .kind::<Energy>("energy")
-    .overload::<Energy<LenientEnergy>>("energy")
-    .overload::<Register<i64, LenientRegister>>("register")
-    .overload::<Register<f64, LenientRegister>>("register")
+    .overload::<OldBill<i64, FallbackPrice<i64>>>("bill")
+    .overload::<OldBill<f64, FallbackPrice<f64>>>("bill")
+    .overload::<OldWindow<i64, SteppedWindow>>("window")
+    .overload::<OldWindow<f64, SteppedWindow>>("window")
+    .kind::<OldFresh>("fresh")
+    .kind::<OldFreshKeys>("fresh_keys")
+    .kind::<OldStaleKeys>("stale_keys")
+    .kind::<OldEnergy>("energy")
+    .overload::<OldEnergy<LenientEnergy>>("energy")
+    .overload::<OldRegister<i64, LenientRegister>>("register")
+    .overload::<OldRegister<f64, LenientRegister>>("register")
 }
 
 /// Reads the fields that a kind had in the version `then`, if the state is of that.

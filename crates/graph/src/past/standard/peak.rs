@@ -1,10 +1,10 @@
 //! The highest reading, wherever in its wave it came.
 
 use super::spans;
-use crate::past::formula::name_hash;
 use crate::standard::PeakParams;
 use crate::standard::peak::candidates::Candidates;
 use crate::standard::peak::revisable::{Revisable, count_in, count_out, rank};
+use crate::types::hashes::name_hash;
 use crate::{Change, Error, Number, Reactor, Result, RuleSet, Table, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use std::ops::Range;
 /// `peak`: the greatest update of any input, so far or in the last `ms`.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Peak<N: Number = i64> {
+pub struct OldPeak<N: Number = i64> {
     /// Of the final updates, those that go by wave time and those that go by the clocks.
     undated: Candidates<N>,
     dated: Candidates<N>,
@@ -31,7 +31,7 @@ pub struct Peak<N: Number = i64> {
     too_wide: BTreeMap<(u64, u64, u64), i64>,
 }
 
-impl<N: Number> Reactor for Peak<N> {
+impl<N: Number> Reactor for OldPeak<N> {
     type Inputs = Updates<N>;
     type Output = N;
     type Params = PeakParams<N>;
@@ -145,7 +145,7 @@ impl<N: Number> Reactor for Peak<N> {
     }
 }
 
-impl<N: Number> Peak<N> {
+impl<N: Number> OldPeak<N> {
     /// Drops the open readings that had expired before the clocks fell, as the final ones have been.
     fn forget_before(&mut self, from_ms: u64) {
         self.too_wide.retain(|&(at_ms, ..), _| at_ms >= from_ms);
@@ -201,8 +201,8 @@ impl<N: Number> Peak<N> {
     }
 }
 
-impl<N: Number> From<Peak<N>> for crate::standard::Peak<N> {
-    fn from(Peak { undated, dated, open, ranks, ranked_ms, expiring, clock_ms, too_wide }: Peak<N>) -> Self {
+impl<N: Number> From<OldPeak<N>> for crate::standard::Peak<N> {
+    fn from(OldPeak { undated, dated, open, ranks, ranked_ms, expiring, clock_ms, too_wide }: OldPeak<N>) -> Self {
         let meters = open.into_iter().map(|((input, meter), updates)| (input ^ meter, updates)).collect();
         let revisable = Revisable { meters, ranks, ranked_ms: ranked_ms.unwrap_or(u64::MAX), expiring };
         let mut peak = Self { undated, dated, revisable, clock_ms, ..Self::default() };

@@ -13,9 +13,9 @@ const LISTED_MAX: usize = 100;
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-struct Keys<N: Number> {
+struct OldMeterKeys<N: Number> {
     uptime: Uptime,
-    inputs: PerInput<Heard<N>>,
+    inputs: PerInput<HeardMeters<N>>,
     #[serde(skip)]
     cache: Option<Sorted<N>>,
 }
@@ -23,25 +23,25 @@ struct Keys<N: Number> {
 /// The meters of one input, by [`Change::meter`](crate::Change::meter).
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-struct Heard<N: Number> {
-    newest: Table<u64, Newest<N>>,
+struct HeardMeters<N: Number> {
+    newest: Table<u64, OldNewest<N>>,
     /// Of those whose key is another number.
     keys: Table<u64, u64>,
     /// Those whose newest update does not fit a value.
     too_wide: BTreeSet<u64>,
 }
 
-impl<N: Number> Heard<N> {
-    fn meter(&self, input: usize, id: u64) -> Meter {
+impl<N: Number> HeardMeters<N> {
+    fn meter(&self, input: usize, id: u64) -> StaleMeter {
         (input, self.keys.get(id).unwrap_or(id), id)
     }
 }
 
 /// An input's place, a key, and the meter's number in the input.
-type Meter = (usize, u64, u64);
+type StaleMeter = (usize, u64, u64);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Newest<N> {
+struct OldNewest<N> {
     stamp: u64,
     value: N,
     /// The uptime of the meter's last sign of life. Rule set two forgets it once it is stale.
@@ -50,15 +50,15 @@ struct Newest<N> {
 
 struct Sorted<N: Number> {
     /// Each after its `heard_ms`.
-    fresh: BTreeSet<(u64, Meter)>,
+    fresh: BTreeSet<(u64, StaleMeter)>,
     fresh_sum: N::Sum,
-    stale: BTreeSet<Meter>,
-    too_wide: BTreeSet<Meter>,
+    stale: BTreeSet<StaleMeter>,
+    too_wide: BTreeSet<StaleMeter>,
 }
 
 impl<N: Number> Sorted<N> {
     /// Sets are built at once, which takes a fraction of the time that inserting each meter would.
-    fn of(inputs: &[Heard<N>], may_be_fresh: impl Fn(u64) -> bool) -> Self {
+    fn of(inputs: &[HeardMeters<N>], may_be_fresh: impl Fn(u64) -> bool) -> Self {
         let (mut fresh, mut fresh_sum, mut stale) = (Vec::new(), N::Sum::default(), Vec::new());
         for (input, heard) in inputs.iter().enumerate() {
             for (id, newest) in heard.newest.iter() {
@@ -79,7 +79,7 @@ impl<N: Number> Sorted<N> {
         }
     }
 
-    fn insert(&mut self, meter: Meter, newest: Newest<N>) {
+    fn insert(&mut self, meter: StaleMeter, newest: OldNewest<N>) {
         if let Some(heard_ms) = newest.heard_ms {
             self.fresh.insert((heard_ms, meter));
             self.fresh_sum.add(newest.value);
@@ -88,7 +88,7 @@ impl<N: Number> Sorted<N> {
         }
     }
 
-    fn remove(&mut self, meter: Meter, newest: Newest<N>) {
+    fn remove(&mut self, meter: StaleMeter, newest: OldNewest<N>) {
         if newest.heard_ms.is_some_and(|heard_ms| self.fresh.remove(&(heard_ms, meter))) {
             self.fresh_sum.remove(newest.value);
         }
@@ -96,7 +96,7 @@ impl<N: Number> Sorted<N> {
     }
 }
 
-impl<N: Number> Keys<N> {
+impl<N: Number> OldMeterKeys<N> {
     fn follow(&mut self, inputs: &View<Updates<N>>, wave: &mut Wave<FreshParams>) -> &Sorted<N> {
         let joined = self.inputs.joined(inputs, wave);
         let all = self.inputs.of(inputs, wave);
@@ -107,7 +107,7 @@ impl<N: Number> Keys<N> {
             for recent in input.recent().chunk_by(|one, next| one.key == next.key) {
                 let Some(&Change { key, at_ms, new: Some(value), final_ms, .. }) = recent.last() else { continue };
                 let heard_ms = self.uptime.at(at_ms.or(Some(final_ms)), wave);
-                let newest = Newest { stamp: stamp(at_ms, final_ms), value, heard_ms };
+                let newest = OldNewest { stamp: stamp(at_ms, final_ms), value, heard_ms };
                 all[input.index()].newest.insert(key, newest);
                 sorted.insert((input.index(), key, key), newest);
             }
@@ -125,7 +125,7 @@ impl<N: Number> Keys<N> {
                 let revised = old.filter(|_| change.old.is_some());
                 let heard_ms = revised.map_or_else(|| self.uptime.at(change.at_ms, wave), |old| old.heard_ms);
                 let newer = old.filter(|old| old.stamp > stamp && change.origin != REPORT);
-                let mut new = newer.unwrap_or(Newest { stamp, value, heard_ms });
+                let mut new = newer.unwrap_or(OldNewest { stamp, value, heard_ms });
                 old.into_iter().for_each(|old| sorted.remove(heard.meter(input.index(), id), old));
                 if wave.rule_set() > RuleSet::Two {
                     // The reading with the latest date need not be the one that was taken last.
@@ -149,7 +149,7 @@ impl<N: Number> Keys<N> {
             && !self.uptime.wake_while_fresh(heard_ms, wave)
         {
             let fresh = all[input].newest.get(id).expect("it was sorted");
-            let stale = Newest { heard_ms: None, ..fresh };
+            let stale = OldNewest { heard_ms: None, ..fresh };
             if wave.rule_set() == RuleSet::Two {
                 all[input].newest.insert(id, stale);
             }
@@ -161,7 +161,7 @@ impl<N: Number> Keys<N> {
 
     fn upgrade<R>(version: u32, state: &[u8], kind: fn(Self) -> R) -> Option<Result<R>> {
         super::saved_as(0, version, state, |(uptime, newest): (_, PerInput<_>)| {
-            let inputs = newest.map(|newest| Heard { newest, ..Heard::default() });
+            let inputs = newest.map(|newest| HeardMeters { newest, ..HeardMeters::default() });
             kind(Self { uptime: Uptime::of_format_2(uptime), inputs, cache: None })
         })
     }
@@ -170,16 +170,16 @@ impl<N: Number> Keys<N> {
 /// `fresh_sum`: of the newest reading of each meter, if that is under `ms` old. It has no value while none is.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct FreshSum<N: Number = i64>(Keys<N>);
+pub struct OldFreshSum<N: Number = i64>(OldMeterKeys<N>);
 
-impl<N: Number> Reactor for FreshSum<N> {
+impl<N: Number> Reactor for OldFreshSum<N> {
     type Inputs = Updates<N>;
     type Output = N;
     type Params = FreshParams;
     const VERSION: u32 = 1;
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        Keys::upgrade(version, state, Self)
+        OldMeterKeys::upgrade(version, state, Self)
     }
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<N> {
@@ -193,16 +193,16 @@ impl<N: Number> Reactor for FreshSum<N> {
 
 /// `fresh_keys`: how many meters `fresh_sum` counts.
 #[derive(Default, Serialize, Deserialize)]
-pub struct FreshKeys(Keys<f64>);
+pub struct OldFreshKeys(OldMeterKeys<f64>);
 
-impl Reactor for FreshKeys {
+impl Reactor for OldFreshKeys {
     type Inputs = Updates<f64>;
     type Output = i64;
     type Params = FreshParams;
     const VERSION: u32 = 1;
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        Keys::upgrade(version, state, Self)
+        OldMeterKeys::upgrade(version, state, Self)
     }
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<i64> {
@@ -212,16 +212,16 @@ impl Reactor for FreshKeys {
 
 /// `stale_keys`: the meters that have reported, and that `fresh_sum` leaves out.
 #[derive(Default, Serialize, Deserialize)]
-pub struct StaleKeys(Keys<f64>);
+pub struct OldStaleKeys(OldMeterKeys<f64>);
 
-impl Reactor for StaleKeys {
+impl Reactor for OldStaleKeys {
     type Inputs = Updates<f64>;
     type Output = Stale;
     type Params = FreshParams;
     const VERSION: u32 = 1;
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        Keys::upgrade(version, state, Self)
+        OldMeterKeys::upgrade(version, state, Self)
     }
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<Stale> {
@@ -231,11 +231,11 @@ impl Reactor for StaleKeys {
     }
 }
 
-impl<N: Number> FreshSum<N> {
+impl<N: Number> OldFreshSum<N> {
     /// The other two save the same as that of floats.
     pub(crate) fn testify(self) -> Testimony {
         let reports = self.0.inputs.first_states().into_iter().flat_map(|(name, heard)| {
-            let report = move |(id, it): (u64, Newest<N>)| {
+            let report = move |(id, it): (u64, OldNewest<N>)| {
                 Some(((name, heard.meter(0, id).1), (it.stamp, it.value.into_value().ok()?)))
             };
             heard.newest.iter().filter_map(report)

@@ -13,7 +13,7 @@ const DOUBTED: &str =
 /// `window`: the sum of the inputs' updates whose time is after now − `ms`.
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Window<N: Number = i64, P = WindowParams> {
+pub struct OldWindow<N: Number = i64, P = WindowParams> {
     total: N::Sum,
     /// The sum of the undated updates of each time in the window.
     undated: TimeSeries<N::Sum>,
@@ -29,14 +29,14 @@ pub struct Window<N: Number = i64, P = WindowParams> {
     params: PhantomData<fn(P)>,
 }
 
-impl<N: Number, P> Default for Window<N, P> {
+impl<N: Number, P> Default for OldWindow<N, P> {
     fn default() -> Self {
         let (total, undated, dated, left_by_ms, doubted_ms, unknown_ms, params) = Default::default();
         Self { total, undated, dated, left_by_ms, doubted_ms, unknown_ms, params }
     }
 }
 
-impl<N: Number, P: Extent> Reactor for Window<N, P> {
+impl<N: Number, P: Extent> Reactor for OldWindow<N, P> {
     type Inputs = Tally<N>;
     type Output = N;
     type Params = P;

@@ -3,13 +3,13 @@
 //! Only a meter's readers kept its undated updates and events. They are heard as *witnesses*, by every engine that holds
 //! the meter, so that all begin with the same series.
 
-use super::meters::{Recollection, Testimony};
+use super::meters::{MeterRecollection, Testimony};
 use super::wiring::examine;
 use crate::engine::metering::tracks::Tracks;
 use crate::engine::plain::{Saved, SignalFacts, put_facts, refusal, source_rules, split_facts};
-use crate::past::formula::name_hash;
 use crate::past::series::time_of;
 use crate::storage::store::{Sample, Series};
+use crate::types::hashes::name_hash;
 use crate::types::piece::{Arrival, Scalar};
 use crate::{
     Data, Graph, GraphError, Merge, Result, RuleSet, SignalId, SignalState, Value, ValueType, WaveTime, Wire, scoped,
@@ -18,8 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 impl Graph {
     /// The reactors whose whole states an engine needs to convert this signal's, if the graph is that of an upgrade.
-    #[doc(hidden)]
-    pub fn upgrade_witnesses(&self, id: SignalId) -> impl Iterator<Item = SignalId> {
+    pub(in crate::past) fn upgrade_witnesses(&self, id: SignalId) -> impl Iterator<Item = SignalId> {
         let readers = if self.tracks(id).is_empty() { &[] } else { self.readers(id) };
         readers.iter().copied().filter(|&reader| self.setup(reader).recipe.tracking().is_some())
     }
@@ -79,7 +78,7 @@ impl Converter<'_, '_> {
         let Some(saved) = self.heard.insert(witness).then(|| (self.saved)(witness)).flatten() else { return Ok(()) };
         let (_, told) = if saved.state.is_empty() { Default::default() } else { examine(self.graph, witness, &saved)? };
         self.fetched.insert(witness, saved);
-        let worth = |it: &Recollection| (it.samples.len(), postcard::to_stdvec(&(&it.floor, &it.samples)).ok());
+        let worth = |it: &MeterRecollection| (it.samples.len(), postcard::to_stdvec(&(&it.floor, &it.samples)).ok());
         join(&mut self.testimony.meters, told.meters, worth);
         join(&mut self.testimony.reports, told.reports, |(stamp, value)| (*stamp, matches!(value, Value::Int(_))));
         join(&mut self.testimony.heard_ms, told.heard_ms, |&heard_ms| heard_ms);
@@ -130,7 +129,7 @@ impl Converter<'_, '_> {
         let gaps =
             gaps.filter_map(|key| Some(undated(key, series.whole_from_ms(key).checked_sub(1)?, Value::forgotten())));
         let mut floors = BTreeMap::from_iter(gaps.chain(standing.iter().cloned()).map(|floor| (floor.key, floor)));
-        for (key, Recollection { floor, samples }) in meters() {
+        for (key, MeterRecollection { floor, samples }) in meters() {
             let first_ms = samples.first().map_or(self.time.time_ms, |&(stamp, ..)| time_of(stamp));
             let format_one_ms = lost.dated.as_ref().map_or(first_ms, |it| it.end.min(first_ms)).saturating_sub(1);
             let floor = floor

@@ -3,11 +3,11 @@
 //! Its value stays. What the old state did not record becomes a horizon, before which the source refuses to guess.
 
 use crate::limits::{CLOCK_LEAD_MS_MAX, DUE_LEAD_MS};
-use crate::model::source::dates::{Dates, stamp};
+use crate::model::source::dates::{KeyDates, stamp};
 use crate::model::source::logbook::Logbook;
 use crate::model::source::merged::{FIRST_UNDATED, KEYED, Merged, UNKNOWN_KEY};
 use crate::model::source::{Rules, Sources, standing};
-use crate::past::engine::source::{Restored, Source};
+use crate::past::engine::source::{OldSource, Restored};
 use crate::past::memory::Memory;
 use crate::storage::chunk::scoped;
 use crate::storage::store::Datum;
@@ -23,10 +23,10 @@ pub(crate) fn upgrade(
     time: WaveTime,
 ) -> Result<Sources> {
     let setup = old.source_setup(id);
-    let mut restored = scoped(&state.chunks, || Source::restore(setup, true, &state.value, &state.state)).0?;
+    let mut restored = scoped(&state.chunks, || OldSource::restore(setup, true, &state.value, &state.state)).0?;
     leave_format_one(&mut restored, time);
     let memory = restored.memory.take().unwrap_or_default();
-    let (mut merged, mut dates, mut book) = (Merged::new(setup), Dates::default(), Logbook::default());
+    let (mut merged, mut dates, mut book) = (Merged::new(setup), KeyDates::default(), Logbook::default());
     if setup.merge != Merge::Sum {
         copy_undated(&restored, &memory, time, &mut merged, &mut dates);
         if is_price && !merged.is_by_key() {
@@ -78,7 +78,7 @@ fn leave_format_one(restored: &mut Restored, time: WaveTime) {
 }
 
 /// The last undated update of each key, whether a reading stands in its place or not.
-fn copy_undated(old: &Restored, memory: &Memory, time: WaveTime, merged: &mut Merged, dates: &mut Dates) {
+fn copy_undated(old: &Restored, memory: &Memory, time: WaveTime, merged: &mut Merged, dates: &mut KeyDates) {
     let (source, old_dates) = (&old.source, old.dates.unwrap_or_default());
     // Format 1 left no dates.
     let format_one_ms = memory.first_ms.min(time.time_ms).saturating_sub(1);

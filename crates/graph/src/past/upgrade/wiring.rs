@@ -2,8 +2,8 @@
 
 use super::meters::{Testimony, testimony};
 use crate::past::counted::Counted;
-use crate::past::formula::name_hash;
 use crate::storage::state::Form;
+use crate::types::hashes::name_hash;
 use crate::{Graph, Result, SignalId, SignalState, Tracking, scoped};
 use serde::{Deserialize, Serialize};
 
@@ -23,25 +23,14 @@ impl FormerWiring {
 }
 
 impl Graph {
-    /// Rule set two told wirings apart by a weak hash. So the upgrade's wave runs such a reactor as if it were rewired.
-    pub(crate) fn may_have_missed_a_rewiring(&self, reactor: SignalId) -> bool {
-        let is_upgrade = self.upgrade().is_some_and(|upgrade| Some(upgrade.wave) == self.edit_wave());
-        is_upgrade
-            && self.has_own_kind(reactor)
-            && !self.setup(reactor).is_pure()
-            && self.untraced_until_ms(reactor).is_some()
-    }
-
     /// The reactors of a graph of rule set three that may have any.
-    #[doc(hidden)]
-    pub fn with_former_wiring(&self) -> Vec<SignalId> {
+    pub(in crate::past) fn with_former_wiring(&self) -> Vec<SignalId> {
         let reactors = self.ids().skip(self.source_count()).take_while(|_| self.edits() > 0);
         reactors.filter(|&id| self.keeps_samples(id) || !self.tenures_of(id).is_empty()).collect()
     }
 
     /// A state that cannot be read tells of no change.
-    #[doc(hidden)]
-    pub fn former_wiring(&self, reactor: SignalId, state: &SignalState) -> FormerWiring {
+    pub(in crate::past) fn former_wiring(&self, reactor: SignalId, state: &SignalState) -> FormerWiring {
         let (counted, Testimony { mut trackings, .. }) = examine(self, reactor, state).unwrap_or_default();
         let listed = self.times_listed(reactor);
         let listings = self.tenured(reactor).map(|input| {

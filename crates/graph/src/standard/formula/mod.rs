@@ -15,7 +15,7 @@ use parse::Tree;
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::marker::PhantomData;
-use tree::{Condition, Number};
+use tree::{Condition, Numeric};
 
 /// Why an expression is refused, and where.
 struct Refusal {
@@ -47,28 +47,28 @@ pub trait Yield: Data + Send + Sync {
 }
 
 impl Yield for f64 {
-    type Tree = Number;
+    type Tree = Numeric;
 
-    fn tree(tree: Tree) -> Option<Number> {
+    fn tree(tree: Tree) -> Option<Numeric> {
         if let Tree::Number(number) = tree { Some(number) } else { None }
     }
 
     #[inline]
-    fn of(tree: &Number, slots: &[f64]) -> Result<Self> {
+    fn of(tree: &Numeric, slots: &[f64]) -> Result<Self> {
         // The sum turns -0 into 0.
         tree.value(slots).map(|value| value + 0.0).map_err(|fault| fault.of("value"))
     }
 }
 
 impl Yield for i64 {
-    type Tree = Number;
+    type Tree = Numeric;
 
-    fn tree(tree: Tree) -> Option<Number> {
+    fn tree(tree: Tree) -> Option<Numeric> {
         f64::tree(tree)
     }
 
     #[inline]
-    fn of(tree: &Number, slots: &[f64]) -> Result<Self> {
+    fn of(tree: &Numeric, slots: &[f64]) -> Result<Self> {
         match f64::of(tree, slots)? {
             value if value.abs() > WHOLE_MAX as f64 => Err(Error::new("value: the result is beyond ±2^53")),
             value if value as Self as f64 == value => Ok(value as Self),

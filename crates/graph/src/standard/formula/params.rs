@@ -2,7 +2,7 @@
 
 use super::parse::{DT, Expression, Tree, is_reserved, parse};
 use super::tokens::is_word;
-use super::tree::{Fault, Number};
+use super::tree::{Fault, Numeric};
 use super::{Refusal, Yield};
 use crate::types::error::excerpt;
 use crate::{Data, Error, Levels, Result, Value, View};
@@ -64,7 +64,7 @@ pub struct ModelParams<T: Yield = f64> {
     written: WrittenModel,
     pub(super) formula: FormulaParams<T>,
     /// In the order of the state's names.
-    next: Vec<Number>,
+    next: Vec<Numeric>,
 }
 
 fn check_names<'a>(param: &str, names: impl ExactSizeIterator<Item = &'a String>, most: usize) -> Result<(), String> {

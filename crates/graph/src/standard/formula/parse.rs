@@ -1,8 +1,8 @@
 //! Makes a typed tree of an expression's text.
 
 use super::Refusal;
-use super::tokens::{Class, Token, tokens};
-use super::tree::{Binary, Condition, Link, Number, Unary};
+use super::tokens::{Class, FormulaToken, tokens};
+use super::tree::{Binary, Condition, Link, Numeric, Unary};
 use std::cmp::Ordering::{self, Equal, Greater, Less};
 
 const BYTES_MAX: usize = 4096;
@@ -54,7 +54,7 @@ pub(super) fn is_reserved(name: &str) -> bool {
 }
 
 pub enum Tree {
-    Number(Number),
+    Number(Numeric),
     Condition(Condition),
 }
 
@@ -62,7 +62,7 @@ pub enum Tree {
 pub(super) struct Expression(pub Tree, pub u16);
 
 impl Expression {
-    fn number(self, user: Token) -> Result<Number, Refusal> {
+    fn number(self, user: FormulaToken) -> Result<Numeric, Refusal> {
         let Tree::Number(number) = self.0 else {
             let problem = format_args!("{user} needs a number, but gets a bool: if(condition, 1, 0) makes a number");
             return Err(Refusal::new(user.column, problem));
@@ -70,7 +70,7 @@ impl Expression {
         Ok(number)
     }
 
-    fn condition(self, user: Token) -> Result<Condition, Refusal> {
+    fn condition(self, user: FormulaToken) -> Result<Condition, Refusal> {
         let Tree::Condition(condition) = self.0 else {
             let problem = format_args!("{user} needs a bool, but gets a number: x != 0 makes a bool");
             return Err(Refusal::new(user.column, problem));
@@ -89,39 +89,43 @@ pub(super) fn parse(text: &str, names: &[&str]) -> Parsed {
     let mut parser = Parser { tokens: &tokens(text)?, names, level: 0 };
     let expression = parser.any()?;
     match parser.peek() {
-        Token { class: Class::End, .. } => Ok(expression),
+        FormulaToken { class: Class::End, .. } => Ok(expression),
         token => Err(unexpected(token, "an operator")),
     }
 }
 
-fn unexpected(token: Token, wanted: &str) -> Refusal {
+fn unexpected(token: FormulaToken, wanted: &str) -> Refusal {
     Refusal::new(token.column, format_args!("expected {wanted}, but found {token}"))
 }
 
 /// Each method reads one level of the grammar. They are in order, from the loosest operator to the tightest.
 struct Parser<'a> {
     /// Those that are left. The end is never taken.
-    tokens: &'a [Token<'a>],
+    tokens: &'a [FormulaToken<'a>],
     names: &'a [&'a str],
     level: usize,
 }
 
 impl<'a> Parser<'a> {
-    fn peek(&self) -> Token<'a> {
+    fn peek(&self) -> FormulaToken<'a> {
         self.tokens[0]
     }
 
-    fn take_any<T: Copy>(&mut self, table: &[(&str, T)]) -> Option<(Token<'a>, T)> {
+    fn take_any<T: Copy>(&mut self, table: &[(&str, T)]) -> Option<(FormulaToken<'a>, T)> {
         let (token, found) = (self.peek(), find(table, self.peek().text)?);
         self.tokens = &self.tokens[1..];
         Some((token, found))
     }
 
-    fn take(&mut self, text: &str) -> Option<Token<'a>> {
+    fn take(&mut self, text: &str) -> Option<FormulaToken<'a>> {
         self.take_any(&[(text, ())]).map(|(token, ())| token)
     }
 
-    fn nested<T>(&mut self, opener: Token, inner: impl FnOnce(&mut Self) -> Result<T, Refusal>) -> Result<T, Refusal> {
+    fn nested<T>(
+        &mut self,
+        opener: FormulaToken,
+        inner: impl FnOnce(&mut Self) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
         if self.level == LEVELS_MAX {
             return Err(Refusal::new(opener.column, format_args!("an expression nests at most {LEVELS_MAX} levels")));
         }
@@ -165,7 +169,7 @@ impl<'a> Parser<'a> {
 
     fn chain(&mut self, operators: &[(&str, Binary)], operand: fn(&mut Self) -> Parsed) -> Parsed {
         let mut result = operand(self)?;
-        while let Some((operator @ Token { column, .. }, operation)) = self.take_any(operators) {
+        while let Some((operator @ FormulaToken { column, .. }, operation)) = self.take_any(operators) {
             let (left, operand) = (result.number(operator)?, operand(self)?.number(operator)?);
             result = Expression(Tree::Number(left.then(Link { operation, column, operand })), column);
         }
@@ -176,7 +180,7 @@ impl<'a> Parser<'a> {
         let Some(sign) = self.take("-").or_else(|| self.take("!")) else { return self.term() };
         let operand = self.nested(sign, Self::signed)?;
         let tree = match sign.text {
-            "-" => Tree::Number(Number::Unary(Unary::Negate, sign.column, operand.number(sign)?.into())),
+            "-" => Tree::Number(Numeric::Unary(Unary::Negate, sign.column, operand.number(sign)?.into())),
             _ => Tree::Condition(Condition::Not(operand.condition(sign)?.into())),
         };
         Ok(Expression(tree, sign.column))
@@ -187,7 +191,7 @@ impl<'a> Parser<'a> {
             let inner = self.nested(opener, Self::any)?;
             return self.take(")").map(|_| inner).ok_or_else(|| unexpected(self.peek(), "an operator or \")\""));
         }
-        let token @ Token { class: Class::Number | Class::Word, .. } = self.peek() else {
+        let token @ FormulaToken { class: Class::Number | Class::Word, .. } = self.peek() else {
             return Err(unexpected(self.peek(), "a number, a name or \"(\""));
         };
         self.tokens = &self.tokens[1..];
@@ -195,16 +199,16 @@ impl<'a> Parser<'a> {
             Class::Word if self.take("(").is_some() => self.call(token)?,
             Class::Word => self.name(token)?,
             _ => match token.text.parse::<f64>() {
-                Ok(constant) if constant.is_finite() => Tree::Number(Number::Constant(constant)),
+                Ok(constant) if constant.is_finite() => Tree::Number(Numeric::Constant(constant)),
                 _ => return Err(Refusal::new(token.column, "the number is too large")),
             },
         };
         Ok(Expression(tree, token.column))
     }
 
-    fn name(&self, token: Token) -> Result<Tree, Refusal> {
+    fn name(&self, token: FormulaToken) -> Result<Tree, Refusal> {
         let problem = match (self.names.iter().position(|&name| name == token.text), token.text) {
-            (Some(slot), _) => return Ok(Tree::Number(Number::Slot(slot as u8))),
+            (Some(slot), _) => return Ok(Tree::Number(Numeric::Slot(slot as u8))),
             (_, "true" | "false") => return Ok(Tree::Condition(Condition::Constant(token.text == "true"))),
             (_, DT) => format!("{token} is known only in a model's next"),
             (_, text) if is_reserved(text) => format!("{token} is a function, so \"(\" must follow it"),
@@ -224,7 +228,7 @@ impl<'a> Parser<'a> {
         Ok(all)
     }
 
-    fn call(&mut self, name: Token) -> Result<Tree, Refusal> {
+    fn call(&mut self, name: FormulaToken) -> Result<Tree, Refusal> {
         let function = find(&FUNCTIONS, name.text).ok_or_else(|| {
             let known = FUNCTIONS.map(|(name, _)| name).join(", ");
             Refusal::new(name.column, format_args!("unknown function {name}; the functions are {known}"))
@@ -245,17 +249,17 @@ impl<'a> Parser<'a> {
         let mut arguments = arguments.into_iter();
         let mut next = || arguments.next().expect("they are counted");
         Ok(Tree::Number(match function {
-            Function::Missing => Number::Missing,
-            Function::OfOne(operation) => Number::Unary(operation, column, next().number(name)?.into()),
+            Function::Missing => Numeric::Missing,
+            Function::OfOne(operation) => Numeric::Unary(operation, column, next().number(name)?.into()),
             Function::OfTwo(operation) | Function::OfMany(operation) => (1..count)
                 .try_fold(next().number(name)?, |result, _| {
                     Ok(result.then(Link { operation, column, operand: next().number(name)? }))
                 })?,
             Function::Clamp => {
-                Number::Clamp(column, [next().number(name)?, next().number(name)?, next().number(name)?].into())
+                Numeric::Clamp(column, [next().number(name)?, next().number(name)?, next().number(name)?].into())
             }
             Function::If => match (next().condition(name)?, next().0, next().0) {
-                (condition, Tree::Number(a), Tree::Number(b)) => Number::If(condition.into(), [a, b].into()),
+                (condition, Tree::Number(a), Tree::Number(b)) => Numeric::If(condition.into(), [a, b].into()),
                 (condition, Tree::Condition(a), Tree::Condition(b)) => {
                     return Ok(Tree::Condition(Condition::If([condition, a, b].into())));
                 }

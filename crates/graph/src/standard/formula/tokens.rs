@@ -6,7 +6,7 @@ use winnow::combinator::{alt, opt};
 use winnow::token::{one_of, take_while};
 use winnow::{LocatingSlice, Parser};
 
-type Text<'a> = LocatingSlice<&'a str>;
+type FormulaText<'a> = LocatingSlice<&'a str>;
 type Cut<T> = winnow::Result<T, winnow::error::EmptyError>;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -18,50 +18,50 @@ pub(super) enum Class {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Token<'a> {
+pub(super) struct FormulaToken<'a> {
     pub class: Class,
     pub text: &'a str,
     /// From 1. Tokens and spaces are ASCII, so it counts both bytes and characters.
     pub column: u16,
 }
 
-impl std::fmt::Display for Token<'_> {
+impl std::fmt::Display for FormulaToken<'_> {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         if self.class == Class::End { out.write_str("the end") } else { write!(out, "{:?}", self.text) }
     }
 }
 
-fn number(text: &mut Text) -> Cut<()> {
+fn number(text: &mut FormulaText) -> Cut<()> {
     (digit1, opt(('.', digit1)), opt((one_of(['e', 'E']), opt(one_of(['+', '-'])), digit1))).void().parse_next(text)
 }
 
-fn word(text: &mut Text) -> Cut<()> {
+fn word(text: &mut FormulaText) -> Cut<()> {
     let rest = take_while(0.., ('a'..='z', 'A'..='Z', '0'..='9', '_'));
     (one_of(('a'..='z', 'A'..='Z', '_')), rest).void().parse_next(text)
 }
 
-fn symbol(text: &mut Text) -> Cut<()> {
+fn symbol(text: &mut FormulaText) -> Cut<()> {
     let single = one_of(['<', '>', '+', '-', '*', '/', '!', '(', ')', ',']);
     alt((alt(("||", "&&", "<=", ">=", "==", "!=")).void(), single.void())).parse_next(text)
 }
 
 pub(super) fn is_word(name: &str) -> bool {
-    word.parse(Text::new(name)).is_ok()
+    word.parse(FormulaText::new(name)).is_ok()
 }
 
 /// The last is [`Class::End`].
-pub(super) fn tokens(source: &str) -> Result<Vec<Token<'_>>, Refusal> {
-    let (mut text, mut tokens) = (Text::new(source), Vec::new());
+pub(super) fn tokens(source: &str) -> Result<Vec<FormulaToken<'_>>, Refusal> {
+    let (mut text, mut tokens) = (FormulaText::new(source), Vec::new());
     loop {
         let _: Cut<_> = multispace0(&mut text);
         let column = (source.len() - text.len() + 1) as u16;
         let Some(first) = text.chars().next() else {
-            tokens.push(Token { class: Class::End, text: "", column });
+            tokens.push(FormulaToken { class: Class::End, text: "", column });
             return Ok(tokens);
         };
         let token = alt((number.value(Class::Number), word.value(Class::Word), symbol.value(Class::Symbol)));
         let (class, text) = token.with_taken().parse_next(&mut text).map_err(|_| stray(first, column))?;
-        tokens.push(Token { class, text, column });
+        tokens.push(FormulaToken { class, text, column });
     }
 }
 

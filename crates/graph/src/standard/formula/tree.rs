@@ -6,7 +6,7 @@
 use std::cmp::Ordering;
 
 /// An expression whose value is a number. It is always finite.
-pub enum Number {
+pub enum Numeric {
     Constant(f64),
     /// A place among the values of the names.
     Slot(u8),
@@ -25,14 +25,14 @@ pub enum Condition {
     All(Box<[Self]>),
     Any(Box<[Self]>),
     /// Whether the first number compares with the second in one of these ways.
-    Compares(&'static [Ordering], Box<[Number; 2]>),
+    Compares(&'static [Ordering], Box<[Numeric; 2]>),
     If(Box<[Self; 3]>),
 }
 
 pub struct Link {
     pub operation: Binary,
     pub column: u16,
-    pub operand: Number,
+    pub operand: Numeric,
 }
 
 #[derive(Clone, Copy)]
@@ -101,7 +101,7 @@ fn finite(result: f64, column: u16) -> Result<f64, Fault> {
     if result.is_finite() { Ok(result) } else { Err(Fault::NotFinite(column)) }
 }
 
-impl Number {
+impl Numeric {
     /// Half of a tree is leaves, which this spares a call.
     #[inline(always)]
     pub(super) fn value(&self, slots: &[f64]) -> Result<f64, Fault> {

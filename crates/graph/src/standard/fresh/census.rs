@@ -2,12 +2,12 @@
 //!
 //! When a meter last reported is a fact of its own signal, so a reader that is added or rewired is right at once.
 
-use super::outages::Outages;
 use crate::engine::keyed::KeyView;
+use crate::engine::live::Wires;
 use crate::engine::metering::tracks::{Gain, is_no_meter};
 use crate::engine::plain::Facts;
-use crate::model::live::Wires;
 use crate::storage::store::Series;
+use crate::types::outages::Outages;
 use crate::types::time::GAP_MS_MAX;
 use crate::{Data, Error, ExactSum, Number, SignalId, Tracking, Updates, View, Wave};
 use serde::{Deserialize, Serialize};

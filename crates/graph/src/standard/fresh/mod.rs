@@ -1,9 +1,8 @@
 //! Tells missing from zero. A meter is one key of one input, or of an input of a `register` or an `energy` that is one.
 
 pub(crate) mod census;
-pub(crate) mod outages;
 
-use crate::past::upgrade::meters as upgrade;
+use crate::past::seam;
 use crate::{Custom, Data, Error, Number, Reactor, Result, Tracking, Traits, Updates, View, Wave};
 use census::{Census, Detail};
 use serde::{Deserialize, Serialize};
@@ -37,7 +36,7 @@ impl<T: Data> Reactor for Fresh<T> {
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        Some(upgrade::census(version, state)?.map(|census| Self(census, PhantomData)))
+        Some(seam::census(version, state)?.map(|census| Self(census, PhantomData)))
     }
 }
 
@@ -61,7 +60,7 @@ impl<N: Number> Reactor for FreshSum<N> {
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        Some(upgrade::census(version, state)?.map(Self))
+        Some(seam::census(version, state)?.map(Self))
     }
 }
 
@@ -84,7 +83,7 @@ impl Reactor for FreshKeys {
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        Some(upgrade::census(version, state)?.map(Self))
+        Some(seam::census(version, state)?.map(Self))
     }
 }
 
@@ -120,7 +119,7 @@ impl Reactor for StaleKeys {
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        Some(upgrade::census(version, state)?.map(Self))
+        Some(seam::census(version, state)?.map(Self))
     }
 }
 

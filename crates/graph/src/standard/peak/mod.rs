@@ -103,11 +103,11 @@ impl<N: Number> Reactor for Peak<N> {
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        crate::past::upgrade::meters::peak(version, state)
+        crate::past::seam::peak(version, state)
     }
 
     fn complete_upgrade(&mut self, params: &Self::Params) {
-        crate::past::upgrade::meters::complete_peak(self, params);
+        crate::past::seam::complete_peak(self, params);
     }
 }
 

@@ -1,32 +1,17 @@
 //! How a reactor's struct becomes bytes and comes back, such that it never comes back as something else.
 
-mod described;
-mod hearing;
-pub(crate) mod misread;
-mod parts;
-mod probe;
-mod shape;
-mod survey;
 #[cfg(test)]
 mod tests;
-mod tokens;
-
-pub(crate) use shape::Shape;
-pub(crate) use survey::{Survey, has_non_finite};
 
 use crate::types::append::append;
 use crate::types::guard::{self, Activity, dispose, guarded, watched_if};
+use crate::types::reflection::{Survey, TypeShape, described};
 use crate::{Error, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 pub(crate) const NEW_KIND: &str = "keep the old code under its name, and add the new under another with a migration";
-
-/// A type's fields and variants as postcard sees them, for tests that pin a format.
-pub fn shape_of<T: DeserializeOwned>() -> String {
-    Shape::of::<T>(false).text
-}
 
 /// Comes before a state's bytes. Stored, so variants may only be appended.
 #[derive(Serialize, Deserialize)]
@@ -44,7 +29,7 @@ pub(crate) enum Form {
     Barred(Vec<crate::PriceBar>),
     /// What the reactor has [counted](crate::past::counted) follows, and then another form.
     Counted,
-    /// Likewise its [habits](crate::model::author::former_inputs).
+    /// Likewise its [habits](crate::engine::author::former_inputs).
     Habits,
     /// What others have [handed over](crate::model::graph::handovers) for its next run. Another form follows.
     Handed(Vec<u8>),
@@ -105,7 +90,7 @@ impl Codec {
     pub const STANDARD: Self = Self { shape: None, is_open: false, has_data: false, may_nest: false };
 
     pub fn of<T: DeserializeOwned>() -> Self {
-        let shape = Shape::of::<T>(false);
+        let shape = TypeShape::of::<T>(false);
         let (hash, may_nest) = ((shape.hash() as u32).to_le_bytes(), shape.is_open || shape.is_recursive);
         Self { shape: Some(hash), is_open: shape.is_open, has_data: shape.has_data, may_nest }
     }

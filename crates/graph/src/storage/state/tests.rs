@@ -1,4 +1,5 @@
 use super::*;
+use crate::types::reflection::tokens::DEPTH_MAX;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde_json::{Value as Json, json};
@@ -25,7 +26,7 @@ types! {
 }
 
 fn text<T: DeserializeOwned>() -> String {
-    Shape::of::<T>(false).text
+    TypeShape::of::<T>(false).text
 }
 
 fn saved<T: Send + 'static + Serialize + DeserializeOwned>(state: &T) -> Result<Vec<u8>> {
@@ -195,7 +196,7 @@ fn a_change_that_no_shape_shows_is_carried_over_or_refused() {
 fn a_deep_state_overflows_no_stack() {
     #[derive(Default, Serialize, Deserialize)]
     struct Chain(Option<Box<Chain>>);
-    for (links, fits) in [(tokens::DEPTH_MAX / 2 - 1, true), (tokens::DEPTH_MAX / 2, false), (3_000_000, false)] {
+    for (links, fits) in [(DEPTH_MAX / 2 - 1, true), (DEPTH_MAX / 2, false), (3_000_000, false)] {
         let mut chain = (0..links).fold(Chain(None), |next, _| Chain(Some(next.into())));
         match saved(&chain) {
             Ok(bytes) => Codec::of::<Chain>().discard(&mut loaded::<Chain>(&bytes).unwrap()),

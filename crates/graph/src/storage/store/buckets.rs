@@ -9,9 +9,9 @@
 use super::datum::{Datum, Place};
 use super::neighbours::Neighbours;
 use super::packed::DAY_MS;
-use super::page::Layout;
-use super::run::{self, Extent, MergedRuns, SortedRun};
-use super::stretch::{self, Merge, Stretch, batch_len_max};
+use super::page::PageLayout;
+use super::run::{self, MergedRuns, ScanExtent, SortedRun};
+use super::stretch::{self, Stretch, StretchMerge, batch_len_max};
 use crate::Prospect;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize, Serializer};
@@ -77,7 +77,7 @@ fn save_sealing<S: Serializer>(buckets: &[Bucket], serializer: S) -> Result<S::O
 pub(super) struct Sealing<'a> {
     /// Gives the time before which a key's data have expired.
     pub first_ms: &'a dyn Fn(u64) -> u64,
-    pub layout: Layout,
+    pub layout: PageLayout,
 }
 
 impl<const DAYS: u64> Buckets<DAYS> {
@@ -86,30 +86,30 @@ impl<const DAYS: u64> Buckets<DAYS> {
     }
 
     /// For one key.
-    fn touching(&self, extent: &Extent) -> &[Bucket] {
+    fn touching(&self, extent: &ScanExtent) -> &[Bucket] {
         let buckets = &self.buckets[self.buckets.partition_point(|it| it.last_ms() < extent.first.time_ms)..];
         &buckets[..buckets.partition_point(|it| it.first_ms() <= extent.last.time_ms)]
     }
 
     /// As [`scan`](Self::scan), rising and bucket by bucket.
-    pub fn read(&self, extent: Extent, merge: Merge) -> impl Iterator<Item = Vec<Stretch>> {
+    pub fn read(&self, extent: ScanExtent, merge: StretchMerge) -> impl Iterator<Item = Vec<Stretch>> {
         self.touching(&extent).iter().map(move |bucket| run::read_by(merge, &bucket.runs, &extent))
     }
 
     /// Of all keys, bucket by bucket.
     pub fn read_all(&self) -> impl Iterator<Item = Stretch> {
-        self.buckets.iter().flat_map(|bucket| run::read(&bucket.runs, &Extent::from(Place::MIN)))
+        self.buckets.iter().flat_map(|bucket| run::read(&bucket.runs, &ScanExtent::from(Place::MIN)))
     }
 
     /// Of one key. It may have expired data.
-    pub fn scan(&self, extent: Extent) -> impl Iterator<Item = Datum> {
+    pub fn scan(&self, extent: ScanExtent) -> impl Iterator<Item = Datum> {
         let mut buckets = self.touching(&extent).iter();
         std::iter::from_fn(move || extent.direction.next(&mut buckets))
             .flat_map(move |bucket| MergedRuns::new(&bucket.runs, extent))
     }
 
     /// The datum of an extent of one place.
-    pub fn get(&self, place: &Extent) -> Option<Datum> {
+    pub fn get(&self, place: &ScanExtent) -> Option<Datum> {
         self.touching(place).first()?.runs.iter().rev().find_map(|run| run.get(place))
     }
 
@@ -178,9 +178,9 @@ impl<const DAYS: u64> Buckets<DAYS> {
         }
         if !self.buckets.is_empty() {
             self.change(after.saturating_sub(1), sealing, |left| match sealing.layout {
-                Layout::Plain => (left.runs.len() > 1).then_some(0),
+                PageLayout::Plain => (left.runs.len() > 1).then_some(0),
                 // A few late data are no reason to write a day again.
-                Layout::ByDays => left.pile(),
+                PageLayout::ByDays => left.pile(),
             });
         }
         let index = first_from(&self.buckets);
@@ -197,7 +197,7 @@ impl<const DAYS: u64> Buckets<DAYS> {
         let mut parts = Vec::new();
         if let Some(first) = change(bucket).filter(|&first| first >= bucket.first_free()) {
             if len_of(&bucket.runs[first..]) <= step_len() as u64 {
-                let data = unexpired(run::read(&bucket.runs[first..], &Extent::from(Place::MIN)), sealing);
+                let data = unexpired(run::read(&bucket.runs[first..], &ScanExtent::from(Place::MIN)), sealing);
                 bucket.runs.truncate(first);
                 match first {
                     0 => parts = Self::split(data, full_len, sealing.layout),
@@ -216,7 +216,7 @@ impl<const DAYS: u64> Buckets<DAYS> {
     }
 
     /// Into buckets, such that a day which would fill one has its own.
-    fn split(mut data: Vec<Stretch>, full_len: u64, layout: Layout) -> Vec<Bucket> {
+    fn split(mut data: Vec<Stretch>, full_len: u64, layout: PageLayout) -> Vec<Bucket> {
         let (full_len, day) = (full_len as usize, |it: &Stretch| Self::day(it.first.time_ms));
         // Each bucket's count of stretches, and of data.
         let mut sizes = Vec::new();
@@ -306,9 +306,10 @@ impl Bucket {
         let runs = &self.runs[merge.runs.clone()];
         let end = runs.iter().map(|run| run.starts_after(merge.next)).kmerge().nth(STEP_PAGES);
         let last = end.map_or(Place::MAX, Place::last_before);
-        merge
-            .done
-            .extend(&unexpired(run::read(runs, &Extent { last, ..Extent::from(merge.next) }), sealing), sealing.layout);
+        merge.done.extend(
+            &unexpired(run::read(runs, &ScanExtent { last, ..ScanExtent::from(merge.next) }), sealing),
+            sealing.layout,
+        );
         match end {
             Some(end) => self.merge.insert(merge).next = end,
             None => _ = self.runs.splice(merge.runs, Some(merge.done).filter(|run| run.len > 0)),

@@ -1,12 +1,12 @@
 //! The open days of a keyed source, from version 6 on. A day is sealed when it is at rest, and so mostly only once.
 //!
-//! Each key has a [`Row`]. No place that a row has is also in the log or in a page, so the order of sealing does not
+//! Each key has a [`StoreRow`]. No place that a row has is also in the log or in a page, so the order of sealing does not
 //! matter. See `journal/open-days.md`.
 
 use super::datum::Datum;
 use super::keyed::KeyHead;
 use super::packed::{Column, Like, Packed};
-use super::row::Row;
+use super::row::StoreRow;
 use super::stretch::{self, Stretch, batch_len_max};
 use crate::KeyMap;
 use crate::storage::row_map::mix;
@@ -23,39 +23,39 @@ const BATCHES_MAX: u64 = 2048;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct OpenDays {
-    rows: KeyMap<Row>,
-    tally: Tally,
+    rows: KeyMap<StoreRow>,
+    tally: RowTally,
 }
 
 /// Of all rows. It only decides when to seal.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Tally {
+struct RowTally {
     len: u64,
     stretches: u64,
     writes: u64,
     /// The count of writes at which it next looks for days to seal.
     due: u64,
     /// The days that were written last.
-    days: [Day; 4],
+    days: [SealingDay; 4],
     /// Its first key decides it, so that stores which fill alike are not sealed in one wave.
     stagger: u8,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Day {
+struct SealingDay {
     number: u64,
     len: u64,
     /// The count of all writes at its last.
     written: u64,
 }
 
-impl Tally {
+impl RowTally {
     #[inline]
     fn note(&mut self, number: u64, len: usize) {
         let known = self.days.iter().position(|day| day.number == number);
         let place = known.or_else(|| self.days.iter().position_min_by_key(|day| day.written)).expect("there are some");
         let had = known.map_or(0, |_| self.days[place].len);
-        self.days[place] = Day { number, len: had + len as u64, written: self.writes };
+        self.days[place] = SealingDay { number, len: had + len as u64, written: self.writes };
         self.len += len as u64;
     }
 
@@ -77,7 +77,7 @@ impl OpenDays {
     }
 
     #[inline]
-    pub fn row(&self, key: u64) -> Option<&Row> {
+    pub fn row(&self, key: u64) -> Option<&StoreRow> {
         self.rows.get(key)
     }
 
@@ -92,7 +92,7 @@ impl OpenDays {
 
     /// Keeps the tally's count of stretches.
     #[inline]
-    fn change<T>(&mut self, key: u64, change: impl FnOnce(&mut Row, &mut Tally) -> T) -> T {
+    fn change<T>(&mut self, key: u64, change: impl FnOnce(&mut StoreRow, &mut RowTally) -> T) -> T {
         if self.rows.is_empty() {
             self.tally.stagger = (mix(key, 1) >> 56) as u8;
         }
@@ -180,7 +180,7 @@ impl OpenDays {
 }
 
 #[inline]
-fn insert(row: &mut Row, tally: &mut Tally, first: &Datum, step_ms: u64, ints: &[i64]) -> bool {
+fn insert(row: &mut StoreRow, tally: &mut RowTally, first: &Datum, step_ms: u64, ints: &[i64]) -> bool {
     let Some((like, int)) = Like::of(first) else { return false };
     let ints = if ints.is_empty() { std::slice::from_ref(&int) } else { ints };
     tally.writes += 1;

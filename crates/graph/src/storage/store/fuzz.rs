@@ -1,9 +1,9 @@
 //! What the fuzzers need of pages and rows.
 
 use super::days::OpenDays;
-use super::page::{Layout, PageReader, SealedPage};
-use super::row::Row;
-use super::{Datum, Extent, Place};
+use super::page::{PageLayout, PageReader, SealedPage};
+use super::row::StoreRow;
+use super::{Datum, Place, ScanExtent};
 use crate::{Chunk, Value};
 use bytes::Bytes;
 
@@ -22,7 +22,7 @@ pub fn sample_page() -> Bytes {
     let datum = |(row, value)| Datum { key: row / 5, time_ms: row * row, count: 1, value, ..Datum::default() };
     SealedPage::new(
         &Vec::from_iter((0..12_u64).zip(values.into_iter().cycle()).map(datum).map(Into::into)),
-        Layout::ByDays,
+        PageLayout::ByDays,
     )
     .chunk()
     .bytes()
@@ -30,8 +30,8 @@ pub fn sample_page() -> Bytes {
 
 /// Reads and cuts any bytes as a key's open days. `None` if they are refused.
 pub fn fuzz_row(bytes: &[u8]) -> Option<()> {
-    let row: Row = postcard::from_bytes(bytes).ok()?;
-    for datum in row.scan(Extent { last: Place::last(0, u64::MAX), ..Extent::from(Place::MIN) }).take(150) {
+    let row: StoreRow = postcard::from_bytes(bytes).ok()?;
+    for datum in row.scan(ScanExtent { last: Place::last(0, u64::MAX), ..ScanExtent::from(Place::MIN) }).take(150) {
         assert!(row.without(&datum).is_none_or(|(_, rest)| rest.count() <= 2));
     }
     Some(())

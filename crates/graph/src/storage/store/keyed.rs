@@ -4,11 +4,11 @@ use super::buckets::{Buckets, Sealing, unexpired};
 use super::datum::{Datum, Direction, Place};
 use super::days::OpenDays;
 use super::neighbours::Neighbours;
-use super::open::{Heads, OpenLog, Origin};
-use super::page::Layout;
-use super::row::Row;
-use super::run::Extent;
-use super::stretch::{self, Merge, Stretch, batch_len_max};
+use super::open::{DataOrigin, Heads, OpenLog};
+use super::page::PageLayout;
+use super::row::StoreRow;
+use super::run::ScanExtent;
+use super::stretch::{self, Stretch, StretchMerge, batch_len_max};
 use crate::storage::row_map::RowMap;
 use crate::{Result, Table, Value};
 use itertools::{EitherOrBoth, Itertools};
@@ -126,10 +126,10 @@ impl KeyHead {
     }
 
     /// `None` if the key has no data there.
-    fn narrow(&self, Extent { first, last, direction }: Extent) -> Option<Extent> {
+    fn narrow(&self, ScanExtent { first, last, direction }: ScanExtent) -> Option<ScanExtent> {
         let first = first.max(Place::first(first.key, self.oldest_ms));
         let last = last.min(Place::last(first.key, self.newest_ms));
-        (self.len > 0 && first <= last).then_some(Extent { first, last, direction })
+        (self.len > 0 && first <= last).then_some(ScanExtent { first, last, direction })
     }
 
     pub(super) fn newest_ms(&self) -> u64 {
@@ -174,7 +174,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     }
 
     #[inline]
-    fn row(&self, key: u64) -> Option<&Row> {
+    fn row(&self, key: u64) -> Option<&StoreRow> {
         self.days.as_ref()?.row(key)
     }
 
@@ -259,7 +259,8 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     }
 
     pub fn get(&self, place: Place) -> Option<Datum> {
-        let extent = self.head(place.key).narrow(Extent { first: place, last: place, direction: Direction::Rising })?;
+        let extent =
+            self.head(place.key).narrow(ScanExtent { first: place, last: place, direction: Direction::Rising })?;
         let in_row = self.row(place.key).and_then(|row| row.read(extent).next()).map(|found| found.first);
         in_row.or_else(|| self.open.get(&extent, &self.heads)).or_else(|| self.sealed.get(&extent))
     }
@@ -308,11 +309,11 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         direction: Direction,
     ) -> impl Iterator<Item = Datum> + use<'_, DAYS> {
         let (first, last) = (Place::first(key, *times.start()), Place::last(key, *times.end()));
-        self.scan(head, Extent { first, last, direction })
+        self.scan(head, ScanExtent { first, last, direction })
     }
 
     /// Within one key, given its head.
-    pub fn scan(&self, head: KeyHead, extent: Extent) -> impl Iterator<Item = Datum> + use<'_, DAYS> {
+    pub fn scan(&self, head: KeyHead, extent: ScanExtent) -> impl Iterator<Item = Datum> + use<'_, DAYS> {
         let (direction, extent) = (extent.direction, head.narrow(extent));
         let mut open = extent.map(|extent| self.open.scan(extent, &self.heads));
         let mut sealed = extent.map(|extent| self.sealed.scan(extent));
@@ -335,19 +336,19 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
 
     pub(super) fn stretches_by(
         &self,
-        merge: Merge,
+        merge: StretchMerge,
         (key, head): (u64, KeyHead),
         times: RangeInclusive<u64>,
     ) -> impl Iterator<Item = Stretch> + use<'_, DAYS> {
         let (first, last) = (Place::first(key, *times.start()), Place::last(key, *times.end()));
-        head.narrow(Extent { first, last, direction: Direction::Rising }).into_iter().flat_map(move |extent| {
+        head.narrow(ScanExtent { first, last, direction: Direction::Rising }).into_iter().flat_map(move |extent| {
             let sealed = self.sealed.read(extent, merge).filter(|data| !data.is_empty()).chain([Vec::new()]);
             let (mut first, open) = (extent.first, self.read_open(&extent));
             // Each bucket takes the open data up to its last time, and the empty one at the end takes the rest.
             sealed.flat_map(move |mut data| {
                 let last_ms = data.last().map(Stretch::last_ms);
                 let last = last_ms.map_or(extent.last, |last_ms| extent.last.min(Place::last(first.key, last_ms)));
-                let (len, part) = (data.len(), Extent { first, last, ..extent });
+                let (len, part) = (data.len(), ScanExtent { first, last, ..extent });
                 data.extend(stretch::touching(&open, &part).iter().filter_map(|it| it.part(it.rows_in(&part))));
                 first = Place::first(first.key, last.time_ms.saturating_add(1));
                 if data.len() > len { merge(data) } else { data }
@@ -366,7 +367,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     }
 
     /// One key's data that are not sealed, rising.
-    fn read_open(&self, extent: &Extent) -> Vec<Stretch> {
+    fn read_open(&self, extent: &ScanExtent) -> Vec<Stretch> {
         let mut data = self.open.read(extent, &self.heads);
         let in_log = data.len();
         data.extend(self.row(extent.first.key).into_iter().flat_map(|row| row.read(*extent)));
@@ -377,7 +378,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     pub fn insert(&mut self, datum: Datum) {
         match self.expired.is_some() && datum.time_ms < self.head(datum.key).first_ms {
             true => self.lose(datum.time_ms..datum.end_ms()),
-            false => self.add(datum, 0, &[], Origin::Lone),
+            false => self.add(datum, 0, &[], DataOrigin::Lone),
         }
     }
 
@@ -385,11 +386,11 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     /// nothing among them.
     #[inline]
     pub fn insert_column(&mut self, first: Datum, step_ms: u64, ints: &[i64]) {
-        self.add(first, step_ms, ints, Origin::Column);
+        self.add(first, step_ms, ints, DataOrigin::Column);
     }
 
     #[inline]
-    fn add(&mut self, first: Datum, step_ms: u64, ints: &[i64], origin: Origin) {
+    fn add(&mut self, first: Datum, step_ms: u64, ints: &[i64], origin: DataOrigin) {
         let (key, more) = (first.key, ints.get(1..).unwrap_or_default());
         self.forget_found(key);
         let (head, is_in_row) = match self.days.as_mut().map(|days| days.add(&first, step_ms, ints)) {
@@ -416,7 +417,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         if self.days.as_mut().is_some_and(|days| days.replace(&datum)) {
             return self.seal_due_days();
         }
-        self.open.push(datum, 0, &[], Origin::Replacement, &self.heads);
+        self.open.push(datum, 0, &[], DataOrigin::Replacement, &self.heads);
         self.seal_if_full();
     }
 
@@ -470,8 +471,10 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         let is_swept = self.expired.as_ref().is_some_and(|it| it.unswept >= self.key_count() as u64);
         let mut sealed = std::mem::take(&mut self.sealed);
         let first_ms = |key| if self.expired.is_some() { self.head(key).first_ms } else { 0 };
-        let sealing =
-            Sealing { first_ms: &first_ms, layout: if self.days.is_some() { Layout::ByDays } else { Layout::Plain } };
+        let sealing = Sealing {
+            first_ms: &first_ms,
+            layout: if self.days.is_some() { PageLayout::ByDays } else { PageLayout::Plain },
+        };
         sealed.add(unexpired(data, sealing), sealing);
         if is_swept {
             let oldest_ms = self.heads().filter_map(|(_, head)| (head.len > 0).then_some(head.oldest_ms)).min();

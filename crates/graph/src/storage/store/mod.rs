@@ -9,9 +9,6 @@ mod datum;
 mod days;
 mod fuzz;
 mod keyed;
-#[cfg(test)]
-#[expect(clippy::disallowed_types, reason = "it times the store")]
-mod measure;
 mod neighbours;
 mod open;
 mod open_pages;
@@ -27,11 +24,14 @@ mod stretch;
 #[cfg(test)]
 mod tests;
 mod thousandths;
+#[cfg(test)]
+#[expect(clippy::disallowed_types, reason = "it times the store")]
+mod timing_tests;
 
 pub(crate) use datum::{Datum, Direction, KnownBy, Place};
 pub use fuzz::{fuzz_page, fuzz_row, sample_page, sample_row};
 pub(crate) use keyed::{KeyHead, KeyedStore};
 pub(crate) use open_pages::keeping_pages_open;
-pub(crate) use run::Extent;
+pub(crate) use run::ScanExtent;
 pub(crate) use series::{Lost, Sample, Series, samples};
 pub(crate) use stretch::Stretch;

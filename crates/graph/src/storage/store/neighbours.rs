@@ -2,7 +2,7 @@
 
 use super::datum::{Datum, Direction, KnownBy, Place};
 use super::packed::DAY_MS;
-use super::run::Extent;
+use super::run::ScanExtent;
 use super::stretch::Stretch;
 use std::cmp::Ordering;
 
@@ -10,7 +10,7 @@ use std::cmp::Ordering;
 #[derive(Clone)]
 pub(crate) struct Neighbours {
     pub(super) time_ms: u64,
-    pub(super) extent: Extent,
+    pub(super) extent: ScanExtent,
     /// `None` if there is none within the extent.
     pub before: Option<Datum>,
     pub own: Option<Datum>,
@@ -25,7 +25,7 @@ impl Neighbours {
         let reach_ms = reach_ms.min(DAY_MS);
         let first = Place::first(key, time_ms.saturating_sub(reach_ms));
         let last = Place::last(key, time_ms.saturating_add(reach_ms));
-        let extent = Extent { first, last, direction: Direction::Rising };
+        let extent = ScanExtent { first, last, direction: Direction::Rising };
         Self { time_ms, extent, before: None, own: None, after: None, are_points: true }
     }
 

@@ -7,7 +7,7 @@ use super::datum::{Datum, Direction, KnownBy, Place};
 use super::keyed::KeyHead;
 use super::neighbours::Neighbours;
 use super::rises;
-use super::run::Extent;
+use super::run::ScanExtent;
 use super::stretch::{self, Stretch, batch_len_max};
 use crate::storage::chunk::chunk_bytes;
 use crate::storage::row_map::RowMap;
@@ -41,16 +41,16 @@ pub(super) struct OpenLog {
 /// Stored. It is followed by the difference of each further int from the one before: as [`rises`] in a column, and else
 /// as varints, to which more can be added.
 #[derive(Serialize, Deserialize)]
-struct Entry {
+struct LogEntry {
     #[serde(serialize_with = "put_datum", deserialize_with = "take_datum")]
     first: Datum,
     step_ms: u64,
     len: usize,
-    origin: Origin,
+    origin: DataOrigin,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) enum Origin {
+pub(super) enum DataOrigin {
     /// New data that came one by one, or together.
     Lone,
     Column,
@@ -71,7 +71,7 @@ fn take_datum<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Datum, D::Er
     Ok(Datum { key, time_ms, span_ms, tag, count, number, known_by, value })
 }
 
-impl Entry {
+impl LogEntry {
     fn last_ms(&self) -> u64 {
         self.first.time_ms + (self.len as u64 - 1) * self.step_ms
     }
@@ -80,11 +80,11 @@ impl Entry {
 #[derive(Clone, Default)]
 pub(super) struct Index {
     /// Of the log's keys, and of those that have had a column in an earlier log, since they are likely to come again.
-    tips: RowMap<Tip>,
+    tips: RowMap<RowTip>,
     keys: Vec<u64>,
     /// Those that had no head when they came.
     unstored: Vec<u64>,
-    links: Vec<Link>,
+    links: Vec<LogLink>,
     /// Where each block ends in the log.
     ends: Vec<usize>,
     /// How many data it has, and how many of those came alone and without a column.
@@ -95,7 +95,7 @@ pub(super) struct Index {
 }
 
 #[derive(Clone, Copy)]
-struct Tip {
+struct RowTip {
     head: KeyHead,
     /// As in [`Heads`].
     taken: u32,
@@ -105,7 +105,7 @@ struct Tip {
 
 /// One entry.
 #[derive(Clone, Copy)]
-struct Link {
+struct LogLink {
     /// No datum of its key up to this entry is later.
     reach_ms: u64,
     position: u32,
@@ -126,37 +126,37 @@ impl Index {
 
     /// Takes the log's last entry, of which it has had so many data already. Gives the key's head.
     #[inline]
-    fn link(&mut self, entry: &Entry, had: usize, position: usize, heads: &Heads) -> KeyHead {
-        let (Entry { first, step_ms, len, origin }, last_ms) = (entry, entry.last_ms());
+    fn link(&mut self, entry: &LogEntry, had: usize, position: usize, heads: &Heads) -> KeyHead {
+        let (LogEntry { first, step_ms, len, origin }, last_ms) = (entry, entry.last_ms());
         let tip = self.tips.get_or_insert_with(first.key, || {
             let stored = heads.get(first.key);
             self.unstored.extend(stored.is_none().then_some(first.key));
             let (head, taken) = stored.unwrap_or_default();
-            Tip { head, taken: taken as u32, last: NONE }
+            RowTip { head, taken: taken as u32, last: NONE }
         });
         if tip.last == NONE {
             self.keys.push(first.key);
         }
         let counted = had + (tip.taken as usize).saturating_sub(self.len);
-        if *origin != Origin::Replacement && counted < *len {
+        if *origin != DataOrigin::Replacement && counted < *len {
             let time_ms = first.time_ms + counted as u64 * step_ms;
             tip.head.add(&Datum { time_ms, value: None, ..*first }, last_ms, len - counted);
         }
         let (before, head) = (if had > 0 { self.links.pop().map_or(NONE, |it| it.before) } else { tip.last }, tip.head);
         tip.last = self.links.len() as u32;
         // That spares looking at the link before, which is seldom in the cache.
-        self.has_replacements |= *origin == Origin::Replacement;
+        self.has_replacements |= *origin == DataOrigin::Replacement;
         let reach_ms = match head.newest_ms() == last_ms && !self.has_replacements {
             true => last_ms,
             false => self.links.get(before as usize).map_or(0, |link| link.reach_ms).max(last_ms),
         };
-        self.links.push(Link { reach_ms, position: position.try_into().expect("it is sealed long before"), before });
+        self.links.push(LogLink { reach_ms, position: position.try_into().expect("it is sealed long before"), before });
         self.len += len - had;
-        self.lone_count += if *origin == Origin::Column { 0 } else { len - had };
+        self.lone_count += if *origin == DataOrigin::Column { 0 } else { len - had };
         head
     }
 
-    fn chain(&self, key: u64) -> impl Iterator<Item = &Link> {
+    fn chain(&self, key: u64) -> impl Iterator<Item = &LogLink> {
         let last = self.tips.get(key).and_then(|tip| self.links.get(tip.last as usize));
         std::iter::successors(last, |link| self.links.get(link.before as usize))
     }
@@ -169,16 +169,16 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
 }
 
 /// Goes past one entry, and gives it with its last int, or a column with its first. `None` unless it can be read.
-fn skip_entry(bytes: &mut &[u8]) -> Option<(Entry, i64)> {
-    let (entry, mut rest) = postcard::take_from_bytes::<Entry>(bytes).ok()?;
-    let Entry { ref first, step_ms, len, .. } = entry;
+fn skip_entry(bytes: &mut &[u8]) -> Option<(LogEntry, i64)> {
+    let (entry, mut rest) = postcard::take_from_bytes::<LogEntry>(bytes).ok()?;
+    let LogEntry { ref first, step_ms, len, .. } = entry;
     (len as u64).checked_sub(1)?.checked_mul(step_ms)?.checked_add(first.time_ms)?;
     (len == 1 || (first.int().is_some() && step_ms > 0)).then_some(())?;
     let mut int = first.int().unwrap_or(0);
-    if entry.origin == Origin::Column && len > 1 {
+    if entry.origin == DataOrigin::Column && len > 1 {
         rises::take(&mut rest, len - 1)?;
     }
-    for _ in (1..len).take_while(|_| entry.origin != Origin::Column) {
+    for _ in (1..len).take_while(|_| entry.origin != DataOrigin::Column) {
         let (difference, next) = postcard::take_from_bytes(rest).ok()?;
         (int, rest) = (int.wrapping_add(difference), next);
     }
@@ -207,11 +207,11 @@ fn take_tail<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::E
 
 /// Adds a datum to the last entry, which begins `at` this place, if it goes on regularly from there. A source of one
 /// meter then saves a few bytes for each open reading.
-fn lengthen(tail: &mut Vec<u8>, at: usize, next: &Datum) -> Option<Entry> {
-    let (mut entry, differences) = postcard::take_from_bytes::<Entry>(&tail[at..]).expect(WRITTEN);
+fn lengthen(tail: &mut Vec<u8>, at: usize, next: &Datum) -> Option<LogEntry> {
+    let (mut entry, differences) = postcard::take_from_bytes::<LogEntry>(&tail[at..]).expect(WRITTEN);
     let step_ms = next.time_ms.saturating_sub(entry.last_ms());
     let is_regular = step_ms > 0 && (entry.len == 1 || entry.step_ms == step_ms) && entry.len < batch_len_max();
-    let int = next.int().filter(|_| is_regular && entry.origin == Origin::Lone && entry.first.joins(next))?;
+    let int = next.int().filter(|_| is_regular && entry.origin == DataOrigin::Lone && entry.first.joins(next))?;
     let (end, (_, last)) = (tail.len() - differences.len(), skip_entry(&mut &tail[at..]).expect(WRITTEN));
     (entry.step_ms, entry.len) = (step_ms, entry.len + 1);
     tail.splice(at..end, postcard::to_stdvec(&entry).expect("numbers encode"));
@@ -285,18 +285,18 @@ impl OpenLog {
 
     /// Adds a datum, and to a column one a step later for each of `more`. They hide those of their places. Gives the key's head.
     #[inline]
-    pub fn push(&mut self, first: Datum, step_ms: u64, more: &[i64], origin: Origin, heads: &Heads) -> KeyHead {
+    pub fn push(&mut self, first: Datum, step_ms: u64, more: &[i64], origin: DataOrigin, heads: &Heads) -> KeyHead {
         self.index(heads);
         let (index, tail) = (self.index.get_mut().expect("it has just been read"), &mut self.tail);
         let (start, int) = (index.ends.last().copied().unwrap_or(0), first.int().unwrap_or(0));
         let at = index.links.last().and_then(|link| (link.position as usize).checked_sub(start));
         let is_keys_last =
             |at: &usize| index.chain(first.key).next().is_some_and(|it| it.position as usize == start + at);
-        let at = at.filter(|_| origin == Origin::Lone && first.known_by == KnownBy::Span).filter(is_keys_last);
+        let at = at.filter(|_| origin == DataOrigin::Lone && first.known_by == KnownBy::Span).filter(is_keys_last);
         let head = match at.and_then(|at| Some((at, lengthen(tail, at, &first)?))) {
             Some((at, entry)) => index.link(&entry, entry.len - 1, start + at, heads),
             None => {
-                let entry = Entry { first, step_ms, len: 1 + more.len(), origin };
+                let entry = LogEntry { first, step_ms, len: 1 + more.len(), origin };
                 let head = index.link(&entry, 0, start + tail.len(), heads);
                 append(tail, &entry).expect("numbers and text encode");
                 if !more.is_empty() {
@@ -314,12 +314,12 @@ impl OpenLog {
     }
 
     /// What an entry has in the extent.
-    fn entry(&self, index: &Index, link: &Link, extent: &Extent) -> Option<Stretch> {
+    fn entry(&self, index: &Index, link: &LogLink, extent: &ScanExtent) -> Option<Stretch> {
         let position = link.position as usize;
         let block = index.ends.partition_point(|&end| end <= position);
         let bytes = self.blocks.get(block).map_or(&self.tail[..], |block| &block.pieces()[0]);
         let mut bytes = &bytes[position - block.checked_sub(1).map_or(0, |before| index.ends[before])..];
-        let Entry { first, step_ms, len, origin } = take(&mut bytes);
+        let LogEntry { first, step_ms, len, origin } = take(&mut bytes);
         if first.time_ms > extent.last.time_ms || first.time_ms + (len as u64 - 1) * step_ms < extent.first.time_ms {
             return None;
         }
@@ -328,7 +328,9 @@ impl OpenLog {
                 let mut ints = Vec::with_capacity(len);
                 ints.push(int);
                 match origin {
-                    Origin::Column => rises::add_up(int, rises::take(&mut bytes, len - 1).expect(WRITTEN), &mut ints),
+                    DataOrigin::Column => {
+                        rises::add_up(int, rises::take(&mut bytes, len - 1).expect(WRITTEN), &mut ints)
+                    }
                     _ => ints.extend((1..len).map(|_| {
                         int = int.wrapping_add(take(&mut bytes));
                         int
@@ -343,7 +345,7 @@ impl OpenLog {
     }
 
     /// The datum of an extent of one place.
-    pub fn get(&self, place: &Extent, heads: &Heads) -> Option<Datum> {
+    pub fn get(&self, place: &ScanExtent, heads: &Heads) -> Option<Datum> {
         let index = (!self.is_empty()).then(|| self.index(heads))?;
         let mut links = index.chain(place.first.key).take_while(|link| link.reach_ms >= place.first.time_ms);
         links.find_map(|link| self.entry(index, link, place)).map(|found| found.first)
@@ -368,7 +370,7 @@ impl OpenLog {
     }
 
     /// The data of one key, rising.
-    pub fn read(&self, extent: &Extent, heads: &Heads) -> Vec<Stretch> {
+    pub fn read(&self, extent: &ScanExtent, heads: &Heads) -> Vec<Stretch> {
         if self.is_empty() {
             return Vec::new();
         }
@@ -380,7 +382,7 @@ impl OpenLog {
     }
 
     /// The same, one by one. A falling scan mostly ends soon, so it reads ever longer windows of time.
-    pub fn scan<'a>(&'a self, extent: Extent, heads: &'a Heads) -> impl Iterator<Item = Datum> + 'a {
+    pub fn scan<'a>(&'a self, extent: ScanExtent, heads: &'a Heads) -> impl Iterator<Item = Datum> + 'a {
         let (key, direction) = (extent.first.key, extent.direction);
         let (mut rest, mut entries) = (Some(extent).filter(|_| !self.is_empty()), 1);
         let (mut window, mut open) = (Vec::new().into_iter(), None::<(Stretch, std::ops::Range<usize>)>);
@@ -400,7 +402,7 @@ impl OpenLog {
                 if direction == Direction::Falling {
                     let links = self.index(heads).chain(key).skip_while(|it| it.reach_ms >= part.last.time_ms);
                     let below = links.map(|link| link.reach_ms).nth(entries).filter(|&it| it >= part.first.time_ms);
-                    rest = below.map(|below_ms| Extent { last: Place::last(key, below_ms), ..part });
+                    rest = below.map(|below_ms| ScanExtent { last: Place::last(key, below_ms), ..part });
                     part.first = below.map_or(part.first, |below_ms| Place::first(key, below_ms + 1));
                     entries *= 4;
                 }
@@ -414,7 +416,7 @@ impl OpenLog {
         let index = self.index(heads);
         let (mut data, mut links) = (Vec::with_capacity(index.keys.len()), Vec::new());
         for &key in index.keys.iter().sorted_unstable() {
-            let all = Extent { last: Place::last(key, u64::MAX), ..Extent::from(Place::first(key, 0)) };
+            let all = ScanExtent { last: Place::last(key, u64::MAX), ..ScanExtent::from(Place::first(key, 0)) };
             links.extend(index.chain(key));
             let layers = links.drain(..).rev().filter_map(|link| self.entry(index, link, &all));
             layers.for_each(|layer| stretch::overlay(&mut data, layer));
@@ -428,7 +430,7 @@ impl OpenLog {
         let Index { mut tips, unstored, len, lone_count, .. } = *self.index.take().expect("it has just been read");
         *self = Self::default();
         if 2 * lone_count < len {
-            changed.iter().for_each(|&(key, head)| _ = tips.insert(key, Tip { head, taken: 0, last: NONE }));
+            changed.iter().for_each(|&(key, head)| _ = tips.insert(key, RowTip { head, taken: 0, last: NONE }));
             self.index = Box::new(Index { tips, ..Index::default() }).into();
         }
         let new_count = unstored.into_iter().filter(|&key| heads.get(key).is_none()).count();

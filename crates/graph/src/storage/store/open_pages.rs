@@ -26,9 +26,9 @@ pub(crate) fn keeping_pages_open<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
-pub(super) struct OpenPage(u128, Option<Box<PageReader>>);
+pub(super) struct OpenReader(u128, Option<Box<PageReader>>);
 
-impl OpenPage {
+impl OpenReader {
     pub fn of(chunk: &Chunk) -> Self {
         let kept = KEPT.with_borrow_mut(|kept| kept.as_mut()?.get_mut(&chunk.hash())?.take());
         let read = || PageReader::new(chunk).expect("a chunk is known by its hash, so it is the page that was written");
@@ -36,7 +36,7 @@ impl OpenPage {
     }
 }
 
-impl Drop for OpenPage {
+impl Drop for OpenReader {
     fn drop(&mut self) {
         KEPT.with_borrow_mut(|kept| {
             let Some(kept) = kept else { return };
@@ -48,7 +48,7 @@ impl Drop for OpenPage {
     }
 }
 
-impl Deref for OpenPage {
+impl Deref for OpenReader {
     type Target = PageReader;
 
     fn deref(&self) -> &PageReader {
@@ -56,7 +56,7 @@ impl Deref for OpenPage {
     }
 }
 
-impl DerefMut for OpenPage {
+impl DerefMut for OpenReader {
     fn deref_mut(&mut self) -> &mut PageReader {
         self.1.as_mut().expect("it has one until it is dropped")
     }

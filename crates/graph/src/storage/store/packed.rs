@@ -37,12 +37,12 @@ pub(super) struct Like {
     tag: u64,
     span_ms: u32,
     number: u8,
-    form: Form,
+    form: PackedForm,
 }
 
 /// What its ints stand for. Stored, so variants may only be appended.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Form {
+enum PackedForm {
     Ints,
     FloatBits,
     Thousandths,
@@ -53,10 +53,10 @@ impl Like {
     #[inline]
     pub fn of(datum: &Datum) -> Option<(Self, i64)> {
         let (form, int) = match *datum.value.as_ref().filter(|_| datum.count == 1 && datum.known_by == KnownBy::Span)? {
-            Value::Int(int) => (Form::Ints, int),
+            Value::Int(int) => (PackedForm::Ints, int),
             Value::Float(float) => {
                 let bits = float.to_bits() as i64;
-                thousandths::of_bits(bits).map_or((Form::FloatBits, bits), |int| (Form::Thousandths, int))
+                thousandths::of_bits(bits).map_or((PackedForm::FloatBits, bits), |int| (PackedForm::Thousandths, int))
             }
             _ => return None,
         };
@@ -128,8 +128,9 @@ impl Packed {
             && self.len() + next.ints.len() <= LEN_MAX
             && next.start_ms / DAY_MS == self.day();
         // Other floats may have three decimals by chance.
-        let is_rounder = (self.like.form, next.like.form, next.ints.len()) == (Form::FloatBits, Form::Thousandths, 1);
-        let like = if is_rounder { Like { form: Form::FloatBits, ..next.like } } else { next.like };
+        let is_rounder =
+            (self.like.form, next.like.form, next.ints.len()) == (PackedForm::FloatBits, PackedForm::Thousandths, 1);
+        let like = if is_rounder { Like { form: PackedForm::FloatBits, ..next.like } } else { next.like };
         if !is_regular || like != self.like {
             return false;
         }
@@ -192,10 +193,10 @@ impl Packed {
 
     pub fn unpack(&self, key: u64) -> Stretch {
         let Like { tag, span_ms, number, form } = self.like;
-        let value = Some(if form == Form::Ints { Value::Int(0) } else { Value::Float(0.0) });
+        let value = Some(if form == PackedForm::Ints { Value::Int(0) } else { Value::Float(0.0) });
         let (time_ms, span_ms, number) = (self.start_ms, span_ms.into(), number.into());
         let like = Datum { key, time_ms, span_ms, tag, count: 1, number, known_by: KnownBy::Span, value };
-        let bits = |int| if form == Form::Thousandths { thousandths::to_bits(int) } else { int };
+        let bits = |int| if form == PackedForm::Thousandths { thousandths::to_bits(int) } else { int };
         if self.len == 1 {
             return like.with_bits(time_ms, bits(self.first)).into();
         }

@@ -6,7 +6,7 @@
 
 use super::bits::{BitWriter, bits_at, unpack, width_of};
 use super::datum::{Datum, KnownBy, Place};
-use super::open_pages::OpenPage;
+use super::open_pages::OpenReader;
 use super::stretch::{self, Stretch};
 use super::thousandths;
 use crate::storage::table::gcd;
@@ -60,7 +60,7 @@ struct Preamble {
 
 /// How new pages are laid out and merged.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Layout {
+pub(super) enum PageLayout {
     /// That of version 5, and of stores without open days.
     Plain,
     /// Days come whole, and floats may be held as ints.
@@ -69,10 +69,10 @@ pub(super) enum Layout {
 
 impl SealedPage {
     /// About the bytes that each of its data takes, and that it takes besides after this one.
-    pub fn weights(stretch: &Stretch, before: Option<&Stretch>, layout: Layout) -> (usize, usize) {
+    pub fn weights(stretch: &Stretch, before: Option<&Stretch>, layout: PageLayout) -> (usize, usize) {
         let each = match &stretch.first.value {
             Some(Value::Float(float))
-                if layout == Layout::Plain || thousandths::of_bits(float.to_bits() as i64).is_none() =>
+                if layout == PageLayout::Plain || thousandths::of_bits(float.to_bits() as i64).is_none() =>
             {
                 8
             }
@@ -83,9 +83,9 @@ impl SealedPage {
     }
 
     /// The data rise, and there is at least one.
-    pub fn new(data: &[Stretch], layout: Layout) -> Self {
+    pub fn new(data: &[Stretch], layout: PageLayout) -> Self {
         let (mut texts, mut scales, mut used) = (Vec::new(), Vec::with_capacity(64), 0);
-        let rows: Vec<_> = data.iter().map(|it| Rows::new(it, layout, &mut texts)).collect();
+        let rows: Vec<_> = data.iter().map(|it| StretchRows::new(it, layout, &mut texts)).collect();
         let mut varying = Vec::with_capacity(COLUMNS);
         for column in 0..COLUMNS {
             let (least, stride) = scale(&rows, column);
@@ -144,8 +144,8 @@ impl SealedPage {
         Self { chunk, first, last }
     }
 
-    pub fn open(&self) -> OpenPage {
-        OpenPage::of(&self.chunk)
+    pub fn open(&self) -> OpenReader {
+        OpenReader::of(&self.chunk)
     }
 
     pub fn chunk(&self) -> &Chunk {
@@ -208,17 +208,17 @@ fn from_columns(key: u64, columns: [u64; COLUMNS], texts: &[u8]) -> Datum {
 }
 
 /// A stretch with the columns of its first datum.
-struct Rows<'a> {
+struct StretchRows<'a> {
     first: [u64; COLUMNS],
     of: &'a Stretch,
     /// In place of its bits.
     thousandths: Option<Box<[i64]>>,
 }
 
-impl<'a> Rows<'a> {
-    fn new(of: &'a Stretch, layout: Layout, texts: &mut Vec<u8>) -> Self {
+impl<'a> StretchRows<'a> {
+    fn new(of: &'a Stretch, layout: PageLayout, texts: &mut Vec<u8>) -> Self {
         let mut rows = Self { first: to_columns(&of.first, texts), of, thousandths: None };
-        if layout == Layout::ByDays && matches!(of.first.value, Some(Value::Float(_))) {
+        if layout == PageLayout::ByDays && matches!(of.first.value, Some(Value::Float(_))) {
             let first = [rows.first[BITS] as i64];
             rows.thousandths = of.bits().unwrap_or(&first).iter().map(|&bits| thousandths::of_bits(bits)).collect();
         }
@@ -263,7 +263,7 @@ impl<'a> Rows<'a> {
 }
 
 /// A column's least, taken as signed, and the stride in which all lie from that. A constant has stride 0.
-fn scale(rows: &[Rows], column: usize) -> (u64, u64) {
+fn scale(rows: &[StretchRows], column: usize) -> (u64, u64) {
     // With a stride of 1 any start will do, and the first few ints mostly show that.
     if let Some([first, later @ ..]) = rows[0].ints(column)
         && later.iter().take(8).fold(0, |stride, int| gcd(int.abs_diff(*first), stride)) == 1
@@ -359,11 +359,11 @@ struct Segment {
     number: u64,
     key: u64,
     rows: Range<u64>,
-    lines: [Line; COLUMNS],
+    lines: [FittedLine; COLUMNS],
 }
 
 #[derive(Clone, Copy, Default)]
-struct Line {
+struct FittedLine {
     base: u64,
     slope: u64,
     /// In the reader's part.
@@ -440,7 +440,7 @@ impl PageReader {
         for column in (0..COLUMNS).filter(|&column| self.scales[column].1 > 0) {
             let [base, slope, width] = [0, 1, 2].map(|part| self.field(LINES + 3 * column + part, number));
             let (base, width) = (base >> 1 ^ (base & 1).wrapping_neg(), width as u8);
-            self.segment.lines[column] = Line { base, slope, position, width };
+            self.segment.lines[column] = FittedLine { base, slope, position, width };
             position = position.wrapping_add(rows.end.saturating_sub(rows.start) * u64::from(width));
         }
         self.load(start..position);
@@ -475,7 +475,7 @@ impl PageReader {
     /// The values of some rows of the segment that was read last.
     fn ints(&self, rows: Range<u64>) -> Vec<i64> {
         let ((least, stride), first) = (self.scales[BITS], rows.start.wrapping_sub(self.segment.rows.start));
-        let Line { base, slope, position, width } = self.segment.lines[BITS];
+        let FittedLine { base, slope, position, width } = self.segment.lines[BITS];
         let position = position.wrapping_add(first.wrapping_mul(width.into()));
         let mut on_line = least.wrapping_add(base.wrapping_add(slope.wrapping_mul(first)).wrapping_mul(stride));
         let rise = slope.wrapping_mul(stride);

@@ -17,7 +17,7 @@ pub(super) struct PageList {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Saved<'a> {
+enum SavedPages<'a> {
     Listed(Cow<'a, [SealedPage]>),
     Indexed { bounds: Chunk, pages: Vec<Cow<'a, Chunk>> },
 }
@@ -42,22 +42,22 @@ impl Deref for PageList {
 impl Serialize for PageList {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if self.len() <= LISTED_MAX {
-            return Saved::Listed(Cow::Borrowed(self)).serialize(serializer);
+            return SavedPages::Listed(Cow::Borrowed(self)).serialize(serializer);
         }
         let bounds = self.bounds.get_or_init(|| {
             let bounds = Vec::from_iter(self.iter().map(|page| [page.first, page.last]));
             Chunk::new(postcard::to_stdvec(&bounds).expect("numbers encode").into()).into()
         });
         let pages = self.iter().map(|page| Cow::Borrowed(page.chunk())).collect();
-        Saved::Indexed { bounds: Chunk::clone(bounds), pages }.serialize(serializer)
+        SavedPages::Indexed { bounds: Chunk::clone(bounds), pages }.serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for PageList {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        match Saved::deserialize(deserializer)? {
-            Saved::Listed(pages) => Ok(Self { pages: pages.into(), bounds: OnceLock::new() }),
-            Saved::Indexed { bounds, pages } => {
+        match SavedPages::deserialize(deserializer)? {
+            SavedPages::Listed(pages) => Ok(Self { pages: pages.into(), bounds: OnceLock::new() }),
+            SavedPages::Indexed { bounds, pages } => {
                 let all = postcard::from_bytes::<Vec<_>>(&bounds.bytes()).ok().filter(|all| all.len() == pages.len());
                 let all = all.ok_or_else(|| D::Error::custom("an index does not match its pages"))?;
                 let pages = pages.into_iter().zip(all).map(|(chunk, it)| SealedPage::of(chunk.into_owned(), it));

@@ -4,7 +4,7 @@ use super::datum::Datum;
 use super::keyed::KeyHead;
 use super::neighbours::Neighbours;
 use super::packed::{Column, DAY_MS, Packed};
-use super::run::Extent;
+use super::run::ScanExtent;
 use super::stretch::Stretch;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
@@ -15,7 +15,7 @@ const STRETCHES_MAX: usize = 32;
 const FEW: usize = 3;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Row {
+pub(super) struct StoreRow {
     pub head: KeyHead,
     /// Rising, and each ends before the next begins.
     #[serde(serialize_with = "put_list", deserialize_with = "take_list")]
@@ -30,7 +30,7 @@ fn take_list<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SmallVec<[Pac
     Vec::deserialize(deserializer).map(SmallVec::from_iter)
 }
 
-impl Row {
+impl StoreRow {
     /// Takes data of free places, unless it is full or has any among them. Tells `note` the day and the length of each part.
     #[inline(always)]
     pub fn insert(&mut self, column: Column, mut note: impl FnMut(u64, usize)) -> bool {
@@ -78,17 +78,17 @@ impl Row {
         Some((place, self.stretches.get(place)?.without(datum)?))
     }
 
-    fn touching(&self, extent: &Extent) -> &[Packed] {
+    fn touching(&self, extent: &ScanExtent) -> &[Packed] {
         let later = &self.stretches[self.count_before(extent.first.time_ms)..];
         &later[..later.partition_point(|it| it.start_ms <= extent.last.time_ms)]
     }
 
     /// Rising.
-    pub fn read(&self, extent: Extent) -> impl DoubleEndedIterator<Item = Stretch> {
+    pub fn read(&self, extent: ScanExtent) -> impl DoubleEndedIterator<Item = Stretch> {
         self.touching(&extent).iter().filter_map(move |it| it.unpack(extent.first.key).into_part(&extent))
     }
 
-    pub fn scan(&self, extent: Extent) -> impl Iterator<Item = Datum> {
+    pub fn scan(&self, extent: ScanExtent) -> impl Iterator<Item = Datum> {
         let mut stretches = self.read(extent);
         std::iter::from_fn(move || extent.direction.next(&mut stretches)).flat_map(move |stretch| {
             let mut rows = 0..stretch.len();

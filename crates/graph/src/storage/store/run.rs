@@ -2,10 +2,10 @@
 
 use super::datum::{Datum, Direction, Place};
 use super::neighbours::Neighbours;
-use super::open_pages::OpenPage;
-use super::page::{Layout, SealedPage};
+use super::open_pages::OpenReader;
+use super::page::{PageLayout, SealedPage};
 use super::page_list::PageList;
-use super::stretch::{self, Merge, Stretch};
+use super::stretch::{self, Stretch, StretchMerge};
 use crate::Prospect;
 use crate::storage::chunk::chunk_bytes;
 use serde::{Deserialize, Serialize};
@@ -22,14 +22,14 @@ pub(super) struct SortedRun {
 }
 
 impl SortedRun {
-    pub fn new(data: &[Stretch], layout: Layout) -> Self {
+    pub fn new(data: &[Stretch], layout: PageLayout) -> Self {
         let mut run = Self::default();
         run.extend(data, layout);
         run
     }
 
     /// The data rise, and lie after those that it has.
-    pub fn extend(&mut self, data: &[Stretch], layout: Layout) {
+    pub fn extend(&mut self, data: &[Stretch], layout: PageLayout) {
         let (mut start, mut weight, weight_max) = (0, 0, chunk_bytes());
         for (index, stretch) in data.iter().enumerate() {
             let first_ms = stretch.first.time_ms;
@@ -49,7 +49,7 @@ impl SortedRun {
     }
 
     /// Those that may have data in the extent.
-    fn pages_in(&self, &Extent { first, last, .. }: &Extent) -> &[SealedPage] {
+    fn pages_in(&self, &ScanExtent { first, last, .. }: &ScanExtent) -> &[SealedPage] {
         if first.key == last.key && (self.last_ms < first.time_ms || last.time_ms < self.first_ms) {
             return &[];
         }
@@ -58,7 +58,7 @@ impl SortedRun {
     }
 
     /// The datum of an extent of one place.
-    pub fn get(&self, place: &Extent) -> Option<Datum> {
+    pub fn get(&self, place: &ScanExtent) -> Option<Datum> {
         self.pages_in(place).iter().find_map(|page| {
             let mut reader = page.open();
             let row = reader.count_before(place.first, false);
@@ -85,11 +85,11 @@ impl SortedRun {
 }
 
 /// The data of some runs, rising, of which a later one hides an earlier one's at the same place.
-pub(super) fn read(runs: &[SortedRun], extent: &Extent) -> Vec<Stretch> {
+pub(super) fn read(runs: &[SortedRun], extent: &ScanExtent) -> Vec<Stretch> {
     read_by(stretch::merge, runs, extent)
 }
 
-pub(super) fn read_by(merge: Merge, runs: &[SortedRun], extent: &Extent) -> Vec<Stretch> {
+pub(super) fn read_by(merge: StretchMerge, runs: &[SortedRun], extent: &ScanExtent) -> Vec<Stretch> {
     let (mut layers, mut layer, mut has_several) = (Vec::new(), Vec::new(), false);
     for run in runs {
         for page in run.pages_in(extent) {
@@ -122,13 +122,13 @@ pub(super) fn read_by(merge: Merge, runs: &[SortedRun], extent: &Extent) -> Vec<
 
 /// What a scan reads: both places, and all between.
 #[derive(Clone, Copy)]
-pub(crate) struct Extent {
+pub(crate) struct ScanExtent {
     pub first: Place,
     pub last: Place,
     pub direction: Direction,
 }
 
-impl Extent {
+impl ScanExtent {
     pub(super) fn from(first: Place) -> Self {
         Self { first, last: Place::MAX, direction: Direction::Rising }
     }
@@ -137,19 +137,19 @@ impl Extent {
 struct RunCursor<'a> {
     run: &'a SortedRun,
     pages: std::slice::Iter<'a, SealedPage>,
-    page: Option<(OpenPage, Range<u64>)>,
+    page: Option<(OpenReader, Range<u64>)>,
     peeked: Option<(Place, Datum)>,
 }
 
 impl<'a> RunCursor<'a> {
     /// `None` if the index tells that the run has nothing there.
-    fn new(run: &'a SortedRun, extent: &Extent) -> Option<Self> {
+    fn new(run: &'a SortedRun, extent: &ScanExtent) -> Option<Self> {
         let pages = run.pages_in(extent);
         (!pages.is_empty()).then(|| Self { run, pages: pages.iter(), page: None, peeked: None })
     }
 
     #[inline]
-    fn peek(&mut self, &Extent { first, last, direction }: &Extent) -> Option<Place> {
+    fn peek(&mut self, &ScanExtent { first, last, direction }: &ScanExtent) -> Option<Place> {
         while self.peeked.is_none() {
             if let Some((reader, rows)) = &mut self.page
                 && let Some(row) = direction.next(rows)
@@ -174,11 +174,11 @@ impl<'a> RunCursor<'a> {
 pub(super) struct MergedRuns<'a> {
     /// The latest first.
     cursors: Vec<RunCursor<'a>>,
-    extent: Extent,
+    extent: ScanExtent,
 }
 
 impl<'a> MergedRuns<'a> {
-    pub fn new(runs: &'a [SortedRun], extent: Extent) -> Self {
+    pub fn new(runs: &'a [SortedRun], extent: ScanExtent) -> Self {
         Self { cursors: runs.iter().rev().filter_map(|run| RunCursor::new(run, &extent)).collect(), extent }
     }
 }

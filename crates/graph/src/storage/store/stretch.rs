@@ -1,7 +1,7 @@
 //! Regular data as one column, which is how they are written, merged and read again in bulk.
 
 use super::datum::{Datum, KnownBy, Place};
-use super::run::Extent;
+use super::run::ScanExtent;
 use crate::Value;
 use crate::storage::chunk::chunk_bytes;
 use serde::{Deserialize, Serialize};
@@ -103,7 +103,7 @@ impl Stretch {
         row + usize::from(order.is_some_and(|order| order.is_lt() || (is_included && order.is_eq())))
     }
 
-    pub fn rows_in(&self, extent: &Extent) -> Range<usize> {
+    pub fn rows_in(&self, extent: &ScanExtent) -> Range<usize> {
         self.count_before(extent.first, false)..self.count_before(extent.last, true)
     }
 
@@ -117,7 +117,7 @@ impl Stretch {
     }
 
     /// `None` if it has nothing there.
-    pub fn into_part(self, extent: &Extent) -> Option<Self> {
+    pub fn into_part(self, extent: &ScanExtent) -> Option<Self> {
         let rows = self.rows_in(extent);
         if rows.len() == self.len() { Some(self) } else { self.part(rows) }
     }
@@ -188,7 +188,7 @@ fn insert(list: &mut Vec<Stretch>, new: Stretch) {
 }
 
 /// Those of a rising list that may have data in the extent.
-pub(super) fn touching<'a>(list: &'a [Stretch], &Extent { first, last, .. }: &Extent) -> &'a [Stretch] {
+pub(super) fn touching<'a>(list: &'a [Stretch], &ScanExtent { first, last, .. }: &ScanExtent) -> &'a [Stretch] {
     let list = &list[list.partition_point(|it| (it.first.key, it.last_ms()) < (first.key, first.time_ms))..];
     &list[..list.partition_point(|it| (it.first.key, it.first.time_ms) <= (last.key, last.time_ms))]
 }
@@ -212,7 +212,7 @@ pub(super) fn merge(mut layers: Vec<Stretch>) -> Vec<Stretch> {
     merged
 }
 
-pub(super) type Merge = fn(Vec<Stretch>) -> Vec<Stretch>;
+pub(super) type StretchMerge = fn(Vec<Stretch>) -> Vec<Stretch>;
 
 /// The same for one key, and a reader who needs no revisions. A corrected reading then mostly leaves its day in one piece.
 pub(super) fn merge_values(mut layers: Vec<Stretch>) -> Vec<Stretch> {
@@ -240,7 +240,7 @@ pub(super) fn overlay(list: &mut Vec<Stretch>, next: Stretch) {
     {
         return *last = next;
     }
-    let extent = Extent { last: Place::last(key, next.last_ms()), ..Extent::from(next.first.place()) };
+    let extent = ScanExtent { last: Place::last(key, next.last_ms()), ..ScanExtent::from(next.first.place()) };
     if touching(list, &extent).is_empty() {
         insert(list, next);
     } else {

@@ -1,5 +1,5 @@
-use super::open::{Heads, OpenLog, Origin};
-use super::page::{Layout, SealedPage};
+use super::open::{DataOrigin, Heads, OpenLog};
+use super::page::{PageLayout, SealedPage};
 use super::*;
 use crate::storage::chunk::{scoped, set_chunk_bytes};
 use crate::storage::table::tests::{restore, save};
@@ -272,7 +272,7 @@ fn a_damaged_page_is_read_without_a_panic() {
         let data: Vec<_> = (0..200).map(datum).collect();
         let page = SealedPage::new(
             &stretch::merge(data.iter().cloned().map(Into::into).collect()),
-            [Layout::Plain, Layout::ByDays][round as usize % 2],
+            [PageLayout::Plain, PageLayout::ByDays][round as usize % 2],
         );
         assert!((0..200).map(|row| page.open().get(row)).eq(data));
         for _ in 0..60 {
@@ -292,8 +292,8 @@ fn a_damaged_open_log_is_refused_or_read_without_a_panic() {
     let (random, mut log) = (&mut Random::seed_from_u64(1), OpenLog::default());
     let heads = &Heads::default();
     for step in 0..12 {
-        log.push(any_datum(random, step % 3, START_MS + step * QUARTER_MS, 0.5), 0, &[], Origin::Lone, heads);
-        log.push(reading(9, START_MS + step * QUARTER_MS, 5), 1000, &[6, -7, i64::MAX], Origin::Column, heads);
+        log.push(any_datum(random, step % 3, START_MS + step * QUARTER_MS, 0.5), 0, &[], DataOrigin::Lone, heads);
+        log.push(reading(9, START_MS + step * QUARTER_MS, 5), 1000, &[6, -7, i64::MAX], DataOrigin::Column, heads);
     }
     for _ in 0..5000 {
         let mut bytes = postcard::to_stdvec(&log).unwrap();
@@ -345,7 +345,7 @@ fn a_page_gives_the_same_by_parts_and_one_reading_takes_a_small_one() {
         let datum = |step| any_datum(random, step * keys / 20_000, START_MS + step * QUARTER_MS, odd);
         let data = Vec::from_iter((0..20_000).map(datum));
         let stretches = stretch::merge(data.iter().cloned().map(Into::into).collect());
-        let (page, new) = with_pages(|| SealedPage::new(&stretches, Layout::ByDays)).unwrap();
+        let (page, new) = with_pages(|| SealedPage::new(&stretches, PageLayout::ByDays)).unwrap();
         let shelf = shelve(&new);
         assert_eq!(page.open().get(12_345), data[12_345]);
         assert!(keys > 200 || odd > 0.0 || shelf.1.load(Relaxed) < page.chunk().len() / 6);

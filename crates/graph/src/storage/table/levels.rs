@@ -6,7 +6,7 @@
 //! no write waits for much. Rows beyond all stored keys go straight to the bottom, so a series that grows at its end has
 //! one level.
 
-use super::page::{Buffer, Page, Rows, is_tombstone};
+use super::page::{Buffer, TablePage, TableRows, is_tombstone};
 use crate::storage::chunk::chunk_bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::VecDeque;
@@ -25,11 +25,11 @@ const JOINED_ROWS: usize = 256;
 /// From the bottom up. The last is not empty.
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(transparent)]
-pub(super) struct Levels(Vec<Level>);
+pub(super) struct TableLevels(Vec<TableLevel>);
 
 #[derive(Clone, Default)]
-struct Level {
-    pages: VecDeque<Page>,
+struct TableLevel {
+    pages: VecDeque<TablePage>,
     rows: usize,
     /// The key from which the next merge takes rows, and which no page spans. Merges go round, so each finds its part of
     /// the level at its fullest.
@@ -40,13 +40,13 @@ struct Level {
 #[derive(Clone, Copy)]
 pub(super) struct Found<'a> {
     pub key: u128,
-    page: &'a Page,
+    page: &'a TablePage,
     row: usize,
 }
 
 impl<'a> Found<'a> {
     #[inline]
-    fn new(page: &'a Page, row: usize) -> Self {
+    fn new(page: &'a TablePage, row: usize) -> Self {
         Self { key: page.key(row), page, row }
     }
 
@@ -61,7 +61,7 @@ impl<'a> Found<'a> {
     }
 }
 
-impl Level {
+impl TableLevel {
     /// The first page that does not end before the key.
     #[inline]
     fn page_of(&self, key: u128) -> usize {
@@ -69,7 +69,7 @@ impl Level {
     }
 
     fn rows_from(&self, key: u128) -> impl Iterator<Item = Found<'_>> {
-        let rows = move |page| (Page::seek(page, key)..page.rows().end).map(move |row| Found::new(page, row));
+        let rows = move |page| (TablePage::seek(page, key)..page.rows().end).map(move |row| Found::new(page, row));
         self.pages.range(self.page_of(key)..).flat_map(rows)
     }
 
@@ -93,10 +93,10 @@ impl Level {
     }
 
     /// Replaces some pages by their rows and the newer ones, which lie between those pages' neighbours.
-    fn rewrite(&mut self, pages: Range<usize>, newer: &Rows, mut new: Range<usize>, is_bottom: bool) {
+    fn rewrite(&mut self, pages: Range<usize>, newer: &TableRows, mut new: Range<usize>, is_bottom: bool) {
         let older: usize = self.pages.range(pages.clone()).map(|page| page.rows().len()).sum();
-        let mut merged = Rows::with_capacity(older + new.len());
-        let take_new = |merged: &mut Rows, row: usize| {
+        let mut merged = TableRows::with_capacity(older + new.len());
+        let take_new = |merged: &mut TableRows, row: usize| {
             if !(is_bottom && is_tombstone(newer.value(row))) {
                 merged.push(newer.keys[row], newer.value(row));
             }
@@ -121,12 +121,12 @@ impl Level {
         }
     }
 
-    fn merge(&mut self, newer: &Rows, count: usize, is_bottom: bool) {
+    fn merge(&mut self, newer: &TableRows, count: usize, is_bottom: bool) {
         let behind = newer.keys[..count].partition_point(|&key| key < self.cursor);
         for new in [0..behind, behind..count].into_iter().filter(|new| !new.is_empty()) {
             let mut pages = self.overlap(newer.keys[new.start], newer.keys[new.end - 1]);
             let has_room = |place: usize| {
-                let is_on_this_side = |page: &&Page| (page.first < self.cursor) == (new.start < behind);
+                let is_on_this_side = |page: &&TablePage| (page.first < self.cursor) == (new.start < behind);
                 self.pages.get(place).filter(is_on_this_side).is_some_and(|page| page.weight() < chunk_bytes() / 4)
             };
             if pages.is_empty() && has_room(pages.start.wrapping_sub(1)) {
@@ -139,7 +139,7 @@ impl Level {
     }
 
     /// Joins the last pages when there are about four of a size, so each row is rewritten a few times only.
-    fn append(&mut self, newer: &Rows, new: Range<usize>) {
+    fn append(&mut self, newer: &TableRows, new: Range<usize>) {
         let (mut rows, mut bytes, mut start) = (new.len(), 0, self.pages.len());
         for (place, page) in self.pages.iter().enumerate().rev() {
             let (own, later) = (page.rows().len(), rows);
@@ -161,7 +161,7 @@ impl Level {
         let overlap = lower.overlap(page.first, page.last);
         let beyond = (overlap.len() > MERGED_PAGES_MAX).then(|| lower.pages[overlap.start + MERGED_PAGES_MAX].first);
         let taken = page.rows().start..beyond.map_or(page.rows().end, |key| page.seek(key));
-        let mut rows = Rows::with_capacity(taken.len());
+        let mut rows = TableRows::with_capacity(taken.len());
         page.copy_to(taken.clone(), &mut rows);
         lower.merge(&rows, rows.len(), is_bottom);
         self.trim(place, taken.end);
@@ -170,17 +170,17 @@ impl Level {
     }
 }
 
-impl Levels {
+impl TableLevels {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    fn newest_first(&self) -> impl Iterator<Item = &Level> {
+    fn newest_first(&self) -> impl Iterator<Item = &TableLevel> {
         self.0.iter().rev()
     }
 
-    pub fn pages(&self) -> impl DoubleEndedIterator<Item = &Page> {
+    pub fn pages(&self) -> impl DoubleEndedIterator<Item = &TablePage> {
         self.0.iter().flat_map(|level| &level.pages)
     }
 
@@ -227,10 +227,10 @@ impl Levels {
     }
 
     /// `usual_rows` is how many come at a time.
-    pub fn store(&mut self, rows: &Rows, usual_rows: usize) {
+    pub fn store(&mut self, rows: &TableRows, usual_rows: usize) {
         let within = self.last_key().map_or(0, |last| rows.keys.partition_point(|&key| key <= last));
         if self.0.is_empty() {
-            self.0 = vec![Level::default()];
+            self.0 = vec![TableLevel::default()];
         }
         if within < rows.len() {
             self.0[0].append(rows, within..rows.len());
@@ -238,7 +238,7 @@ impl Levels {
         if within > 0 {
             let height = ((self.0[0].rows >> BOTTOM_BITS) / (2 * usual_rows)).max(1).ilog2() as usize / RATIO_BITS;
             let top = height.max(self.0.len() - 1);
-            self.0.resize_with(top + 1, Level::default);
+            self.0.resize_with(top + 1, TableLevel::default);
             self.0[top].merge(rows, within, top == 0);
         }
         self.compact(2 * rows.len());
@@ -262,15 +262,15 @@ impl Levels {
     }
 }
 
-impl Serialize for Level {
+impl Serialize for TableLevel {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         (&self.pages, self.cursor).serialize(serializer)
     }
 }
 
-impl<'de> Deserialize<'de> for Level {
+impl<'de> Deserialize<'de> for TableLevel {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (pages, cursor) = <(VecDeque<Page>, u128)>::deserialize(deserializer)?;
+        let (pages, cursor) = <(VecDeque<TablePage>, u128)>::deserialize(deserializer)?;
         Ok(Self { rows: pages.iter().map(|page| page.rows().len()).sum(), pages, cursor })
     }
 }

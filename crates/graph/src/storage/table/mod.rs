@@ -10,8 +10,8 @@ pub(crate) mod tests;
 use crate::storage::chunk::{chunk_bytes, stagger};
 use itertools::{EitherOrBoth, Itertools};
 pub use key::Key;
-use levels::{Found, Levels};
-use page::Rows;
+use levels::{Found, TableLevels};
+use page::TableRows;
 pub(crate) use page::gcd;
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -54,7 +54,7 @@ pub struct Table<K, V> {
     /// The changing part, rising. It hides the stored rows of its keys, and `None` is a tombstone.
     /// The least key of the two parts together is never a tombstone.
     recent: VecDeque<(K, Option<V>)>,
-    stored: Levels,
+    stored: TableLevels,
     /// No stored key is greater.
     stored_last: Option<K>,
     len: usize,
@@ -64,7 +64,7 @@ pub struct Table<K, V> {
 
 impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
-        Self { recent: VecDeque::new(), stored: Levels::default(), stored_last: None, len: 0, room: 0 }
+        Self { recent: VecDeque::new(), stored: TableLevels::default(), stored_last: None, len: 0, room: 0 }
     }
 }
 
@@ -249,7 +249,7 @@ impl<K: Key, V: Row> Table<K, V> {
         if sorted.len() < self.usual_rows() {
             return sorted.into_iter().for_each(|(key, value)| _ = self.insert(key, value));
         }
-        let (mut rows, recent) = (Rows::with_capacity(sorted.len()), std::mem::take(&mut self.recent));
+        let (mut rows, recent) = (TableRows::with_capacity(sorted.len()), std::mem::take(&mut self.recent));
         let sorted = sorted.into_iter().map(|(key, value)| (key, Some(value)));
         for (key, value) in sorted.merge_join_by(recent, |new, old| new.0.cmp(&old.0)).map(EitherOrBoth::into_left) {
             rows.encode(key.to_bits(), &value).unwrap_or_else(|error| unfit(error));
@@ -348,7 +348,7 @@ impl<K: Key, V: Row> Table<K, V> {
             return;
         }
         if !self.recent.is_empty() {
-            let mut rows = Rows::with_capacity(self.recent.len());
+            let mut rows = TableRows::with_capacity(self.recent.len());
             for (key, value) in &self.recent {
                 rows.encode(key.to_bits(), value).unwrap_or_else(|error| unfit(error));
             }
@@ -406,14 +406,14 @@ impl<K: Key + fmt::Debug, V: Row + fmt::Debug> fmt::Debug for Table<K, V> {
 }
 
 /// Keys in the changing part are saved as the difference of each step from the one before, which is mostly 0 for times.
-struct Steps {
+struct KeySteps {
     bits: u128,
     step: u128,
 }
 
 /// The first key of the changing part, its rows, the stored part, its last key, the length and the room.
 /// This is part of the shape of users' states, so it must not change.
-type Saved<K, V> = (Option<K>, Vec<(i128, Option<V>)>, Levels, Option<K>, usize, u16);
+type SavedTable<K, V> = (Option<K>, Vec<(i128, Option<V>)>, TableLevels, Option<K>, usize, u16);
 
 impl<K: Key, V: Row> Serialize for Table<K, V> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -421,9 +421,9 @@ impl<K: Key, V: Row> Serialize for Table<K, V> {
 
         impl<K: Key, V: Row> Serialize for Recent<'_, K, V> {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                let mut last = Steps { bits: self.0.front().map_or(0, |row| row.0.to_bits()), step: 0 };
+                let mut last = KeySteps { bits: self.0.front().map_or(0, |row| row.0.to_bits()), step: 0 };
                 serializer.collect_seq(self.0.iter().map(|(key, value)| {
-                    let next = Steps { bits: key.to_bits(), step: key.to_bits() - last.bits };
+                    let next = KeySteps { bits: key.to_bits(), step: key.to_bits() - last.bits };
                     (next.step.wrapping_sub(std::mem::replace(&mut last, next).step) as i128, value)
                 }))
             }
@@ -436,8 +436,8 @@ impl<K: Key, V: Row> Serialize for Table<K, V> {
 
 impl<'de, K: Key, V: Row> Deserialize<'de> for Table<K, V> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (first, rows, stored, stored_last, len, room) = Saved::<K, V>::deserialize(deserializer)?;
-        let mut last = Steps { bits: first.map_or(0, K::to_bits), step: 0 };
+        let (first, rows, stored, stored_last, len, room) = SavedTable::<K, V>::deserialize(deserializer)?;
+        let mut last = KeySteps { bits: first.map_or(0, K::to_bits), step: 0 };
         let row = |(difference, value): (i128, _)| {
             last.step = last.step.wrapping_add(difference as u128);
             last.bits = last.bits.wrapping_add(last.step);

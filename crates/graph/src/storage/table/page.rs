@@ -25,7 +25,7 @@ pub(super) type Buffer = [u8; WIDTH_MAX];
 /// Rising keys with their values, on their way into pages. A value is an `Option` in postcard, and `None` is a
 /// tombstone. It may be followed by zeros.
 #[derive(Default)]
-pub(super) struct Rows {
+pub(super) struct TableRows {
     pub keys: Vec<u128>,
     values: Vec<u8>,
     ends: Vec<usize>,
@@ -35,7 +35,7 @@ pub(super) fn is_tombstone(value: &[u8]) -> bool {
     value[0] == 0
 }
 
-impl Rows {
+impl TableRows {
     pub fn with_capacity(rows: usize) -> Self {
         Self {
             keys: Vec::with_capacity(rows),
@@ -62,7 +62,7 @@ impl Rows {
     }
 
     #[inline(always)]
-    pub fn copy(&mut self, key: u128, page: &Page, row: usize) {
+    pub fn copy(&mut self, key: u128, page: &TablePage, row: usize) {
         let width = usize::from(page.header.width);
         if width == 0 {
             return self.push(key, page.value_apart(row));
@@ -92,7 +92,7 @@ impl Rows {
     }
 
     /// Of about one size.
-    pub fn into_pages(mut self, chunk_bytes: usize) -> Vec<Page> {
+    pub fn into_pages(mut self, chunk_bytes: usize) -> Vec<TablePage> {
         self.values.extend(Buffer::default());
         let weight = |rows: usize| self.start(rows) + KEY_BYTES * rows;
         let share = weight(self.len()).div_ceil(weight(self.len()).div_ceil(chunk_bytes).max(1));
@@ -105,12 +105,12 @@ impl Rows {
         pages
     }
 
-    fn page(&self, rows: Range<usize>) -> Page {
+    fn page(&self, rows: Range<usize>) -> TablePage {
         let keys = &self.keys[rows.clone()];
-        let upper = Column::of(keys.iter().map(|&key| (key >> 64) as u64), false);
-        let lower = Column::of(keys.iter().map(|&key| key as u64), upper.width == 0);
+        let upper = HalfColumn::of(keys.iter().map(|&key| (key >> 64) as u64), false);
+        let lower = HalfColumn::of(keys.iter().map(|&key| key as u64), upper.width == 0);
         let (varying, width) = self.shared_bytes(rows.clone()).unwrap_or((0, 0));
-        let header = Header { rows: keys.len() as u32, upper, lower, varying, width: width as u8 };
+        let header = PageHeader { rows: keys.len() as u32, upper, lower, varying, width: width as u8 };
         let apart = if width > 0 { &[] } else { &self.values[self.start(rows.start)..self.start(rows.end)] };
         let mut out = Vec::with_capacity(HEADER_BYTES_MAX + keys.len() * header.row_bytes() + apart.len());
         append(&mut out, &header).expect("numbers encode");
@@ -126,7 +126,7 @@ impl Rows {
             }
         }
         out.extend(apart);
-        Page::open(Chunk::new(Bytes::copy_from_slice(&out)), 0).expect("it was just written")
+        TablePage::open(Chunk::new(Bytes::copy_from_slice(&out)), 0).expect("it was just written")
     }
 
     /// A bit for each position at which the values differ, and their width. `None` if they are better kept apart.
@@ -166,17 +166,17 @@ fn positions(mut bits: u32) -> impl Iterator<Item = usize> {
 
 /// Stored. The first value follows it, as the template of those that lie in their rows.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Header {
+struct PageHeader {
     rows: u32,
-    upper: Column,
-    lower: Column,
+    upper: HalfColumn,
+    lower: HalfColumn,
     /// A bit for each byte of the template that a row replaces.
     varying: u32,
     /// Of the template, or 0 if the values lie apart.
     width: u8,
 }
 
-impl Header {
+impl PageHeader {
     fn row_bytes(&self) -> usize {
         let value_bytes = if self.width == 0 { END_BYTES } else { self.varying.count_ones() as usize };
         usize::from(self.upper.width + self.lower.width) + value_bytes
@@ -185,14 +185,14 @@ impl Header {
 
 /// One half of the keys. A row holds `(half − least) ÷ stride`, less its own number if the halves rise.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Column {
+struct HalfColumn {
     least: u64,
     stride: u64,
     is_rising: bool,
     width: u8,
 }
 
-impl Column {
+impl HalfColumn {
     fn of(halves: impl ExactSizeIterator<Item = u64> + Clone, is_rising: bool) -> Self {
         let last_row = halves.len() as u64 - 1;
         let (least, greatest) = halves.clone().fold((u64::MAX, 0), |(low, high), half| (half.min(low), half.max(high)));
@@ -245,12 +245,12 @@ pub(crate) fn gcd(mut one: u64, mut other: u64) -> u64 {
 
 /// A chunk's rows from `start` on, of which there is at least one.
 #[derive(Clone)]
-pub(super) struct Page {
+pub(super) struct TablePage {
     /// These two are keys.
     pub first: u128,
     pub last: u128,
     pub chunk: Chunk,
-    header: Header,
+    header: PageHeader,
     start: u32,
     /// Where in the chunk the rows begin.
     offset: u8,
@@ -259,11 +259,11 @@ pub(super) struct Page {
     pub is_all_live: bool,
 }
 
-impl Page {
+impl TablePage {
     /// Reads no more than the header and two keys.
     fn open(chunk: Chunk, start: u32) -> Option<Self> {
         let [bytes] = chunk.pieces() else { return None };
-        let (header, rest) = postcard::take_from_bytes::<Header>(bytes).ok()?;
+        let (header, rest) = postcard::take_from_bytes::<PageHeader>(bytes).ok()?;
         let is_sound = header.upper.width.max(header.lower.width) <= 8
             && usize::from(header.width) <= WIDTH_MAX
             && start < header.rows
@@ -280,7 +280,7 @@ impl Page {
         self.start as usize..self.header.rows as usize
     }
 
-    /// About what its rows count for in [`Rows::into_pages`]. Rewriting them costs that, however well they compress.
+    /// About what its rows count for in [`TableRows::into_pages`]. Rewriting them costs that, however well they compress.
     pub fn weight(&self) -> usize {
         self.chunk.len().max(self.rows().len() * (usize::from(self.header.width) + KEY_BYTES))
     }
@@ -299,7 +299,7 @@ impl Page {
 
     #[inline(always)]
     pub fn key(&self, row: usize) -> u128 {
-        let (Header { upper, lower, .. }, bytes) = (&self.header, self.at(row));
+        let (PageHeader { upper, lower, .. }, bytes) = (&self.header, self.at(row));
         u128::from(upper.get(row, bytes)) << 64 | u128::from(lower.get(row, &bytes[upper.width.into()..]))
     }
 
@@ -362,18 +362,18 @@ impl Page {
         above
     }
 
-    pub fn copy_to(&self, rows: Range<usize>, out: &mut Rows) {
+    pub fn copy_to(&self, rows: Range<usize>, out: &mut TableRows) {
         rows.for_each(|row| out.copy(self.key(row), self, row));
     }
 }
 
-impl Serialize for Page {
+impl Serialize for TablePage {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         (&self.chunk, self.start).serialize(serializer)
     }
 }
 
-impl<'de> Deserialize<'de> for Page {
+impl<'de> Deserialize<'de> for TablePage {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (chunk, start) = Deserialize::deserialize(deserializer)?;
         Self::open(chunk, start).ok_or_else(|| D::Error::custom("a chunk is not one of a table"))

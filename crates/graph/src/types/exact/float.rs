@@ -10,7 +10,7 @@ type Limbs = [u64; LIMBS];
 
 /// An exact sum of `f64`s, rounded only when it is read: a two's-complement count of the smallest float.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Packed", into = "Packed")]
+#[serde(from = "PackedSum", into = "PackedSum")]
 pub struct FloatSum {
     limbs: Limbs,
     /// How many of the terms are infinite or NaN.
@@ -169,14 +169,14 @@ impl ExactSum<f64> for FloatSum {
 
 /// The saved form leaves out the zero limbs at both ends.
 #[derive(Serialize, Deserialize)]
-struct Packed {
+struct PackedSum {
     is_negative: bool,
     skipped: u8,
     limbs: Vec<u64>,
     overflows: i64,
 }
 
-impl From<FloatSum> for Packed {
+impl From<FloatSum> for PackedSum {
     fn from(sum: FloatSum) -> Self {
         let (is_negative, limbs) = sum.sign_and_magnitude();
         let start = limbs.iter().position(|&limb| limb != 0).unwrap_or(0);
@@ -185,8 +185,8 @@ impl From<FloatSum> for Packed {
     }
 }
 
-impl From<Packed> for FloatSum {
-    fn from(packed: Packed) -> Self {
+impl From<PackedSum> for FloatSum {
+    fn from(packed: PackedSum) -> Self {
         let mut limbs = [0; LIMBS];
         limbs.iter_mut().skip(packed.skipped.into()).zip(packed.limbs).for_each(|(limb, saved)| *limb = saved);
         Self { limbs: if packed.is_negative { negated(limbs) } else { limbs }, overflows: packed.overflows }

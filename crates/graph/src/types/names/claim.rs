@@ -1,7 +1,7 @@
 //! The rule by which names come to be used: only once a read has shown that their keys have them.
 
 use super::KeyName;
-use crate::types::scatter::scatter;
+use crate::types::hashes::scatter;
 
 /// A name cannot be used, since its key has another.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,7 +1,7 @@
 //! Prints names in place of keys.
 
 use super::{AnyKey, KeyName};
-use crate::types::scatter::scatter;
+use crate::types::hashes::scatter;
 use crate::{Members, Value};
 use rustc_hash::FxHashMap;
 use serde_json::value::RawValue;

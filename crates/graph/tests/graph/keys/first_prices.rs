@@ -116,3 +116,21 @@ fn nor_is_a_keyed_price_of_a_group() {
         assert_eq!(rig.json("rate"), json!({"0": 6, "1": 9}));
     }
 }
+
+#[test]
+fn a_price_that_was_sent_ahead_reaches_a_group_after_an_outage_of_more_than_retain_days() {
+    let space = json!({"expected": 10, "retain_days": 1});
+    let ahead = |name, per| json!({"name": name, "per": per, "ahead_ms": DAY, "initial": 2});
+    let spec = json!({
+        "keys": {"meter": space, "group": space},
+        "sources": [ahead("dial", "meter"), ahead("group_of", "meter"), ahead("rate", "group")],
+        "reactors": [per("meter", reactor("used", "register", &["dial"], Json::Null)),
+            per("group", reactor("groups", "group_sum", &["group_of", "used"], Json::Null)),
+            per("group", reactor("bill", "bill", &["rate", "groups"], Json::Null))],
+    });
+    let mut rig = KeyedRig::of(Graph::new(&serde_json::from_value(spec).unwrap(), &Kinds::standard()).unwrap());
+    rig.write("rate", 2, 3, Some(THEN)).write("rate", 2, 5, Some(THEN + 2 * HOUR));
+    rig.series("dial", 7, THEN, HOUR, &[0, 1, 2, 3]).wave(THEN + HOUR);
+    let back = wavefront_graph::WaveTime::from(THEN + HOUR).then(THEN + 3 * DAY, THEN + 3 * DAY);
+    assert_eq!(rig.wave(back).json("bill")["2"], 2 * 3 + 5);
+}

@@ -8,7 +8,7 @@ use crate::rig::{Rig, reactor};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
-use wavefront_graph::{Graph, Kinds, Reactor, Result, RuleSet, SetAside, Updates, View, Wave};
+use wavefront_graph::{Graph, Kinds, Reactor, Result, RuleSet, SeriesQuery, SetAside, Updates, View, Wave};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Drawn(i64);
@@ -49,11 +49,15 @@ fn own(space: Option<&str>, name: &str, kind: &str, input: &str) -> Json {
 
 /// `net` has had 100 on the first day.
 fn metered(rule_set: RuleSet, space: Option<&str>, kind: &str) -> KeyedRig {
+    metered_with(rule_set, space, kind, &[])
+}
+
+fn metered_with(rule_set: RuleSet, space: Option<&str>, kind: &str, more: &[Json]) -> KeyedRig {
     let mut signals =
         [source("dial"), own(space, "used", "register", "dial"), own(space, "net", kind, "used"), daily("days", "net")];
     signals.iter_mut().for_each(|signal| signal["per"] = json!(space));
     let kinds = Kinds::standard().kind::<Drawn>("drawn").kind::<Drawn>("mended");
-    let mut rig = KeyedRig::of(graph(&kinds, &signals).unwrap().under(rule_set));
+    let mut rig = KeyedRig::of(graph(&kinds, &[&signals, more].concat()).unwrap().under(rule_set));
     rig.series("dial", 7, THEN, DAY, &[1000, 1100]).wave(NOW);
     rig
 }
@@ -226,4 +230,53 @@ fn an_invoice_tells_which_of_its_totals_version_4_has_replaced() {
     let amount =
         days(rig.write("group_of", 7, 2, Some(THEN + 12 * HOUR)).wave(NOW + 3 * DAY), "invoice", Some(7))[0].take();
     assert!(amount["error"].is_string(), "{amount}");
+}
+
+/// The dial has reported up to the end of the first day, and `net` is replaced early on the third.
+#[test]
+fn an_invoice_is_not_complete_without_the_start_of_a_rise_that_is_set_aside() {
+    let cases =
+        [(RuleSet::Four, "sum", "linear"), (RuleSet::Five, "drawn", "mended"), (RuleSet::NEWEST, "drawn", "total")];
+    for ((rule_set, old, new), space) in itertools::iproduct!(cases, [None, Some("meter")]) {
+        let mut invoice = own(space, "invoice", "invoice", "net");
+        let lines = json!([{"name": "energy", "of": "net", "price": 1}]);
+        invoice["inputs"] = json!(["net", "dial"]);
+        invoice["params"] = json!({"zone": "UTC", "period": "day", "meter": "dial", "lines": lines});
+        let mut rig = metered_with(rule_set, space, old, &[invoice]);
+        edit(&mut rig, json!({"reactors": [own(space, "net", new, "used")]}), NOW + HOUR);
+        let mut rig = raised(rig);
+        rig.restart_with(&rig.whole.graph().kinds().clone());
+        rig.wave(NOW + HOUR).series("dial", 7, THEN + 3 * DAY, DAY, &[1580, 1600]);
+        (0..5).for_each(|nth| _ = rig.wave(THEN + 4 * DAY + nth));
+
+        let query =
+            SeriesQuery::new(rig.whole.graph(), rig.id("invoice"), space.map(|_| 7), THEN..THEN + 4 * DAY, None);
+        let (page, _) = rig.whole.extract(&query.unwrap()).page(Default::default()).unwrap();
+        let rows = page.keys[0].1.iter().map(|row| json!(row.as_json()));
+        let stated = Json::from_iter(rows.map(|row| json!([row["amount"], row["complete"]])));
+        assert_eq!(stated, json!([[100, true], [220, false], [20, true]]), "{old} {space:?}");
+        assert_eq!(listed(&rig, "net"), json!([[7, 1, 260]]), "{old} {space:?}");
+    }
+}
+
+#[test]
+fn an_edit_by_version_5_does_not_hide_that_version_4_has_replaced_a_total() {
+    for new in ["total", "max"] {
+        let signals = [json!({"name": "dial"}), own(None, "net", "register", "dial"), daily("days", "net")];
+        let kinds = Kinds::standard();
+        let mut rig = Rig::of(crate::rig::graph(&kinds, &signals).unwrap().under(RuleSet::Four));
+        rig.reading("dial", 0, 1000, Some(THEN)).reading("dial", 0, 1100, Some(THEN + DAY)).wave(NOW);
+        let successor = own(None, "net", new, "smart");
+        let changes =
+            [json!({"sources": [{"name": "smart"}], "reactors": [successor]}), json!({"sources": [{"name": "more"}]})];
+        for (change, (wave, next)) in changes.into_iter().zip([(2, RuleSet::Five), (4, RuleSet::NEWEST)]) {
+            let (old, saved) = (rig.engine.graph().clone(), BTreeMap::from_iter(rig.engine.save()));
+            let edited = old.edited_as_packed(&old.pack_edit(&serde_json::from_value(change).unwrap())).unwrap().graph;
+            edited.settle_by(wave, NOW + wave, &old, |was| saved.get(&was).cloned()).unwrap();
+            let raised = Graph::decode(&edited.encode(), &kinds).unwrap().under(next);
+            rig.switch_to(edited.into()).wave(NOW + wave).switch_to(raised.into()).wave(NOW + wave + 1);
+        }
+        rig.reading("dial", 0, 1140, Some(THEN + DAY)).wave(NOW + 6);
+        assert_eq!(rig.engine.set_aside_count(), 1, "{new}");
+    }
 }

@@ -24,6 +24,7 @@ pub mod rig;
 mod rises;
 mod rows;
 mod stopped;
+mod strays;
 mod twins;
 mod unconfirmed;
 mod users;

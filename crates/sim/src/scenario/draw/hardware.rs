@@ -21,3 +21,10 @@ pub(super) fn sites(draw: &mut Draw, scenario: &mut Scenario) {
 pub(super) fn with_live_nodes(draw: &mut Draw, scenario: &mut Scenario) {
     (scenario.settings.live_path_from_nodes, scenario.settings.live_nodes_from) = (1, draw.pick(&[1, 1, 1, 128]));
 }
+
+/// Without keys, live nodes gain something only if some site is far away.
+pub(super) fn with_nodes_apart(draw: &mut Draw, scenario: &mut Scenario) {
+    scenario.zones = scenario.zones.max(5);
+    sites(draw, scenario);
+    (scenario.settings.live_path_from_nodes, scenario.settings.live_nodes_from) = (1, 1);
+}

@@ -27,8 +27,8 @@ pub struct HttpWriters {
     idle: Vec<Writer>,
     made: usize,
     writers_max: usize,
-    sending: FuturesUnordered<BoxFuture<'static, Sent>>,
-    sent: Vec<Sent>,
+    sending: FuturesUnordered<BoxFuture<'static, SentBatch>>,
+    sent: Vec<SentBatch>,
 }
 
 struct Writer {
@@ -36,7 +36,7 @@ struct Writer {
     logic: WriterLogic<Bytes>,
 }
 
-type Sent = (Writer, BatchId, Result<Receipt>);
+type SentBatch = (Writer, BatchId, Result<Receipt>);
 
 impl HttpWriters {
     pub fn new(plan: Arc<Plan>) -> Self {

@@ -1,13 +1,15 @@
 //! Reads the results out, and compares them with the reference's.
 
 use super::super::Site;
-use super::super::tally::Times;
+use super::super::tally::Latencies;
 use super::results::Keyed;
 use anyhow::{Context, Result, ensure};
 use std::ops::Range;
 use std::time::Instant;
 use wavefront_graph::{SeriesRow, Value};
-use wavefront_workload::national::{Account, Books, DAY_MS, Field, GROUPS, INVOICE, National, QUARTER_MS, Reference};
+use wavefront_workload::national::{
+    DAY_MS, Field, GROUPS, INVOICE, MeterAccount, National, NationalBooks, QUARTER_MS, Reference,
+};
 
 /// What was wrong first, and how many things were compared.
 #[derive(Default)]
@@ -35,13 +37,13 @@ impl Verdict {
     }
 }
 
-pub struct Reader<'a> {
+pub struct NationalReader<'a> {
     pub site: &'a Site,
     pub national: National,
     pub verdict: Verdict,
 }
 
-impl Reader<'_> {
+impl NationalReader<'_> {
     /// Hands over each key's rows, and gives the time that it took.
     fn rows(
         &self,
@@ -63,7 +65,7 @@ impl Reader<'_> {
     }
 
     /// Reads one meter's readings back, and gives the time that it took.
-    pub fn readings(&mut self, account: &Account, key: u64, field: Field, times_ms: Range<u64>) -> Result<u64> {
+    pub fn readings(&mut self, account: &MeterAccount, key: u64, field: Field, times_ms: Range<u64>) -> Result<u64> {
         let mut found = Vec::new();
         let took_us = self.rows(field.name(), Some(key), times_ms.clone(), None, |_, rows| found = rows)?;
         self.verdict.same_rows(&found, &account.readings(field, times_ms), field.name(), key);
@@ -71,9 +73,9 @@ impl Reader<'_> {
     }
 
     /// Of some meters all over, how long it takes to read the dial, and the bill by quarter hours.
-    pub fn last_30_days(&mut self, reference: &Reference, count: u64) -> Result<[Times; 2]> {
+    pub fn last_30_days(&mut self, reference: &Reference, count: u64) -> Result<[Latencies; 2]> {
         let National { meters, end_ms, .. } = self.national;
-        let (times_ms, mut took) = (end_ms - 30 * DAY_MS..end_ms, [Times::default(), Times::default()]);
+        let (times_ms, mut took) = (end_ms - 30 * DAY_MS..end_ms, [Latencies::default(), Latencies::default()]);
         for meter in (0..count).map(|nth| meters - 1 - meters * nth / count) {
             let (account, key, mut found) = (reference.account(meter), self.national.key(meter), Vec::new());
             took[0].record(self.readings(&account, key, Field::Dial, times_ms.clone())?);
@@ -105,7 +107,10 @@ impl Reader<'_> {
             let prices = reference.present_prices(time_ms);
             move |meter| prices[books.source(meter, Field::PlanOf) as usize]
         })?;
-        let totals = [("used", "all/energy", Books::used as fn(&Books, u64) -> i64), ("bill", "all/bill", Books::bill)];
+        let totals = [
+            ("used", "all/energy", NationalBooks::used as fn(&NationalBooks, u64) -> i64),
+            ("bill", "all/bill", NationalBooks::bill),
+        ];
         let last = self.site.control.block_on(self.site.client.read(["all/*"]))?;
         for (signal, all, total) in totals {
             self.keys(signal, meters, |_| |meter| total(books, meter))?;

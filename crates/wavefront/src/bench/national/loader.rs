@@ -18,7 +18,7 @@ const UPDATE_WEIGHT: usize = 10;
 
 /// How the history comes.
 #[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
-pub enum Order {
+pub enum HistoryOrder {
     /// Day by day, the oldest first
     #[default]
     #[value(name = "in-order")]
@@ -33,7 +33,7 @@ pub enum Order {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Job {
     pub national: National,
-    pub order: Order,
+    pub order: HistoryOrder,
     /// Processes, and the threads of each.
     pub parts: usize,
     pub threads: usize,
@@ -71,13 +71,13 @@ impl Sources {
 
 /// What has been saved.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Sent {
+pub struct SentHistory {
     pub readings: u64,
     pub last_wave: u64,
     pub retries: Retries,
 }
 
-impl AddAssign for Sent {
+impl AddAssign for SentHistory {
     fn add_assign(&mut self, other: Self) {
         self.readings += other.readings;
         self.last_wave = self.last_wave.max(other.last_wave);
@@ -85,7 +85,7 @@ impl AddAssign for Sent {
     }
 }
 
-impl Sent {
+impl SentHistory {
     /// Waits for all, and fails if any has.
     pub fn sum(all: impl Iterator<Item = Result<Self>>) -> Result<Self> {
         let mut sum = Self::default();
@@ -121,12 +121,12 @@ impl Loaders {
     }
 
     /// Returns once all of its writes are saved.
-    pub fn play(&self, step: Step) -> Result<Sent> {
+    pub fn play(&self, step: Step) -> Result<SentHistory> {
         std::thread::scope(|scope| {
             let threads = Vec::from_iter(self.threads.iter().map(|(meters, runtime, client)| {
                 scope.spawn(move || runtime.block_on(self.send(client, self.batches(step, meters.clone()))))
             }));
-            Sent::sum(threads.into_iter().map(|thread| join(thread.join())))
+            SentHistory::sum(threads.into_iter().map(|thread| join(thread.join())))
         })
     }
 
@@ -134,11 +134,11 @@ impl Loaders {
     fn batches(&self, step: Step, meters: Range<u64>) -> impl Iterator<Item = (Batch, u64)> {
         let (Self { job, load, .. }, count, turns) =
             (self, meters.end - meters.start, u64::from(self.load.turns(step)));
-        let order = if step == Step::History { job.order } else { Order::OldestFirst };
+        let order = if step == Step::History { job.order } else { HistoryOrder::OldestFirst };
         let mut places = (0..count * turns).map(move |place| match order {
-            Order::OldestFirst => (place % count, place / count),
-            Order::ByMeter => (place / turns, place % turns),
-            Order::NewestFirst => (place % count, turns - 1 - place / count),
+            HistoryOrder::OldestFirst => (place % count, place / count),
+            HistoryOrder::ByMeter => (place / turns, place % turns),
+            HistoryOrder::NewestFirst => (place % count, turns - 1 - place / count),
         });
         std::iter::from_fn(move || {
             let (mut updates, mut readings) = (Vec::new(), 0);
@@ -154,11 +154,11 @@ impl Loaders {
     }
 
     /// Each writer has one batch at a time, so that a refusal holds back no other.
-    async fn send(&self, client: &Client, batches: impl Iterator<Item = (Batch, u64)>) -> Result<Sent> {
+    async fn send(&self, client: &Client, batches: impl Iterator<Item = (Batch, u64)>) -> Result<SentHistory> {
         let (mut pool, prefix, mut batches) = (WriterPool::new(client), writer_prefix(), batches.fuse());
         let writers = (0..self.job.window).map(|number| pool.add(&format!("{prefix}{number:x}"), 1));
         let mut idle: Vec<WriterId> = writers.collect::<Result<_, _>>()?;
-        let (mut sent, mut progress_at, mut failure) = (Sent::default(), Instant::now(), None);
+        let (mut sent, mut progress_at, mut failure) = (SentHistory::default(), Instant::now(), None);
         loop {
             let next = idle.last().copied().and_then(|writer| Some((writer, batches.next()?)));
             if let Some((writer, (batch, readings))) = next {
@@ -166,7 +166,7 @@ impl Loaders {
                 idle.pop();
                 tokio::task::yield_now().await;
             } else if pool.unsettled() == 0 {
-                return Ok(Sent { retries: pool.retries(), ..sent });
+                return Ok(SentHistory { retries: pool.retries(), ..sent });
             } else {
                 let waited = tokio::time::timeout_at((progress_at + PATIENCE).into(), pool.wait()).await;
                 let is_alive = waited.is_ok() && progress_at.elapsed() < PATIENCE;
@@ -175,7 +175,7 @@ impl Loaders {
             pool.turn(|(writer, readings), outcome| match outcome {
                 Ok(receipt) => {
                     idle.push(writer);
-                    sent += Sent { readings, last_wave: receipt.wave, ..Sent::default() };
+                    sent += SentHistory { readings, last_wave: receipt.wave, ..SentHistory::default() };
                     progress_at = Instant::now();
                 }
                 Err(error) => failure = Some(error),

@@ -7,17 +7,17 @@ mod results;
 mod storm;
 
 use super::parts::{self, Brief, Part};
-use super::tally::{Marks, Spread, Times};
+use super::tally::{Latencies, Marks, Spread};
 use super::usage::Usage;
 use super::{Site, join};
 use crate::courier::Courier;
 use crate::operator::Remote;
 use anyhow::{Context, Result, ensure};
-use check::{Reader, Verdict};
+use check::{NationalReader, Verdict};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-pub use loader::{Job, Loaders, Sent};
-use loader::{Order, Sources};
-use report::{Phase, Report};
+use loader::{HistoryOrder, Sources};
+pub use loader::{Job, Loaders, SentHistory};
+use report::{NationalReport, Phase};
 use results::Results;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -37,10 +37,10 @@ const UNSETTLED_MONTHS: u64 = 2;
 
 #[derive(clap::Args, Clone)]
 #[group(id = "national_options", multiple = true, requires = "national")]
-pub struct Options {
+pub struct NationalOptions {
     /// In which order the national load's history comes [default: in-order]
     #[arg(long, value_name = "ORDER")]
-    history: Option<Order>,
+    history: Option<HistoryOrder>,
     /// Play only these phases of it, after `setup`
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     #[arg(value_parser = PossibleValuesParser::new(Step::ALL.map(Step::name)).try_map(step))]
@@ -79,8 +79,8 @@ pub fn run(
     traffic: Option<Traffic>,
     wanted: Option<Graph>,
     kinds: &Kinds,
-    (mut general, options): (super::Options, Options),
-) -> Result<Report> {
+    (mut general, options): (super::Options, NationalOptions),
+) -> Result<NationalReport> {
     let listener = general.listen.map(parts::listen).transpose()?;
     let site = &Site::find(nodes, wanted, kinds)?;
     let (load, is_checked) = (&Load::new(national), !general.no_verify);
@@ -99,13 +99,13 @@ pub fn run(
         "this cluster has had readings before, so its outputs cannot be verified: start a fresh one, or add --no-verify"
     );
     let senders = match listener {
-        Some(listener) => Senders::Parts(parts::gather(&listener, job.parts, &Brief::National(job))?),
-        None => Senders::Here(Box::new(Loaders::new(job, 0, &site.entry, &site.addresses, kinds)?)),
+        Some(listener) => NationalSenders::Parts(parts::gather(&listener, job.parts, &Brief::National(job))?),
+        None => NationalSenders::Here(Box::new(Loaders::new(job, 0, &site.entry, &site.addresses, kinds)?)),
     };
     let timed = (0..load.meters_of(Step::TimedCorrections)).map(|meter| national.key(meter));
     let (results, marks) = (Results::start(&site.entry, &site.addresses, timed)?, &Marks::default());
-    let reader = Reader { site, national, verdict: Verdict::default() };
-    let mut run = Run {
+    let reader = NationalReader { site, national, verdict: Verdict::default() };
+    let mut run = NationalRun {
         site,
         load,
         job,
@@ -125,33 +125,33 @@ pub fn run(
         None => (play(), None),
     };
     played?;
-    if let Senders::Parts(parts) = &mut run.senders {
+    if let NationalSenders::Parts(parts) = &mut run.senders {
         parts.drain(..).try_for_each(Part::dismiss)?;
     }
     if is_checked {
         run.check()?;
     }
-    let Run { mut phases, reader: Reader { mut verdict, .. }, .. } = run;
+    let NationalRun { mut phases, reader: NationalReader { mut verdict, .. }, .. } = run;
     if let Some(Weathered { latency_ms, problem }) = weathered {
         phases.iter_mut().zip(latency_ms).for_each(|(phase, latency)| phase.alarm_latency_ms = Some(latency));
         verdict.require(problem.is_none(), || format!("beside the load: {}", problem.unwrap_or_default()));
     }
     let Verdict { compared, wrong, problem } = verdict;
-    Ok(Report { load: national, phases, verified: is_checked && problem.is_none(), compared, wrong, problem })
+    Ok(NationalReport { load: national, phases, verified: is_checked && problem.is_none(), compared, wrong, problem })
 }
 
-enum Senders {
+enum NationalSenders {
     Here(Box<Loaders>),
     Parts(Vec<Part>),
 }
 
-struct Run<'a> {
+struct NationalRun<'a> {
     site: &'a Site,
     load: &'a Load,
     job: Job,
-    senders: Senders,
+    senders: NationalSenders,
     results: Results,
-    reader: Reader<'a>,
+    reader: NationalReader<'a>,
     marks: &'a Marks,
     is_checked: bool,
     /// On every spot price.
@@ -163,11 +163,11 @@ struct Run<'a> {
 /// What a phase has done.
 #[derive(Default)]
 struct Done {
-    sent: Sent,
+    sent: SentHistory,
     timings: BTreeMap<&'static str, Spread>,
 }
 
-impl<'a> Run<'a> {
+impl<'a> NationalRun<'a> {
     fn reference(&self) -> Reference<'a> {
         Reference::with_surcharge(self.load, &self.played, self.surcharge)
     }
@@ -195,7 +195,10 @@ impl<'a> Run<'a> {
             Ok(Done { timings: [("dial_ms", dial.spread()), ("bill_ms", bill.spread())].into(), ..Done::default() })
         })?;
         self.phase("statements", |run| {
-            Ok(Done { sent: Sent { readings: run.reader.month(reference)?, ..Sent::default() }, ..Done::default() })
+            Ok(Done {
+                sent: SentHistory { readings: run.reader.month(reference)?, ..SentHistory::default() },
+                ..Done::default()
+            })
         })?;
         if !self.is_checked {
             self.reader.verdict = Verdict::default();
@@ -237,7 +240,7 @@ impl<'a> Run<'a> {
     }
 
     fn write(&mut self, step: Step) -> Result<Done> {
-        let (Site { control, client, .. }, mut sent, mut spot) = (self.site, Sent::default(), None);
+        let (Site { control, client, .. }, mut sent, mut spot) = (self.site, SentHistory::default(), None);
         self.load.spot(step, |write| spot = Some((write.values.len() as u64, self.job.sources.update(0, write))));
         if let Some((slots, update)) = spot {
             sent.last_wave = control.block_on(client.writer().write(self.job.sources.batch([update])))?.wave;
@@ -245,10 +248,10 @@ impl<'a> Run<'a> {
             sent.readings = if step == Step::SpotReissue { slots * self.job.national.meters / 2 } else { 0 };
         }
         sent += match &self.senders {
-            Senders::Here(loaders) => loaders.play(step)?,
-            Senders::Parts(parts) => std::thread::scope(|scope| {
+            NationalSenders::Here(loaders) => loaders.play(step)?,
+            NationalSenders::Parts(parts) => std::thread::scope(|scope| {
                 let threads = Vec::from_iter(parts.iter().map(|part| scope.spawn(move || part.load(step))));
-                Sent::sum(threads.into_iter().map(|thread| join(thread.join())))
+                SentHistory::sum(threads.into_iter().map(|thread| join(thread.join())))
             })?,
         };
         Ok(Done { sent, ..Done::default() })
@@ -262,7 +265,7 @@ impl<'a> Run<'a> {
         let prices = reference.spot(u64::from(number) + 1);
         let readings = prices.values.len() as u64 * self.job.national.meters / 2;
         let last_wave = control.block_on(client.writer().write(sources.batch([sources.update(0, prices)])))?.wave;
-        Ok(Done { sent: Sent { readings, last_wave, ..Sent::default() }, ..Done::default() })
+        Ok(Done { sent: SentHistory { readings, last_wave, ..SentHistory::default() }, ..Done::default() })
     }
 
     fn close_month(&mut self) -> Result<Done> {
@@ -270,8 +273,11 @@ impl<'a> Run<'a> {
         let nodes = Vec::from_iter(self.site.addresses.iter().map(|address| self.site.entry.at(address)));
         let report: ChangeReport = Courier::new(&nodes)?.ask("graph", &edit)?;
         let wave = report.wave.map_or_else(|| self.present_wave(), Ok)?;
-        let sent =
-            Sent { readings: self.job.national.meters, last_wave: wave + UNSETTLED_MONTHS - 1, ..Sent::default() };
+        let sent = SentHistory {
+            readings: self.job.national.meters,
+            last_wave: wave + UNSETTLED_MONTHS - 1,
+            ..SentHistory::default()
+        };
         Ok(Done { sent, ..Done::default() })
     }
 
@@ -282,7 +288,7 @@ impl<'a> Run<'a> {
     /// One write at a time. Its meter's bill must be right in the frame of its wave, and it is read back.
     fn time(&mut self, step: Step) -> Result<Done> {
         let (reference, mut writer) = (self.reference(), self.site.client.writer());
-        let (mut from_receipt, mut from_sending) = (Times::default(), Times::default());
+        let (mut from_receipt, mut from_sending) = (Latencies::default(), Latencies::default());
         for meter in 0..self.load.meters_of(step) {
             let (key, mut made) = (self.job.national.key(meter), None);
             self.load.writes(step, meter, 0, |it| made = Some((it.field, it.at_ms, self.job.sources.update(key, it))));

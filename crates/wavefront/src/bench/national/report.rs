@@ -9,7 +9,7 @@ use wavefront_client::Retries;
 use wavefront_workload::national::National;
 
 #[derive(Serialize)]
-pub struct Report {
+pub struct NationalReport {
     pub load: National,
     pub phases: Vec<Phase>,
     pub verified: bool,
@@ -66,7 +66,7 @@ impl fmt::Display for Phase {
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for NationalReport {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.phases.iter().try_for_each(|phase| writeln!(out, "{phase}"))?;
         match &self.problem {

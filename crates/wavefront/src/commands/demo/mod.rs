@@ -32,7 +32,7 @@ const WATCHED_DAY_S: u32 = 45;
 const UNWATCHED_DAY_S: u32 = 15;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct DemoArgs {
     /// How many node processes to start
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..=200))]
     nodes: u16,
@@ -42,7 +42,7 @@ pub struct Args {
     seconds: Option<u32>,
 }
 
-pub fn run(args: Args, app: &App) -> Result<ExitCode> {
+pub fn run(args: DemoArgs, app: &App) -> Result<ExitCode> {
     let is_interrupted = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM, SIGHUP] {
         signal_hook::flag::register(signal, is_interrupted.clone())?;

@@ -1,6 +1,6 @@
 //! A series as CSV.
 
-use super::table::{Cell, Table};
+use super::table::{Cell, SeriesTable};
 use super::{Printer, time};
 use anyhow::Result;
 use rustc_hash::FxHashMap;
@@ -35,7 +35,7 @@ fn put_key(key: &AnyKey, is_bare: bool, line: &mut String) {
 
 pub struct Csv<W> {
     out: W,
-    table: Table,
+    table: SeriesTable,
     has_bare_keys: bool,
     /// Keys share their times.
     times: FxHashMap<u64, String>,
@@ -43,7 +43,7 @@ pub struct Csv<W> {
 }
 
 impl<W: Write> Csv<W> {
-    pub fn new(mut out: W, table: Table, has_bare_keys: bool) -> Result<Self> {
+    pub fn new(mut out: W, table: SeriesTable, has_bare_keys: bool) -> Result<Self> {
         writeln!(out, "{}", Vec::from_iter(table.columns.iter().map(|&(name, _)| name)).join(","))?;
         Ok(Self { out, table, has_bare_keys, times: FxHashMap::default(), line: String::new() })
     }

@@ -14,12 +14,12 @@ use jiff::{SignedDuration, Timestamp};
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use table::Table;
+use table::SeriesTable;
 use wavefront_client::{AnyKey, Client, SeriesRow};
 use wavefront_node::Time;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct SeriesArgs {
     /// The name of a source, a running total, a level, a close or an invoice
     signal: String,
     /// Print the rows from this time on: 2027-01-05T13:02:11Z, "90m ago" or Unix milliseconds
@@ -55,7 +55,7 @@ trait Printer {
     }
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(args: SeriesArgs) -> Result<ExitCode> {
     match args.output.clone() {
         Some(path) => {
             whole_file::write_with(&path, Readers::AsUmaskAllows, |file| write(args, file)).map(|()| ExitCode::SUCCESS)
@@ -65,8 +65,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
 }
 
-fn write(args: Args, out: impl Write + Send) -> Result<()> {
-    let Args { signal, from: Time(from_ms), to, key, step, json, output, bare_keys, target } = args;
+fn write(args: SeriesArgs, out: impl Write + Send) -> Result<()> {
+    let SeriesArgs { signal, from: Time(from_ms), to, key, step, json, output, bare_keys, target } = args;
     let is_parquet = output.is_some_and(|path| path.extension().is_some_and(|it| it.eq_ignore_ascii_case("parquet")));
     let to_ms = to.map_or_else(|| Timestamp::now().as_millisecond() as u64, |Time(to_ms)| to_ms);
     let step_ms = step.map(|step| u64::try_from(step.as_millis()).unwrap_or(0));
@@ -77,7 +77,7 @@ fn write(args: Args, out: impl Write + Send) -> Result<()> {
         let found = client.signals(&[&signal]).await?.0.into_iter().find(|it| it.name == signal);
         let mut next = answer.next_named().await?;
         let first_rows = next.as_ref().map_or(&[][..], |(_, rows)| rows);
-        let table = Table::of(&found.context("the signal has left the graph")?, answer.is_by_key, first_rows);
+        let table = SeriesTable::of(&found.context("the signal has left the graph")?, answer.is_by_key, first_rows);
         let mut printer: Box<dyn Printer> = match () {
             () if json => Box::new(JsonLines { out: &mut out, wave: answer.wave, has_keys: answer.is_by_key }),
             () if is_parquet => Box::new(parquet::Parquet::new(&mut out, table)?),

@@ -1,7 +1,7 @@
 //! A series as a Parquet file. A value that is an error is null, and has its cause in a last column.
 
 use super::Printer;
-use super::table::{Cell, Table, Type};
+use super::table::{Cell, SeriesTable, Type};
 use anyhow::{Context, Result, bail};
 use parquet::basic::Compression;
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DoubleType, Int64Type};
@@ -17,12 +17,12 @@ const GROUP_BYTES: usize = 32 << 20;
 
 pub struct Parquet<W: Write> {
     file: SerializedFileWriter<W>,
-    table: Table,
-    columns: Vec<Column>,
+    table: SeriesTable,
+    columns: Vec<ParquetColumn>,
     bytes: usize,
 }
 
-struct Column {
+struct ParquetColumn {
     /// For each row, 0 if it is null.
     levels: Vec<i16>,
     values: Values,
@@ -35,7 +35,7 @@ enum Values {
     Texts(Vec<ByteArray>),
 }
 
-impl Column {
+impl ParquetColumn {
     /// Tells how much memory it takes.
     #[inline]
     fn push(&mut self, cell: Cell) -> Result<usize> {
@@ -61,7 +61,7 @@ impl Column {
 }
 
 impl<W: Write + Send> Parquet<W> {
-    pub fn new(out: W, table: Table) -> Result<Self> {
+    pub fn new(out: W, table: SeriesTable) -> Result<Self> {
         let column = |&(name, holds): &(&str, Type)| {
             let (stored, meaning, values) = match holds {
                 Type::Natural => ("int64", "(INTEGER(64,false))", Values::Ints(vec![])),
@@ -71,7 +71,7 @@ impl<W: Write + Send> Parquet<W> {
                 Type::Bool => ("boolean", "", Values::Bools(vec![])),
                 Type::Text => ("binary", "(STRING)", Values::Texts(vec![])),
             };
-            (format!("optional {stored} {name} {meaning};"), Column { levels: vec![], values })
+            (format!("optional {stored} {name} {meaning};"), ParquetColumn { levels: vec![], values })
         };
         let (fields, columns): (String, _) = table.columns.iter().chain(&[("error", Type::Text)]).map(column).unzip();
         let schema = parse_message_type(&format!("message series {{ {fields} }}"))?;
@@ -81,7 +81,7 @@ impl<W: Write + Send> Parquet<W> {
 
     fn end_group(&mut self) -> Result<()> {
         let mut group = self.file.next_row_group()?;
-        for Column { levels, values } in &mut self.columns {
+        for ParquetColumn { levels, values } in &mut self.columns {
             let (mut column, levels) = (group.next_column()?.context("a column is missing")?, levels.drain(..));
             let levels = Some(levels.as_slice());
             match values {

@@ -24,7 +24,7 @@ pub enum Cell<'a> {
     Empty,
 }
 
-pub struct Table {
+pub struct SeriesTable {
     pub columns: Vec<(&'static str, Type)>,
     has_keys: bool,
     has_details: bool,
@@ -43,7 +43,7 @@ struct Details<'a> {
     lines: Option<&'a RawValue>,
 }
 
-impl Table {
+impl SeriesTable {
     /// The type of a `total_by_key` does not say whether it grows by ints or by floats. Its `rows` do.
     pub fn of(signal: &SignalInfo, has_keys: bool, rows: &[SeriesRow]) -> Self {
         let name = match signal.value_type.as_str() {
@@ -112,7 +112,8 @@ mod tests {
             takes_estimates: false,
         };
         for (value, expected) in [(Value::Int(5), Type::Int), (Value::Float(0.5), Type::Float)] {
-            let table = Table::of(&signal, false, &[SeriesRow { at_ms: 0, value, statement: None, details: None }]);
+            let table =
+                SeriesTable::of(&signal, false, &[SeriesRow { at_ms: 0, value, statement: None, details: None }]);
             assert!(table.columns[1] == ("value", expected));
         }
     }

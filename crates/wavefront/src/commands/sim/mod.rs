@@ -29,7 +29,7 @@ const SEEDS_SHOWN: usize = 8;
 const SEEDS_REPEATED: usize = 4;
 
 #[derive(Clone, clap::Args)]
-pub struct Args {
+pub struct SimArgs {
     /// The seed to run [default: the scenario's seed, or 0]
     #[arg(long)]
     seed: Option<u64>,
@@ -90,7 +90,7 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
     ends.filter(|seeds| !seeds.is_empty()).ok_or_else(|| "write a range that has a seed in it, such as 0..1000".into())
 }
 
-pub fn run(args: Args, app: &App) -> Result<ExitCode> {
+pub fn run(args: SimArgs, app: &App) -> Result<ExitCode> {
     let (inputs, _copies) = args.without_pipes()?;
     let scenario = inputs.scenario.as_deref().map(Scenario::load).transpose()?;
     let seed = args.seed.or(scenario.as_ref().and_then(|scenario| scenario.seed)).unwrap_or(0);
@@ -110,7 +110,7 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-impl Args {
+impl SimArgs {
     /// A second process must be able to read the files too.
     fn without_pipes(&self) -> Result<(Self, Vec<Rereadable>)> {
         let (mut args, mut copies) = (self.clone(), vec![]);

@@ -8,7 +8,7 @@ mod tests;
 mod text;
 
 pub use parquet::{Int96, text_of_bytes};
-pub use rows::{Row, Rows, trimmed};
+pub use rows::{InputRow, Rows, trimmed};
 pub use text::Text;
 
 use super::sort::no_room;
@@ -116,13 +116,13 @@ impl Content {
 
 pub enum Input {
     Text(Text),
-    Parquet(parquet::Table),
+    Parquet(parquet::ParquetTable),
 }
 
 /// The first rows of a file, if this is its separator.
 pub struct Head {
     pub separator: u8,
-    pub rows: Vec<Row>,
+    pub rows: Vec<InputRow>,
     /// Why they end early.
     pub failure: Option<anyhow::Error>,
 }
@@ -161,7 +161,7 @@ impl Stored {
 impl Input {
     pub fn new(content: Content, encoding: &'static Encoding) -> Result<Self> {
         Ok(match content.bytes(0, 4)? == parquet::MAGIC {
-            true => Self::Parquet(parquet::Table::open(content)?),
+            true => Self::Parquet(parquet::ParquetTable::open(content)?),
             false => Self::Text(Text::decode(content, encoding)?),
         })
     }

@@ -26,14 +26,14 @@ struct Block {
 }
 
 #[derive(Clone)]
-pub struct Row {
+pub struct InputRow {
     /// As an editor numbers it.
     pub line: u64,
     all: Rc<Cells>,
     own: Range<usize>,
 }
 
-impl Row {
+impl InputRow {
     /// As it stands in the file, or `None` past the row's end.
     #[inline]
     pub fn raw(&self, place: usize) -> Option<&str> {
@@ -96,12 +96,12 @@ pub struct Rows<'a> {
 }
 
 impl Iterator for Rows<'_> {
-    type Item = Row;
+    type Item = InputRow;
 
     #[inline]
-    fn next(&mut self) -> Option<Row> {
+    fn next(&mut self) -> Option<InputRow> {
         loop {
-            let mut rows = self.rows.by_ref().map(|(line, own)| Row { line, all: self.cells.clone(), own });
+            let mut rows = self.rows.by_ref().map(|(line, own)| InputRow { line, all: self.cells.clone(), own });
             if let Some(row) = rows.find(|row| row.cells().any(|cell| !cell.is_empty())) {
                 return Some(row);
             }

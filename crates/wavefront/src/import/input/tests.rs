@@ -100,7 +100,7 @@ fn rows_and_their_lines_are_the_same_wherever_a_piece_ends() {
             line += lines + blank;
         }
         let mut input = Input::new(Content::copy_of(text.as_bytes()).unwrap(), encoding_rs::UTF_8).unwrap();
-        let own = |row: Row| (row.line, Vec::from_iter(row.cells().map(String::from)));
+        let own = |row: InputRow| (row.line, Vec::from_iter(row.cells().map(String::from)));
         assert!(input.read(b',', &mut |_| {}, |rows| Vec::from_iter(rows.map(own))).unwrap() == expected);
         let count = expected.iter().filter(|(_, cells)| *cells == ["z"]).count();
         assert_eq!(input.text().unwrap().count_lines("z").unwrap(), count);

@@ -12,8 +12,8 @@ use super::progress::{Extent, Progress};
 use super::record::{Hull, Record, Unchecked};
 use super::row::Row;
 use anyhow::{Result, ensure};
-use order::Order;
-use table::Table;
+use order::PastOrder;
+use table::PastTable;
 use wavefront_client::{Batch, Error};
 
 /// What such a release has imported of this file with this holder's token, if anything.
@@ -24,11 +24,11 @@ pub async fn record(import: &Import<'_>) -> Result<Option<Record>> {
     if counts.iter().all(|&count| count == 0) {
         return Ok(None);
     }
-    let table = &Table::of(sheet)?;
+    let table = &PastTable::of(sheet)?;
     if table.entries.is_empty() {
         return Ok(None);
     }
-    let order = Order::of(import, table).await?;
+    let order = PastOrder::of(import, table).await?;
     let rows = Vec::from_iter(order.rows.iter().map(|&row| &table.entries[row]));
     let (part, series) = if is_final { Default::default() } else { edition(import, rows[0]).await? };
     let (saved, is_whole) = receipts::saved_rows(import, &series, &rows).await?;

@@ -1,7 +1,7 @@
 //! The order in which those releases sent a file's rows: by time within each *stretch*, which is what a file of readings had
 //! gained between two imports. Each import left marks of its rows, as written and by time, and of the round numbers below them.
 
-use super::table::Table;
+use super::table::PastTable;
 use crate::import::entry::{Entry, RowKind};
 use crate::import::marks::{hash, left, writer_of};
 use crate::import::{Import, Sheet};
@@ -14,15 +14,15 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const BASE: usize = 16;
 
-pub struct Order {
+pub struct PastOrder {
     /// Those that were sent, or would have been.
     pub rows: Vec<usize>,
     /// Of each row, the size of the first file that had it.
     stretches: Vec<usize>,
 }
 
-impl Order {
-    pub async fn of(import: &Import<'_>, table: &Table<'_>) -> Result<Self> {
+impl PastOrder {
+    pub async fn of(import: &Import<'_>, table: &PastTable<'_>) -> Result<Self> {
         let stretches =
             if table.has_final_rows() { vec![0; table.entries.len()] } else { stretches(import, table).await? };
         let mut rows = sift(table, |row| stretches[row]);
@@ -31,7 +31,7 @@ impl Order {
     }
 
     /// If the first `saved` were: the rows of the stretches that are whole, those that were sent of the next, and all of both.
-    pub fn progress(&self, table: &Table, kind: RowKind, saved: usize) -> [Vec<usize>; 3] {
+    pub fn progress(&self, table: &PastTable, kind: RowKind, saved: usize) -> [Vec<usize>; 3] {
         let stretch = |row: usize| self.stretches[row];
         // One row was sent for all that a reading has in a stretch.
         let sent_as = |row: usize| match table.entries[row].kind {
@@ -50,7 +50,7 @@ impl Order {
 }
 
 /// Of each reading, a stretch kept the row that stands at its end, if the stretch says something new.
-pub fn sift(table: &Table, stretch: impl Fn(usize) -> usize) -> Vec<usize> {
+pub fn sift(table: &PastTable, stretch: impl Fn(usize) -> usize) -> Vec<usize> {
     let entries = &table.entries;
     let (mut readings, mut is_kept) = (HashMap::new(), vec![true; entries.len()]);
     for (row, entry) in table.rows(RowKind::Reading).map(|row| (row, &entries[row])) {
@@ -70,7 +70,7 @@ pub fn sift(table: &Table, stretch: impl Fn(usize) -> usize) -> Vec<usize> {
     (0..entries.len()).filter(|&row| is_kept[row]).collect()
 }
 
-async fn stretches(import: &Import<'_>, table: &Table<'_>) -> Result<Vec<usize>> {
+async fn stretches(import: &Import<'_>, table: &PastTable<'_>) -> Result<Vec<usize>> {
     let (selection, all) = (&table.sheet.selection, table.entries.len());
     let selection = hash(&(&selection.only, &selection.ignored_meters));
     let meanings = table.entries.iter().map(|row| meaning(table.sheet, row)).collect::<Result<Vec<_>>>()?;

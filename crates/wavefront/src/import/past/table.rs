@@ -6,12 +6,12 @@ use crate::import::row::{Order, Row, Turn};
 use crate::import::sort::Sorter;
 use anyhow::Result;
 
-pub struct Table<'a> {
+pub struct PastTable<'a> {
     pub sheet: &'a Sheet<'a>,
     pub entries: Vec<Row>,
 }
 
-impl<'a> Table<'a> {
+impl<'a> PastTable<'a> {
     pub fn of(sheet: &'a Sheet<'a>) -> Result<Self> {
         let mut entries = Vec::new();
         sheet.rows.scan(|row| entries.extend(Some(*row).filter(|row| !row.has(Entry::KEYED))))?;

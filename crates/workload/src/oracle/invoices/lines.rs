@@ -24,7 +24,7 @@ pub struct Account<'a> {
     is_float: bool,
 }
 
-pub struct Right {
+pub struct RightLine {
     pub start_ms: u64,
     /// The quantity and the amount of each. `None` if an amount has no price or no plan.
     pub lines: Option<BTreeMap<String, [Number; 2]>>,
@@ -118,7 +118,7 @@ impl<'a> Account<'a> {
     }
 
     /// `None` if no period ends then.
-    pub fn statement(&self, end_ms: u64) -> Option<Right> {
+    pub fn statement(&self, end_ms: u64) -> Option<RightLine> {
         let (start_ms, _) =
             Some(self.definition.period_around(end_ms - 1)).filter(|it| it.1 == end_ms && self.first_ms < end_ms)?;
         let start_ms = start_ms.max(self.first_ms);
@@ -192,7 +192,12 @@ impl<'a> Account<'a> {
             quarters.into_iter().filter_map(|ms| Some(self.growth.get(&(input, ms))?.0)).sum::<Number>().is_zero()
         };
         let shortfall = has_reported.map(|_| supply.shortfall(&(start_ms..end_ms))).unwrap_or_default();
-        Some(Right { start_ms, lines: lines.filter(|_| unplanned.into_iter().all(is_unused)), has_reported, shortfall })
+        Some(RightLine {
+            start_ms,
+            lines: lines.filter(|_| unplanned.into_iter().all(is_unused)),
+            has_reported,
+            shortfall,
+        })
     }
 }
 

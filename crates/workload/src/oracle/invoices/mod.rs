@@ -8,7 +8,7 @@ mod meters;
 use super::keyed::{KeyJudge, Scene, Walk};
 use super::kinds::says;
 use super::number::Number;
-use lines::{Account, Right};
+use lines::{Account, RightLine};
 use serde_json::{Value as Json, json};
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,10 +57,10 @@ fn statement_of(row: &SeriesRow) -> Json {
 }
 
 /// A period that a later calendar has done away with has no lines. `may_lack_counts` is given the right ones.
-fn check(told: &Json, right: Option<Right>, may_lack_counts: impl Fn([u64; 2]) -> bool) -> Result<(), String> {
+fn check(told: &Json, right: Option<RightLine>, may_lack_counts: impl Fn([u64; 2]) -> bool) -> Result<(), String> {
     let (start_ms, lines) = (told["start_ms"].as_u64().unwrap_or(0), Some(BTreeMap::new()));
-    let gone = Right { start_ms, lines, has_reported: None, shortfall: [0; 2] };
-    let Right { start_ms, lines, has_reported, shortfall } = right.unwrap_or(gone);
+    let gone = RightLine { start_ms, lines, has_reported: None, shortfall: [0; 2] };
+    let RightLine { start_ms, lines, has_reported, shortfall } = right.unwrap_or(gone);
     let has_counts = has_reported.is_some() && !(told["missing_ms"].is_null() && may_lack_counts(shortfall));
     let [missing_ms, estimated_ms] = shortfall.map(|ms| has_counts.then_some(ms));
     let complete = has_reported.map(|has_reported| has_reported && missing_ms.unwrap_or(0) == 0);
@@ -185,8 +185,9 @@ impl Invoices {
                 self.judged += u64::from(!number(&row["amount"]).is_zero());
             }
         }
-        let is_nothing =
-            |right: Right| right.lines.is_some_and(|it| it.values().flatten().all(|it| it.agrees_with(Number::ZERO)));
+        let is_nothing = |right: RightLine| {
+            right.lines.is_some_and(|it| it.values().flatten().all(|it| it.agrees_with(Number::ZERO)))
+        };
         let is_missing =
             |end_ms: &u64| !rows.contains_key(end_ms) && !account.statement(*end_ms).is_none_or(is_nothing);
         if let Some(end_ms) = account.ends(due_ms).into_iter().find(is_missing) {

@@ -2,7 +2,6 @@
 
 use super::Scene;
 use crate::oracle::number::Number;
-use crate::oracle::rules::calendar::QUARTER_MS;
 use crate::oracle::rules::definition::Role;
 use crate::oracle::rules::growth::{Cuts, Part, Stretch, spread};
 use crate::oracle::rules::readings::Meter;
@@ -150,8 +149,7 @@ impl Walk<'_> {
             self.inputs(id, key, Share::Whole, &next, &mut |part, lacks_price| parts.push((part, lacks_price)));
             parts
         };
-        // While the clocks are behind, an undated amount adds to what lies before their quarter hour.
-        let moved_ms = |at: Moment| (at.date_ms != at.time_ms).then(|| at.date_ms - at.date_ms % QUARTER_MS);
+        let moved_ms = |at| self.scene.stray_ms(id, at);
         let (uncut, mut total) = (cut_at(&BTreeSet::new()), Number::ZERO);
         let dates = BTreeSet::from_iter(uncut.iter().filter_map(|(part, _)| moved_ms(part.at)));
         let mut parts = if dates.is_empty() { uncut } else { cut_at(&dates) };

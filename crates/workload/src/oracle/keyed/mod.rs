@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `retention` | which readings may be set aside as too old |
 //! | `amounts`, `quotes` | one key's growth, and its prices and mappings |
+//! | `strays` | where a divisor rounds what came while the clocks were behind |
 //! | `sums` | that growth by periods, kept until a fact behind it changes |
 //! | `values`, `statements`, `series`, `levels` | what a key may show |
 //! | `twins` | the same for other kinds, by a plain engine for each key |
@@ -16,12 +17,14 @@ mod quotes;
 mod retention;
 mod series;
 mod statements;
+mod strays;
 mod sums;
 mod twins;
 mod values;
 
 pub use amounts::{Share, Walk};
 pub use retention::limits_of;
+pub use strays::StrayPlace;
 
 use super::doubts::Doubt;
 use super::rules::Facts;
@@ -53,6 +56,7 @@ pub struct Scene<'a> {
     pub shown: &'a [Shown],
     pub doubts: &'a [Doubt],
     pub onsets: &'a [Onset],
+    pub stray_place: StrayPlace,
 }
 
 #[derive(Default)]
@@ -60,6 +64,8 @@ pub struct KeyJudge {
     retention: Retention,
     memo: Memo,
     twins: Twins,
+    /// The last that fitted, of the keys that have needed another than the first.
+    stray_places: BTreeMap<(SignalId, u64), StrayPlace>,
     statements: BTreeMap<(SignalId, u64), Statements>,
     /// By space, the keys that have been written to or grouped into.
     keys: BTreeMap<String, BTreeSet<u64>>,
@@ -146,6 +152,7 @@ impl KeyJudge {
         self.quarantined = self.quarantined.iter().filter_map(|(was, key)| Some((*heirs.get(was)?, *key))).collect();
         self.twins.carry(old, new);
         self.memo = Memo::default();
+        self.stray_places.clear();
     }
 
     pub fn judge(&mut self, scene: Scene) {
@@ -167,7 +174,9 @@ impl KeyJudge {
             let stranger = scene.shown[id.index()].new_keys.iter().find(|key| !keys.contains(key));
             let judged = match stranger {
                 Some(&key) => Err((key, "nothing has that key".into())),
-                None => keys.into_iter().try_for_each(|key| self.judge_key(scene, id, key).map_err(|why| (key, why))),
+                None => keys
+                    .into_iter()
+                    .try_for_each(|key| self.judge_in_any_order(scene, id, key).map_err(|why| (key, why))),
             };
             if let Err((key, why)) = judged {
                 let (name, kind) = (graph.name(id), graph.kind(id));
@@ -177,6 +186,25 @@ impl KeyJudge {
                 return;
             }
         }
+    }
+
+    /// A value behind a divided group must be exact for one of the [places](StrayPlace).
+    fn judge_in_any_order(&mut self, scene: Scene, id: SignalId, key: u64) -> Result<(), String> {
+        if !self.memo.divides_groups(scene, id) {
+            return self.judge_key(scene, id, key);
+        }
+        let statements = self.statements.get(&(id, key)).cloned().unwrap_or_default();
+        let stray_place = self.stray_places.get(&(id, key)).copied().unwrap_or_default();
+        self.judge_key(Scene { stray_place, ..scene }, id, key).or_else(|fault| {
+            let fits = |&stray_place: &StrayPlace| {
+                self.memo.forget(id, key);
+                self.statements.insert((id, key), statements.clone());
+                self.judge_key(Scene { stray_place, ..scene }, id, key).is_ok()
+            };
+            let found = scene.stray_places().find(fits).ok_or(fault)?;
+            self.stray_places.insert((id, key), found);
+            Ok(())
+        })
     }
 }
 

@@ -79,21 +79,35 @@ impl Walk<'_> {
             match self.quote(plan, key, later) {
                 Ok(price) => return Some(price),
                 Err(Lack::Target) if later == at => return None,
-                Err(_)
-                    if !self.scene.graph.rests_on_keys(plan)
-                        && self.scene.facts.is_final_error(plan, later, Scope::All) =>
-                {
-                    return None;
-                }
+                Err(_) if self.is_final_error(plan, key, later) => return None,
                 Err(_) => {}
             }
             let next = self.next_change(plan, key, later, &|update| later.sees(update), false);
             // Nothing says which price an amount waits for if its plan is another by then.
-            let is_mixed = self.scene.graph.rests_on_keys(plan) && !self.scene.graph.is_source(plan);
+            let is_mixed = self.looks_up(plan, later);
             self.is_open.update(|is_open| is_open || is_mixed || edited_ms < next.map_or(NEVER, |it| it.time_ms + 1));
             let date_ms = next?.time_ms.wrapping_add(at.date_ms).wrapping_sub(at.time_ms);
             later = Moment { date_ms, is_before_waves: next?.is_dated(), ..next? };
         }
+    }
+
+    fn looks_up(&self, id: SignalId, at: Moment) -> bool {
+        self.scene.facts.rests_on(id, at, &|rule| *rule == Rule::Lookup)
+    }
+
+    /// Of a price that is an error: whether no later one stands in for it.
+    fn is_final_error(&self, plan: SignalId, key: u64, at: Moment) -> bool {
+        match self.scene.graph.rests_on_keys(plan) {
+            false => self.scene.facts.is_final_error(plan, at, Scope::All),
+            true => {
+                !self.looks_up(plan, at) && self.scene.facts.fails_by_the_hour(plan, at, &|it| self.state(it, key, at))
+            }
+        }
+    }
+
+    /// As [`as_of`](crate::oracle::rules::Facts::as_of) gives it.
+    fn state(&self, id: SignalId, key: u64, at: Moment) -> Result<Option<Number>, ()> {
+        self.quote(id, key, at).map(Some).or_else(|lack| (lack == Lack::Reading).then_some(None).ok_or(()))
     }
 
     fn quote(&self, id: SignalId, key: u64, at: Moment) -> Result<Number, Lack> {
@@ -112,7 +126,11 @@ impl Walk<'_> {
             (Rule::Stateless(kind), inputs) if !definition.is_total => {
                 let quotes = Vec::from_iter(inputs.iter().map(|&input| self.quote(input, key, at)));
                 [Lack::Target, Lack::Result].into_iter().find(|&it| quotes.contains(&Err(it))).map_or(Ok(()), Err)?;
-                Some(kind.of(quotes.into_iter().map(Result::ok))).filter(|it| !it.is_some_and(Number::is_none))
+                let number = kind.of(quotes.into_iter().map(Result::ok));
+                if number.is_some_and(Number::is_none) {
+                    return Err(Lack::Result);
+                }
+                Some(number)
             }
             _ => None,
         };

@@ -8,7 +8,7 @@ use crate::oracle::rules::calendar::QUARTER_MS;
 use std::collections::{BTreeMap, BTreeSet};
 use wavefront_graph::{SignalId, Value};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Statements {
     shown: Option<Value>,
     /// By the period's end, the amount and the revision of its last statement.

@@ -108,13 +108,25 @@ impl Memo {
         }
     }
 
-    /// Also tells whether they may differ from those of the last call.
-    pub fn sums(&mut self, scene: Scene, members: &BTreeSet<u64>, id: SignalId, key: u64) -> (&Sums, bool) {
-        let (basis, known) = self.0.entry(id).or_insert_with(|| {
+    fn of(&mut self, scene: Scene, id: SignalId) -> &mut (Basis, BTreeMap<u64, Known>) {
+        self.0.entry(id).or_insert_with(|| {
             let mut basis = Basis::default();
             basis.add(scene, id, 0, false);
             (basis, BTreeMap::new())
-        });
+        })
+    }
+
+    pub fn divides_groups(&mut self, scene: Scene, id: SignalId) -> bool {
+        self.of(scene, id).0.divides_groups
+    }
+
+    pub fn forget(&mut self, id: SignalId, key: u64) {
+        self.0.get_mut(&id).map(|(_, known)| known.remove(&key));
+    }
+
+    /// Also tells whether they may differ from those of the last call.
+    pub fn sums(&mut self, scene: Scene, members: &BTreeSet<u64>, id: SignalId, key: u64) -> (&Sums, bool) {
+        let (basis, known) = self.of(scene, id);
         let (known, definition) = (known.entry(key).or_default(), &scene.facts.definitions[id.index()]);
         let (kind, now_ms) = (scene.kind(id), scene.now.date_ms);
         let mut is_new = !(known.period.0..known.period.1).contains(&now_ms);

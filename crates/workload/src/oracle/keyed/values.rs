@@ -12,7 +12,7 @@ use serde_json::{Value as Json, json};
 use std::cmp::Ordering;
 use wavefront_graph::{Error, Merge, SignalId, Value};
 
-enum Right {
+enum RightValue {
     Absent,
     Is(Value),
     /// A float may differ by its roundings.
@@ -31,7 +31,7 @@ fn may_be_forgotten(value: &Value) -> bool {
     is_forgotten(value) || says(value, "was forgotten")
 }
 
-impl Right {
+impl RightValue {
     /// What a reactor shows that repeats this value.
     fn like(value: Value) -> Self {
         match Number::of(&value) {
@@ -69,28 +69,28 @@ impl Scene<'_> {
         })
     }
 
-    fn source(self, id: SignalId, key: u64) -> Right {
+    fn source(self, id: SignalId, key: u64) -> RightValue {
         let entries = self.facts.written[id.index()].meters.get(&key).map_or(&[][..], |meter| meter.entries.items());
         let mut values = entries.iter().filter(|entry| entry.counts).filter_map(|entry| entry.value.as_ref());
         // A key's first name stands for good.
         let standing = if self.graph.keeps_names(id) { values.next() } else { values.next_back() };
         match standing {
             Some(last) if self.graph.merge(id) == Merge::Sum => {
-                Right::sum(values.chain([last, self.graph.initial(id)]))
+                RightValue::sum(values.chain([last, self.graph.initial(id)]))
             }
-            Some(last) => Right::Is(last.clone()),
-            None if self.shown_of(id, key).is_none() || self.graph.options(id).starts_empty => Right::Absent,
-            None => Right::Is(self.graph.initial(id).clone()),
+            Some(last) => RightValue::Is(last.clone()),
+            None if self.shown_of(id, key).is_none() || self.graph.options(id).starts_empty => RightValue::Absent,
+            None => RightValue::Is(self.graph.initial(id).clone()),
         }
     }
 
-    fn lookup(self, inputs: &[SignalId], key: u64) -> Right {
-        let (Some(mapped), choices) = (self.shown_of(inputs[0], key), &inputs[1..]) else { return Right::Absent };
+    fn lookup(self, inputs: &[SignalId], key: u64) -> RightValue {
+        let (Some(mapped), choices) = (self.shown_of(inputs[0], key), &inputs[1..]) else { return RightValue::Absent };
         let named = target(Some(mapped)).and_then(|to| match self.graph.space(choices[0]) {
             Some(_) => Some(self.read(choices[0], to)),
             None => Some(self.read(*choices.get(to as usize)?, 0)),
         });
-        named.map_or(Right::Fails("its mapping names nothing"), Right::like)
+        named.map_or(RightValue::Fails("its mapping names nothing"), RightValue::like)
     }
 
     /// The values of the keys that a mapping now puts into this group.
@@ -99,7 +99,7 @@ impl Scene<'_> {
         self.shown[input.index()].values.iter().filter(|&(&key, _)| is_member(key)).map(|(_, it)| it.clone()).collect()
     }
 
-    fn top(self, input: SignalId, count: usize, shown: Option<&Value>) -> Right {
+    fn top(self, input: SignalId, count: usize, shown: Option<&Value>) -> RightValue {
         let all = self.shown[input.index()].values.iter();
         let mut ranked = Vec::from_iter(all.filter_map(|(key, value)| Some((key, Number::of(value)?, value))));
         let by_value = |one: Number, other: Number| (other - one).as_f64().partial_cmp(&0.0).unwrap_or(Ordering::Equal);
@@ -108,14 +108,14 @@ impl Scene<'_> {
         // Both go through text, which may round a float.
         let parse = |text: String| serde_json::from_str::<Json>(&text).ok();
         let is_right = shown.is_some_and(|shown| parse(shown.to_string()) == parse(right.to_string()));
-        if is_right { Right::Open } else { Right::Is(Value::from_json(&right)) }
+        if is_right { RightValue::Open } else { RightValue::Is(Value::from_json(&right)) }
     }
 
-    fn stateless(self, kind: &Stateless, inputs: &[SignalId], key: u64) -> Right {
+    fn stateless(self, kind: &Stateless, inputs: &[SignalId], key: u64) -> RightValue {
         let values = Vec::from_iter(inputs.iter().map(|&input| self.read(input, key)));
         let is_spoilt = values.iter().any(|value| value.is_error() && !is_missing(value));
         let number = kind.of(values.iter().map(Number::of)).filter(|_| !is_spoilt);
-        number.map_or(Right::Fails("an input is one"), Right::Comes)
+        number.map_or(RightValue::Fails("an input is one"), RightValue::Comes)
     }
 }
 
@@ -128,29 +128,31 @@ impl KeyJudge {
             return Ok(());
         }
         let right = match (scene.kind(id), inputs, &form.rule) {
-            _ if self.quarantined.contains(&(id, key)) => Right::Fails("it is quarantined"),
+            _ if self.quarantined.contains(&(id, key)) => RightValue::Fails("it is quarantined"),
             _ if graph.is_source(id) => scene.source(id, key),
             ("lookup", ..) => scene.lookup(inputs, key),
             ("top", &[input], _) => scene.top(input, form.params["n"].as_u64().unwrap_or(0) as usize, shown),
             // Its readers must learn that an amount from a former input has no price.
             ("pick" | "group_sum", [_], _) if shown.is_some_and(may_be_forgotten) && self.is_in_doubt(scene, id) => {
-                Right::Open
+                RightValue::Open
             }
-            ("pick", &[input], _) => Right::like(scene.read(input, form.params["key"].as_u64().unwrap_or(0))),
-            ("group_sum", &[input], _) => Right::sum(scene.shown[input.index()].values.values()),
+            ("pick", &[input], _) => RightValue::like(scene.read(input, form.params["key"].as_u64().unwrap_or(0))),
+            ("group_sum", &[input], _) => RightValue::sum(scene.shown[input.index()].values.values()),
             ("group_sum", &[mapping, input], _) if !graph.is_total(id) => {
                 let members = scene.members(mapping, input, key);
-                if members.is_empty() { Right::Absent } else { Right::sum(members.iter()) }
+                if members.is_empty() { RightValue::Absent } else { RightValue::sum(members.iter()) }
             }
-            (_, _, Rule::Stateless(_)) if shown.is_none() && !is_held => Right::Absent,
+            (_, _, Rule::Stateless(_)) if shown.is_none() && !is_held => RightValue::Absent,
             (_, _, Rule::Stateless(kind)) => scene.stateless(kind, inputs, key),
             ("total" | "register" | "energy" | "bill" | "group_sum" | "so_far" | "close", ..) => {
                 return self.judge_amounts(scene, id, key);
             }
-            _ if shown.is_none() && is_held => Right::Fails("an input has that key"),
+            _ if shown.is_none() && is_held => RightValue::Fails("an input has that key"),
             _ => return self.twins.check(scene, id, key),
         };
-        right.check(shown.or(graph.is_total(id).then_some(&Value::Int(0)).filter(|_| !matches!(right, Right::Absent))))
+        right.check(
+            shown.or(graph.is_total(id).then_some(&Value::Int(0)).filter(|_| !matches!(right, RightValue::Absent))),
+        )
     }
 
     fn is_in_doubt(&mut self, scene: Scene, id: SignalId) -> bool {
@@ -199,12 +201,12 @@ impl KeyJudge {
         let is_dated = definition.role != Role::Adds;
         let spoils = |value: &Value| value.is_error() && !(is_dated && says(value, "no price"));
         let right = match shown {
-            Some(Value::Error(_)) if read.iter().any(spoils) => Right::Open,
+            Some(Value::Error(_)) if read.iter().any(spoils) => RightValue::Open,
             Some(shown) if scene.now.date_ms < scene.now.time_ms && says(shown, "the clocks have gone back") => {
-                Right::Open
+                RightValue::Open
             }
-            _ if sums.unpriced.contains(&end_ms) => Right::Fails("one of its amounts has no price"),
-            _ => Right::Comes(sums.amount(end_ms)),
+            _ if sums.unpriced.contains(&end_ms) => RightValue::Fails("one of its amounts has no price"),
+            _ => RightValue::Comes(sums.amount(end_ms)),
         };
         right.check(shown.or(Some(&Value::Int(0))))
     }

@@ -15,7 +15,7 @@ pub enum Failure {
 pub type Outcome = Result<f64, Failure>;
 
 #[derive(Clone, Debug, PartialEq)]
-struct Step {
+struct ExpressionStep {
     text: String,
     column: usize,
     /// How many values it takes off the stack.
@@ -24,10 +24,10 @@ struct Step {
 
 /// In postfix order.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Expression(Vec<Step>);
+pub struct Expression(Vec<ExpressionStep>);
 
 /// How tightly an operator binds. Nothing gets past a parenthesis or a function.
-fn rank(step: &Step) -> u8 {
+fn rank(step: &ExpressionStep) -> u8 {
     match (step.text.as_str(), step.operands) {
         ("||", _) => 1,
         ("&&", _) => 2,
@@ -58,10 +58,10 @@ fn words(text: &str) -> Vec<(&str, usize)> {
 impl Expression {
     /// By the shunting yard.
     pub fn new(text: &str) -> Self {
-        let (words, mut done, mut open) = (words(text), Vec::new(), Vec::<Step>::new());
+        let (words, mut done, mut open) = (words(text), Vec::new(), Vec::<ExpressionStep>::new());
         let mut follows_a_value = false;
         for (place, &(word, column)) in words.iter().enumerate() {
-            let step = |operands| Step { text: word.into(), column, operands };
+            let step = |operands| ExpressionStep { text: word.into(), column, operands };
             let mut close_from = |least| {
                 while let Some(step) = open.pop_if(|last| rank(last) >= least) {
                     done.push(step);
@@ -70,13 +70,15 @@ impl Expression {
             let is_call = place > 0 && words[place - 1].0.starts_with(char::is_alphabetic);
             follows_a_value = match word {
                 "(" if is_call => {
-                    open.extend(done.pop().map(|name: Step| Step { operands: 1, ..name }));
+                    open.extend(done.pop().map(|name: ExpressionStep| ExpressionStep { operands: 1, ..name }));
                     false
                 }
                 ")" => {
                     close_from(1);
                     let opener = open.pop().filter(|opener| opener.text != "(");
-                    done.extend(opener.map(|it| Step { operands: it.operands * usize::from(follows_a_value), ..it }));
+                    done.extend(
+                        opener.map(|it| ExpressionStep { operands: it.operands * usize::from(follows_a_value), ..it }),
+                    );
                     true
                 }
                 "," => {
@@ -105,7 +107,7 @@ impl Expression {
 
     pub fn of(&self, names: &BTreeMap<&str, f64>) -> Outcome {
         let mut stack = Vec::<Outcome>::new();
-        for Step { text, column, operands } in &self.0 {
+        for ExpressionStep { text, column, operands } in &self.0 {
             let taken = stack.split_off(stack.len() - operands);
             stack.push(match (text.as_str(), &taken[..]) {
                 ("if", &[Ok(condition), a, b]) => [b, a][condition as usize],

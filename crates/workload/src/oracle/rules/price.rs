@@ -11,6 +11,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use wavefront_graph::limits::FORMULA_SIGNALS_MAX;
 use wavefront_graph::{Merge, SignalId};
 
+/// What a part of a price is, as [`Facts::as_of`] tells it.
+type ValueOf<'a> = &'a dyn Fn(SignalId) -> Result<Option<Number>, ()>;
+
 fn is_expression(rule: &Rule) -> bool {
     matches!(rule, Rule::Stateless(Stateless::Formula(_)))
 }
@@ -68,27 +71,32 @@ impl Facts {
     pub fn is_final_error(&self, price: SignalId, at: Moment, scope: Scope) -> bool {
         let has_source = || self.rests_on(price, at, &|rule| matches!(rule, Rule::Source { .. }));
         self.is_formula(price, at, &mut Vec::new())
-            && self.rests_on(price, at, &is_expression)
-            && (self.goes_by_the_hour(price, at, scope) || !has_source())
+            && (self.fails_by_the_hour(price, at, &|part| self.as_of(part, at, scope))
+                || (self.rests_on(price, at, &is_expression) && !has_source()))
     }
 
-    fn rests_on(&self, id: SignalId, at: Moment, is_sought: &dyn Fn(&Rule) -> bool) -> bool {
+    /// Of a price that is an error: whether it has a `formula`, and time alone may end that.
+    pub fn fails_by_the_hour(&self, price: SignalId, at: Moment, value_of: ValueOf) -> bool {
+        self.rests_on(price, at, &is_expression) && self.goes_by_the_hour(price, at, value_of)
+    }
+
+    pub fn rests_on(&self, id: SignalId, at: Moment, is_sought: &dyn Fn(&Rule) -> bool) -> bool {
         let form = self.definitions[id.index()].form.at(at);
         is_sought(&form.rule) || form.inputs.iter().any(|&input| self.rests_on(input, at, is_sought))
     }
 
     /// Whether time alone may change it. An input's error hides all other inputs that cannot fail themselves.
-    fn goes_by_the_hour(&self, id: SignalId, at: Moment, scope: Scope) -> bool {
+    fn goes_by_the_hour(&self, id: SignalId, at: Moment, value_of: ValueOf) -> bool {
         let form = self.definitions[id.index()].form.at(at);
         let Rule::Stateless(kind) = &form.rule else { return matches!(&form.rule, Rule::Tariff(it) if it.has_steps()) };
-        let spoils = |&(place, &input): &(usize, &SignalId)| match self.as_of(input, at, scope) {
+        let spoils = |&(place, &input): &(usize, &SignalId)| match value_of(input) {
             Ok(number) => number.is_none() && !kind.skips_missing(place),
             Err(()) => true,
         };
         let cause = form.inputs.iter().enumerate().find(spoils).map(|(_, input)| input);
         let shows =
             |input: &&SignalId| cause.is_none_or(|it| it == *input) || self.rests_on(**input, at, &is_expression);
-        form.inputs.iter().filter(shows).any(|&input| self.goes_by_the_hour(input, at, scope))
+        form.inputs.iter().filter(shows).any(|&input| self.goes_by_the_hour(input, at, value_of))
     }
 
     /// `None` for an error.

@@ -2,24 +2,42 @@ use super::*;
 use crate::types::rules::minority;
 use proptest::prelude::*;
 
+impl Coverage {
+    fn new(roll: &CoverageRoll) -> Self {
+        let mut coverage = Self::default();
+        coverage.revise(&CoverageRoll::default(), roll);
+        coverage
+    }
+}
+
 /// Has these waves in each cut.
-fn row(id: usize, whole: Runs, coded: BTreeMap<Cut, (u16, Runs)>) -> Row {
+fn row(id: usize, whole: Runs, coded: BTreeMap<CutId, (u16, Runs)>) -> CoverageRow {
     let stock = Some(Stock { through: 8, footing: Footing::Refilling, whole, coded, ..Stock::default() }.into());
     let (id, slot, sides) = (NodeId(id as u64), id as Slot, [true; 2]);
-    let sound = Row { is_staying: true, is_up: true, can_take: true, is_audited: true, ..Row::default() };
-    Row { id, slot, sides, sound_from: 9, stock, ..sound }
+    let sound =
+        CoverageRow { is_staying: true, is_up: true, can_take: true, is_audited: true, ..CoverageRow::default() };
+    CoverageRow { id, slot, sides, sound_from: 9, stock, ..sound }
 }
 
 /// So many of the members lack the history, which the others have with this `k`.
-fn roll(members: usize, lacking: usize, k: u16) -> Roll {
-    let coded = |id| BTreeMap::from_iter((id >= lacking).then(|| (Cut::FIRST, (k, Runs::from([(1, 8)])))));
+fn roll(members: usize, lacking: usize, k: u16) -> CoverageRoll {
+    let coded = |id| BTreeMap::from_iter((id >= lacking).then(|| (CutId::FIRST, (k, Runs::from([(1, 8)])))));
     let rows = (0..members).map(|id| row(id, Runs::new(), coded(id))).collect();
     let k_max = (members - minority(members) - 1) as u16;
-    Roll { rows, first: 1, last: 8, steady_from: 9, awaited_from: 9, k: k_max / 2, k_max, ..Roll::default() }
+    CoverageRoll {
+        rows,
+        first: 1,
+        last: 8,
+        steady_from: 9,
+        awaited_from: 9,
+        k: k_max / 2,
+        k_max,
+        ..CoverageRoll::default()
+    }
 }
 
 /// The `k` of each repair's cut by slot, and how many it is for.
-fn due(roll: &Roll) -> Vec<(Option<u16>, usize)> {
+fn due(roll: &CoverageRoll) -> Vec<(Option<u16>, usize)> {
     Coverage::new(roll).due.iter().map(|due| (due.k, due.takers.count_ones(..))).collect()
 }
 
@@ -36,9 +54,12 @@ fn waves_that_all_miss_in_turn_cost_only_as_many_replicas_as_they_are_short_of()
         let mut runs = Runs::new();
         let held = (1..=8).filter(|wave| id < 149 && (id + 19 * *wave as usize) % 149 >= 39);
         held.for_each(|wave| crate::protocol::cuts::hold(&mut runs, wave, wave));
-        Row { sound_from: if id < 149 { 1 } else { 9 }, ..row(id, Runs::new(), [(Cut::FIRST, (38, runs))].into()) }
+        CoverageRow {
+            sound_from: if id < 149 { 1 } else { 9 },
+            ..row(id, Runs::new(), [(CutId::FIRST, (38, runs))].into())
+        }
     };
-    let coverage = Coverage::new(&Roll { rows: (0..150).map(member).collect(), ..roll(150, 0, 38) });
+    let coverage = Coverage::new(&CoverageRoll { rows: (0..150).map(member).collect(), ..roll(150, 0, 38) });
     assert!(coverage.excused.len() >= 144 && !coverage.excused.contains(&NodeId(149)), "{}", coverage.excused.len());
     assert!(coverage.due.len() == 8 && coverage.due.iter().all(|due| due.is_urgent));
 }
@@ -49,11 +70,13 @@ fn what_a_member_merely_missed_is_judged_wave_by_wave_and_by_the_leaders_roster(
     let excused = |steady_from, footing| {
         let member = |id| {
             let runs = Runs::from([(if id < 10 { 5 } else { 1 }, if id < 60 { 4 } else { 8 })]);
-            let mut row = Row { sound_from: 5, ..row(id, Runs::new(), [(Cut::FIRST, (38, runs))].into()) };
+            let mut row = CoverageRow { sound_from: 5, ..row(id, Runs::new(), [(CutId::FIRST, (38, runs))].into()) };
             Arc::make_mut(row.stock.as_mut().unwrap()).footing = footing;
             row
         };
-        Coverage::new(&Roll { rows: (0..150).map(member).collect(), steady_from, ..roll(150, 0, 38) }).excused.len()
+        Coverage::new(&CoverageRoll { rows: (0..150).map(member).collect(), steady_from, ..roll(150, 0, 38) })
+            .excused
+            .len()
     };
     assert_eq!([excused(5, Footing::Refilling), excused(6, Footing::Whole)], [150, 128]);
 }
@@ -83,8 +106,76 @@ fn all_get_a_new_cut_only_if_the_old_one_is_unfit_or_costs_twice_as_much() {
     assert_eq!((due(&contested), Coverage::new(&contested).excused.len()), (vec![(Some(37), 150)], 149));
 }
 
+/// Each member has missed one wave in twenty, as under load.
+fn long_roll(members: usize, last: Wave, k: u16) -> CoverageRoll {
+    let member = |id: usize| {
+        let mut runs = Runs::new();
+        let held = (1..=last).filter(|wave| (wave * 7919 + id as Wave * 104_729) % 1009 >= 50);
+        held.for_each(|wave| hold(&mut runs, wave, wave));
+        let mut row = CoverageRow { sound_from: 1, ..row(id, Runs::new(), [(CutId::FIRST, (k, runs))].into()) };
+        stock(&mut row).through = last;
+        row
+    };
+    let rows = (0..members).map(member).collect();
+    CoverageRoll { rows, last, steady_from: 1, awaited_from: Wave::MAX, ..roll(members, 0, k) }
+}
+
+fn stock(row: &mut CoverageRow) -> &mut Stock {
+    Arc::make_mut(row.stock.as_mut().unwrap())
+}
+
+#[test]
+fn news_of_a_few_waves_has_only_their_chapters_judged_again() {
+    let old = long_roll(150, 5000, 38);
+    let mut roll = CoverageRoll { first: 10, last: 5100, awaited_from: 5050, ..old.clone() };
+    for row in &mut roll.rows {
+        stock(row).through = 5100;
+        hold(&mut stock(row).coded.get_mut(&CutId::FIRST).unwrap().1, 5001, 5100);
+    }
+    hold(&mut stock(&mut roll.rows[3]).whole, 2000, 2010);
+    let mut known = Coverage::new(&old).chapters;
+    chapters::forget_changed(&mut known, &old, &roll);
+    let anew = Vec::from_iter(chapters::bounds(&roll).filter(|it| !known.contains_key(it)));
+    assert_eq!(anew, [(10, 255), (1792, 2047), (4864, 5100)]);
+}
+
 proptest! {
     #![proptest_config(crate::types::seeded_cases())]
+
+    #[test]
+    fn a_revised_judgement_equals_a_new_one(news in prop::collection::vec((0..20u8, 0..9usize, 1..900u64, 0..300u64), 1..16)) {
+        let mut old = long_roll(if news.len() % 2 == 0 { 9 } else { 21 }, 800, 3);
+        old.rows[2..].iter_mut().for_each(|row| row.is_audited = false);
+        let mut coverage = Coverage::new(&old);
+        for (what, at, wave, length) in news {
+            let mut roll = old.clone();
+            let row = &mut roll.rows[at];
+            match what {
+                0 => hold(&mut stock(row).whole, wave, wave + length),
+                1 => hold(&mut stock(row).contested, wave, wave + length),
+                2 => hold(&mut stock(row).coded.entry(CutId::by_slot(2)).or_insert((2, Runs::new())).1, wave, wave + length),
+                3 => stock(row).coded.values_mut().for_each(|(_, runs)| runs.retain(|it, _| it.abs_diff(wave) > length)),
+                4 => stock(row).through = wave,
+                5 => stock(row).dropped_through = wave,
+                6 => row.sound_from = wave,
+                7 => (row.is_up, row.is_gone) = (!row.is_up, length < 100),
+                8 => row.can_take ^= true,
+                9 => (row.sides[1], row.is_staying) = (!row.is_staying, !row.is_staying),
+                10 => roll.first = length + 1,
+                11 => roll.last = wave,
+                12 => roll.steady_from = wave,
+                13 => roll.awaited_from = wave,
+                14 => roll.k = 1 + at as u16 % 3,
+                15 => roll.k_max = 2 + at as u16 % 2,
+                16 => roll.has_leaver ^= true,
+                _ => roll.rows[at..].iter_mut().for_each(|row| row.is_audited = length > 100),
+            }
+            coverage.revise(&old, &roll);
+            let all = |it: &Coverage| (it.excused.clone(), it.due.clone(), it.uncovered.clone(), it.held_through, it.audited_through);
+            prop_assert_eq!(all(&coverage), all(&Coverage::new(&roll)));
+            old = roll;
+        }
+    }
 
     /// Each member has a bit for each wave: for whole copies, and for each of two cuts.
     #[test]
@@ -94,17 +185,17 @@ proptest! {
             (1..=8).filter(|wave| bits >> (wave - 1) & 1 == 1).for_each(|it| crate::protocol::cuts::hold(&mut runs, it, it));
             runs
         };
-        let cuts = [(Cut::FIRST, 2), (Cut::by_slot(3), 3)];
+        let cuts = [(CutId::FIRST, 2), (CutId::by_slot(3), 3)];
         let member = |(id, &([whole, a, b, c, d], state, sound_from)): (usize, &([u8; 5], u8, Wave))| {
             let coded = cuts.into_iter().zip([a | b, c | d]).map(|((cut, k), bits)| (cut, (k, runs(bits))));
-            Row { is_up: state > 0, sound_from: sound_from * sound_from, ..row(id, runs(whole & a), coded.collect()) }
+            CoverageRow { is_up: state > 0, sound_from: sound_from * sound_from, ..row(id, runs(whole & a), coded.collect()) }
         };
-        let roll = Roll { rows: members.iter().enumerate().map(member).collect(), ..roll(members.len(), 0, 2) };
+        let roll = CoverageRoll { rows: members.iter().enumerate().map(member).collect(), ..roll(members.len(), 0, 2) };
         let excused = Coverage::new(&roll).excused;
         let replicas = Vec::from_iter(roll.rows.iter().filter(|row| row.is_up && excused.contains(&row.id)));
         if let Some(can_lose) = replicas.len().checked_sub(members.len() - minority(members.len())) {
             let holders = |cut, wave| replicas.iter().filter(|it| it.stock.as_ref().unwrap().holds(cut, wave)).count();
-            let ways = cuts.into_iter().chain([(Cut::by_slot(1), 1)]);
+            let ways = cuts.into_iter().chain([(CutId::by_slot(1), 1)]);
             prop_assert!((1..=8).all(|wave| ways.clone().any(|(cut, k)| holders(cut, wave) >= usize::from(k) + can_lose)));
         }
     }

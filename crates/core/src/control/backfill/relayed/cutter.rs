@@ -3,29 +3,29 @@
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::control::backfill::recode::{Cutting, Recoded};
-use crate::control::backfill::stretch::{News, Stretch};
-use crate::protocol::backfill::{Cut, CutOrder};
+use crate::control::backfill::stretch::{Stretch, StretchNews};
+use crate::protocol::backfill::{CutOrder, StretchStart};
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{FollowerMessage, Message};
 use crate::protocol::view::View;
 use crate::types::{NodeId, Term};
 
 #[derive(Default)]
-pub struct Cutter(Option<Work>);
+pub struct RelayedCutter(Option<CutWork>);
 
-struct Work {
+struct CutWork {
     leader: (NodeId, Term),
     order: CutOrder,
     stretch: Stretch,
 }
 
-impl Cutter {
+impl RelayedCutter {
     pub fn on_order(&mut self, cx: &mut Context, view: &View, order: CutOrder) {
         let is_sound = order.plan.suits(cx.bus.net.members.len());
         let stretch = Stretch::start(cx, view, order.first, order.last);
-        self.0 = Some(Work { leader: (view.leader, view.term), order, stretch });
+        self.0 = Some(CutWork { leader: (view.leader, view.term), order, stretch });
         if !is_sound {
-            self.answer(cx, Cut::default());
+            self.answer(cx, StretchStart::default());
         }
     }
 
@@ -51,16 +51,16 @@ impl Cutter {
 
     pub fn flush(&mut self, cx: &mut Context, view: &View) {
         self.0.take_if(|work| work.leader.1 != view.term);
-        if let Some(Work { order, stretch, .. }) = &mut self.0
-            && let News::NoBlock { .. } | News::NoBlob { .. } =
+        if let Some(CutWork { order, stretch, .. }) = &mut self.0
+            && let StretchNews::NoBlock { .. } | StretchNews::NoBlob { .. } =
                 stretch.poll(cx, view, |_| Cutting::ByPosition(order.plan.clone()))
         {
-            self.answer(cx, Cut::default());
+            self.answer(cx, StretchStart::default());
         }
     }
 
-    fn answer(&mut self, cx: &mut Context, cut: Cut) {
-        if let Some(Work { leader: (leader, term), order, .. }) = self.0.take() {
+    fn answer(&mut self, cx: &mut Context, cut: StretchStart) {
+        if let Some(CutWork { leader: (leader, term), order, .. }) = self.0.take() {
             cx.send(leader, Message::ToLeader(term, FollowerMessage::Cut(order.token, cut)));
         }
     }

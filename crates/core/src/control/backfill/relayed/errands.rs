@@ -18,12 +18,12 @@ const TRIES_MAX: u32 = 3;
 
 #[derive(Default)]
 pub struct Errands {
-    open: Vec<Errand>,
+    open: Vec<CutErrand>,
     turn: usize,
 }
 
 #[derive(Clone)]
-struct Errand {
+struct CutErrand {
     /// With the waves that are left.
     order: CutOrder,
     /// Who is at it, and since when.
@@ -42,7 +42,7 @@ impl Errands {
 
     pub fn push(&mut self, first: Wave, last: Wave, plan: Plan) {
         let order = CutOrder { token: 0, first, last, plan };
-        self.open.push(Errand { order, member: None, failures: 0 });
+        self.open.push(CutErrand { order, member: None, failures: 0 });
     }
 
     /// Gives out those that wait, so many waves to each member.
@@ -77,7 +77,7 @@ impl Errands {
 
     /// Returns whether a cut of so many waves is of use.
     pub fn on_cut(&mut self, token: u64, waves: Wave, positions_since: Wave) -> bool {
-        let is_meant = |it: &&mut Errand| {
+        let is_meant = |it: &&mut CutErrand| {
             it.order.token == token && it.member.is_some() && it.order.plan.positions_since == positions_since
         };
         let Some(errand) = self.open.iter_mut().find(is_meant) else { return false };

@@ -8,17 +8,17 @@ mod errands;
 mod plan;
 mod refill;
 
-pub use cutter::Cutter;
+pub use cutter::RelayedCutter;
 
 use super::recode::{Cutting, Recoded};
-use super::stretch::{News, STRETCH_BYTES, Stretch};
+use super::stretch::{STRETCH_BYTES, Stretch, StretchNews};
 use super::{can_take, history_k};
 use crate::context::Context;
 use crate::context::blob_cache::Lost;
 use crate::context::job::JobId;
 use crate::control::members::peers::{Peer, Peers};
-use crate::control::sequencing::replicator::{Audience, Replicator};
-use crate::protocol::backfill::{Cut, Plan, Portion, Taker};
+use crate::control::sequencing::replicator::{Recipients, Replicator};
+use crate::protocol::backfill::{Plan, Portion, StretchStart, Taker};
 use crate::protocol::cuts::{self, Cuts};
 use crate::protocol::erasure::Code;
 use crate::protocol::fragment::Fragment;
@@ -139,7 +139,7 @@ impl Relayed {
     pub fn flush(
         &mut self,
         cx: &mut Context,
-        audience: Audience,
+        audience: Recipients,
         replicator: &mut Replicator,
         view: &View,
         kept: Wave,
@@ -156,11 +156,12 @@ impl Relayed {
             let (last, began_us) = (stretch.last, stretch.began_us);
             let news = stretch.poll(cx, view, |cx| Cutting::ByPosition(plan(cx, audience, &self.gaps, self.split)));
             match news {
-                News::Nothing => {}
-                News::Read => self.pace_reads(cx, audience.peers, began_us),
-                News::NoBlock { wave, lost, has_timed_out } | News::NoBlob { wave, lost, has_timed_out } => {
+                StretchNews::Nothing => {}
+                StretchNews::Read => self.pace_reads(cx, audience.peers, began_us),
+                StretchNews::NoBlock { wave, lost, has_timed_out }
+                | StretchNews::NoBlob { wave, lost, has_timed_out } => {
                     self.has_timed_out[0] |= has_timed_out;
-                    if has_timed_out && matches!(news, News::NoBlock { .. }) {
+                    if has_timed_out && matches!(news, StretchNews::NoBlock { .. }) {
                         self.waves_max = Some(1);
                     }
                     return self.skip(cx, wave, last, lost);
@@ -182,7 +183,7 @@ impl Relayed {
         self.waves_max = self.waves_max.map(next).filter(|&waves| waves < STRETCH_WAVES_MAX);
     }
 
-    fn begin(&mut self, cx: &mut Context, audience: Audience, view: &View, kept: Wave) {
+    fn begin(&mut self, cx: &mut Context, audience: Recipients, view: &View, kept: Wave) {
         let cursor = self.cursor.max(kept + 1);
         let ahead = |(id, peer): (NodeId, &Peer)| {
             peer.gap.or(self.split).filter(|_| can_take(cx, peer))?;
@@ -240,14 +241,14 @@ impl Relayed {
         self.stretch = None;
     }
 
-    pub fn on_cut(&mut self, cx: &mut Context, roster: &Roster, token: u64, cut: Cut) {
+    pub fn on_cut(&mut self, cx: &mut Context, roster: &Roster, token: u64, cut: StretchStart) {
         if self.errands.on_cut(token, cut.waves, roster.positions_since) {
             cx.debug("history_cut_by_member", String::new());
             self.pass_on(cx, cut);
         }
     }
 
-    fn pass_on(&mut self, cx: &mut Context, Cut { waves, bytes, portions }: Cut) {
+    fn pass_on(&mut self, cx: &mut Context, StretchStart { waves, bytes, portions }: StretchStart) {
         cx.debug("history_backfilled", format!("{} pieces before wave {}", portions.len(), self.cursor));
         let fitting = waves.saturating_mul(STRETCH_BYTES as Wave) / bytes.max(1) as Wave;
         self.stretch_waves = fitting.min(2 * self.stretch_waves.max(STRETCH_WAVES_MIN)).min(STRETCH_WAVES_MAX);
@@ -259,8 +260,13 @@ impl Relayed {
     }
 }
 
-fn plan(cx: &Context, audience: Audience, gaps: &BTreeMap<NodeId, (Wave, Wave)>, split: Option<(Wave, Wave)>) -> Plan {
-    let Audience { roster, peers, .. } = audience;
+fn plan(
+    cx: &Context,
+    audience: Recipients,
+    gaps: &BTreeMap<NodeId, (Wave, Wave)>,
+    split: Option<(Wave, Wave)>,
+) -> Plan {
+    let Recipients { roster, peers, .. } = audience;
     let takers = (0..).zip(&roster.members).filter_map(|(position, &Member { id, .. })| {
         let peer = peers.get(id).filter(|peer| can_take(cx, peer))?;
         let gap = peer.gap.or(split).and(gaps.get(&id).copied());

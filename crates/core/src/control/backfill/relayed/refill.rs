@@ -3,7 +3,7 @@
 
 use crate::context::Context;
 use crate::control::members::peers::Peers;
-use crate::control::sequencing::replicator::{Audience, Replicator};
+use crate::control::sequencing::replicator::{Recipients, Replicator};
 use crate::protocol::backfill::Portion;
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
@@ -25,11 +25,11 @@ pub struct Refill {
     queued_bytes: usize,
     burst_bytes: usize,
     least_bytes: usize,
-    burst: Option<Burst>,
+    burst: Option<RefillBurst>,
     resume_us: Micros,
 }
 
-struct Burst {
+struct RefillBurst {
     /// It is also when the burst was sent.
     attempt: u64,
     nodes: Vec<NodeId>,
@@ -64,7 +64,7 @@ impl Refill {
         if self.queue.is_empty() || self.burst.is_some() { Micros::MAX } else { self.resume_us }
     }
 
-    pub fn flush(&mut self, cx: &mut Context, audience: Audience, replicator: &mut Replicator) {
+    pub fn flush(&mut self, cx: &mut Context, audience: Recipients, replicator: &mut Replicator) {
         if self.is_done() {
             return;
         }
@@ -74,7 +74,9 @@ impl Refill {
             let clogged = burst.nodes.iter().filter(|&&node| cx.bus.net.is_sending(node, Class::Bulk, burst.attempt));
             burst.has_clogged |= clogged.count() > burst.nodes.len() / 4;
         }
-        if let Some(Burst { attempt, is_full, has_clogged, .. }) = self.burst.take_if(|it| it.is_over(cx, audience)) {
+        if let Some(RefillBurst { attempt, is_full, has_clogged, .. }) =
+            self.burst.take_if(|it| it.is_over(cx, audience))
+        {
             self.least_bytes = if has_clogged { self.least_bytes / 2 } else { self.least_bytes << u8::from(is_full) };
             let delay_us = cx.since(attempt).saturating_sub(usual_us);
             if delay_us > 2 * span_us(audience.peers) {
@@ -93,7 +95,7 @@ impl Refill {
         }
     }
 
-    fn send(&mut self, cx: &mut Context, audience: Audience, attempt: u64) {
+    fn send(&mut self, cx: &mut Context, audience: Recipients, attempt: u64) {
         self.least_bytes = self.least_bytes.clamp(SLOW_LINK_BYTES, BURST_BYTES_MIN);
         self.burst_bytes = self.burst_bytes.clamp(self.least_bytes, burst_bytes_max(audience.peers));
         let (mut bytes, mut by_node) = (0, BTreeMap::<NodeId, (Vec<Fragment>, Vec<BlobFragment>)>::new());
@@ -107,7 +109,7 @@ impl Refill {
         }
         self.queued_bytes -= bytes;
         let (nodes, is_full) = (by_node.keys().copied().collect(), bytes >= self.burst_bytes);
-        self.burst = Some(Burst { attempt, nodes, is_full, has_clogged: false });
+        self.burst = Some(RefillBurst { attempt, nodes, is_full, has_clogged: false });
         for (node, (fragments, blob_fragments)) in by_node {
             let refill =
                 Message::FromLeader(audience.term, LeaderMessage::Refill { fragments, blob_fragments, attempt });
@@ -116,9 +118,9 @@ impl Refill {
     }
 }
 
-impl Burst {
+impl RefillBurst {
     /// What was lost on the way stays a gap, for the next sweep.
-    fn is_over(&self, cx: &Context, audience: Audience) -> bool {
+    fn is_over(&self, cx: &Context, audience: Recipients) -> bool {
         let peers = self.nodes.iter().filter_map(|&node| audience.peers.get(node));
         let awaited = peers.filter(|peer| peer.is_up() && peer.synced_attempt < self.attempt).count();
         awaited <= self.nodes.len() / 4 || cx.is_past(self.attempt, OVERDUE)

@@ -29,12 +29,12 @@ const SMALL_CLUSTER_NODES: u64 = 16;
 
 /// An amount of work.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Size {
+pub(super) struct WorkSize {
     pub reactors: u64,
     pub cost_ns: u64,
 }
 
-impl Size {
+impl WorkSize {
     pub fn fits(self, limit: Self) -> bool {
         self.reactors <= limit.reactors && self.cost_ns <= limit.cost_ns
     }
@@ -57,7 +57,7 @@ impl Size {
     }
 }
 
-impl Add for Size {
+impl Add for WorkSize {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
@@ -65,33 +65,33 @@ impl Add for Size {
     }
 }
 
-impl Sum for Size {
+impl Sum for WorkSize {
     fn sum<I: Iterator<Item = Self>>(sizes: I) -> Self {
         sizes.fold(Self::default(), Self::add)
     }
 }
 
-pub(super) struct Budget {
+pub(super) struct CellBudget {
     pub nodes: u64,
-    pub total: Size,
+    pub total: WorkSize,
     /// How many cells to aim for.
     pub cells: u64,
     /// How few will do, if more would need too many links.
     pub cells_min: u64,
     /// An even share of the graph for one cell.
-    pub share: Size,
+    pub share: WorkSize,
     /// How large a cell may get to save a hop. Only `stages_max` overrides it.
-    pub limit: Size,
+    pub limit: WorkSize,
     pub stages_max: u32,
     /// Whether the reactors' own work, rather than the spread over nodes, sets the number of cells.
     pub costly: bool,
 }
 
-impl Budget {
+impl CellBudget {
     pub fn new(graph: &Graph, topology: &Topology, nodes: usize) -> Self {
         let nodes = nodes.max(1) as u64;
         let count = u64::from(topology.len()).max(1);
-        let total = Size { reactors: count, cost_ns: topology.cost_ns.iter().sum::<u64>().max(1) };
+        let total = WorkSize { reactors: count, cost_ns: topology.cost_ns.iter().sum::<u64>().max(1) };
         let own_ns = |reactor| hint_ns(graph, reactor).saturating_sub(graph.input_count(reactor) as u64 * INPUT_NS);
         let costly_ns: u64 = reactors(graph).map(own_ns).filter(|&own_ns| own_ns >= COSTLY_REACTOR_NS).sum();
 
@@ -116,16 +116,18 @@ impl Budget {
 
     /// For splitting one cell into parts of about this cost.
     pub fn of_parts(topology: &Topology, part_ns: u64) -> Self {
-        let total =
-            Size { reactors: u64::from(topology.len()).max(1), cost_ns: topology.cost_ns.iter().sum::<u64>().max(1) };
-        let (cells, share) = ((total.cost_ns / part_ns).max(1), Size { cost_ns: part_ns, ..total });
+        let total = WorkSize {
+            reactors: u64::from(topology.len()).max(1),
+            cost_ns: topology.cost_ns.iter().sum::<u64>().max(1),
+        };
+        let (cells, share) = ((total.cost_ns / part_ns).max(1), WorkSize { cost_ns: part_ns, ..total });
         let limit = share.scaled(3, 2);
         Self { nodes: 1, total, cells, cells_min: cells, share, limit, stages_max: SPLIT_STAGES_MAX, costly: false }
     }
 
     /// What a reactor adds to its group. One that is too large for any cell still leaves room for cheap neighbours.
-    pub fn size_of(&self, topology: &Topology, reactor: u32) -> Size {
-        Size { reactors: 1, cost_ns: topology.cost_ns[reactor as usize].min(self.share.cost_ns) }
+    pub fn size_of(&self, topology: &Topology, reactor: u32) -> WorkSize {
+        WorkSize { reactors: 1, cost_ns: topology.cost_ns[reactor as usize].min(self.share.cost_ns) }
     }
 }
 

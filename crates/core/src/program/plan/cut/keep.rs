@@ -8,13 +8,13 @@ use std::collections::BTreeSet;
 use wavefront_graph::{Graph, SignalId};
 
 /// A plain cut, for each of its cells the old one that it continues, and how the key spaces are divided.
-pub struct Kept {
+pub struct KeptCut {
     pub cut: Cut,
     pub origins: Vec<Option<CellId>>,
     pub(super) divisions: Divisions,
 }
 
-impl Kept {
+impl KeptCut {
     pub(super) fn anew(cut: Cut) -> Self {
         Self { origins: vec![None; cut.cells as usize], cut, divisions: Divisions::default() }
     }

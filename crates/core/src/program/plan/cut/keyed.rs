@@ -4,8 +4,8 @@
 //! run may be split, and is never joined or shifted. So no change of the cut moves a reading.
 
 use super::budget::cheap_cells;
-use super::tiers::{Group, Tiers};
-use super::{Cut, Kept};
+use super::tiers::{SignalGroup, Tiers};
+use super::{Cut, KeptCut};
 use crate::program::plan::CellId;
 use std::collections::{BTreeMap, BTreeSet};
 use wavefront_graph::{Graph, KeySpace, Part, SignalId};
@@ -29,11 +29,11 @@ pub(super) struct Divisions(BTreeMap<String, BTreeSet<u32>>);
 
 /// Cells are numbered in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Place {
+struct CellPlace {
     /// `None` for the [feeding](Tiers::feeding) signals.
     tier: Option<u32>,
     /// `None` for plain signals.
-    group: Option<Group>,
+    group: Option<SignalGroup>,
     /// The first part of the run, or the cell of the plain cut.
     number: u32,
 }
@@ -83,7 +83,7 @@ pub(super) fn part_ns(space: &KeySpace) -> u64 {
     PART_NS + KEY_NS * space.expected.min(u32::MAX.into()) / u64::from(space.parts)
 }
 
-impl Kept {
+impl KeptCut {
     /// Splits the key spaces that have too few cells for a cluster of `nodes`.
     pub fn spread_keys(&mut self, graph: &Graph, nodes: usize) {
         self.divisions.fit(graph, nodes, true);
@@ -110,21 +110,21 @@ impl Kept {
             let (group, starts) =
                 (tiers.groups[&Part { index: 0, ..part }], &self.divisions.0[&graph.space_of_part(part).name]);
             let number = *starts.range(..=part.index).next_back().expect("a run starts at 0");
-            Place { tier: Some(group.tier), group: Some(group), number }
+            CellPlace { tier: Some(group.tier), group: Some(group), number }
         };
         let place = |id: SignalId| match graph.part(id).or_else(|| graph.part(graph.parts_of(id, false).next()?)) {
             Some(part) => of_part(part),
             None if tiers.feeding.contains(&id) => {
                 let number = if tiers.is_feeding_light { 0 } else { self.cut.cell_of[id.index()] };
-                Place { tier: None, group: None, number }
+                CellPlace { tier: None, group: None, number }
             }
             None => {
                 let tier = Some(tiers.plain.get(&id).copied().unwrap_or(0));
-                Place { tier, group: None, number: self.cut.cell_of[id.index()] }
+                CellPlace { tier, group: None, number: self.cut.cell_of[id.index()] }
             }
         };
         let places = Vec::from_iter(graph.ids().chain(graph.part_ids()).map(place));
-        let mut origins = BTreeMap::<Place, Option<CellId>>::new();
+        let mut origins = BTreeMap::<CellPlace, Option<CellId>>::new();
         for id in graph.units() {
             let (place, is_plain) = (places[id.index()], id.index() < graph.len());
             let origin = origins.entry(place).or_default();

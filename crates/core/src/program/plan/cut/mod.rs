@@ -18,9 +18,9 @@ mod tiers;
 mod topology;
 
 use super::{CROWD_REACTORS, CellId, CellShape};
-use budget::Budget;
-pub use keep::Kept;
-pub use reach::Reach;
+use budget::CellBudget;
+pub use keep::KeptCut;
+pub use reach::CutReach;
 use serde::{Deserialize, Serialize};
 use topology::Topology;
 use wavefront_graph::{Graph, SignalId};
@@ -52,7 +52,7 @@ impl Cut {
     pub fn shapes(&self, graph: &Graph) -> Vec<CellShape> {
         let shape = |cost_ns| CellShape { cost_ns, ..CellShape::default() };
         let mut shapes: Vec<_> = estimate_ns(graph, self).into_iter().map(shape).collect();
-        let reach = Reach::new(graph, self);
+        let reach = CutReach::new(graph, self);
         for reactor in graph.units().filter(|&id| !graph.is_source(graph.visible(id))) {
             let (cell, reading) = (self.cell_of[reactor.index()], reach.cells(reactor).into_iter());
             shapes[cell as usize].reactors += 1;
@@ -80,16 +80,16 @@ pub fn hops<'a>(upstream: impl Iterator<Item = &'a [CellId]>) -> u32 {
 /// There is at least one cell, and each holds a reactor if the graph has any. Names play no part.
 pub fn cut(graph: &Graph, nodes: usize) -> Cut {
     let topology = Topology::new(graph);
-    let budget = Budget::new(graph, &topology, nodes);
+    let budget = CellBudget::new(graph, &topology, nodes);
     // Beside keys, a few plain signals are no work worth spreading, and each of their cells may link to all keyed ones.
     let plain = match graph.has_keys() && graph.len() as u64 <= CROWD_REACTORS && !budget.costly {
-        true => Kept::anew(Cut { cell_of: vec![], cells: 1 }).edited(graph, |_| None),
-        false => Kept::anew(plain_cut(graph, &topology, &budget)),
+        true => KeptCut::anew(Cut { cell_of: vec![], cells: 1 }).edited(graph, |_| None),
+        false => KeptCut::anew(plain_cut(graph, &topology, &budget)),
     };
     plain.with_parts(graph, nodes, |_| None).0
 }
 
-fn plain_cut(graph: &Graph, topology: &Topology, budget: &Budget) -> Cut {
+fn plain_cut(graph: &Graph, topology: &Topology, budget: &CellBudget) -> Cut {
     let staging = stages::fewest(topology, budget);
     let mut wanted = budget.cells;
     let packing = loop {

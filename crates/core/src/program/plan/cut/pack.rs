@@ -1,6 +1,6 @@
 //! Deals each stage's groups into cells of even cost, keeping together the groups that have neighbours in common.
 
-use super::budget::{Budget, Size};
+use super::budget::{CellBudget, WorkSize};
 use super::stages::Staging;
 use super::topology::Topology;
 use crate::program::plan::CellId;
@@ -45,7 +45,7 @@ impl Packing {
 }
 
 /// Packs all stages into about `wanted` cells, numbered stage by stage.
-pub(super) fn pack(topology: &Topology, staging: &Staging, budget: &Budget, wanted: u64) -> Packing {
+pub(super) fn pack(topology: &Topology, staging: &Staging, budget: &CellBudget, wanted: u64) -> Packing {
     let mut cell_of = vec![CellId::MAX; topology.len() as usize];
     let mut cells = 0;
     let mut groups: Vec<(u32, &[u32])> = (0..staging.stages.len() as u32)
@@ -55,10 +55,10 @@ pub(super) fn pack(topology: &Topology, staging: &Staging, budget: &Budget, want
     groups.sort_by_key(class);
     for groups in groups.chunk_by(|one, other| class(one) == class(other)) {
         let groups: Vec<&[u32]> = groups.iter().map(|&(_, group)| group).collect();
-        let size = |reactor: &u32| Size { reactors: 1, cost_ns: topology.cost_ns[*reactor as usize] };
-        let sizes: Vec<Size> = groups.iter().map(|group| group.iter().map(size).sum()).collect();
+        let size = |reactor: &u32| WorkSize { reactors: 1, cost_ns: topology.cost_ns[*reactor as usize] };
+        let sizes: Vec<WorkSize> = groups.iter().map(|group| group.iter().map(size).sum()).collect();
         let count = cell_count(sizes.iter().copied().sum(), staging.limit, budget, wanted);
-        let ties = Ties::new(topology, &groups, &cell_of, budget.costly);
+        let ties = Affinities::new(topology, &groups, &cell_of, budget.costly);
         for cell in fill(&sizes, ties, count, staging.limit.reactors) {
             for &reactor in cell.iter().flat_map(|&group| groups[group as usize]) {
                 cell_of[reactor as usize] = cells;
@@ -69,7 +69,7 @@ pub(super) fn pack(topology: &Topology, staging: &Staging, budget: &Budget, want
     Packing { cell_of, cells }
 }
 
-fn cell_count(stage: Size, limit: Size, budget: &Budget, wanted: u64) -> u64 {
+fn cell_count(stage: WorkSize, limit: WorkSize, budget: &CellBudget, wanted: u64) -> u64 {
     let needed = stage.reactors.div_ceil(limit.reactors).max(1);
     if !budget.costly && stage.cost_ns < budget.total.cost_ns / THIN_PART {
         return needed;
@@ -82,20 +82,20 @@ fn cell_count(stage: Size, limit: Size, budget: &Budget, wanted: u64) -> u64 {
 }
 
 /// Grows one cell after another, always by the group most tied to it, or else by the largest that is left.
-fn fill(sizes: &[Size], mut ties: Ties, count: u64, reactors_max: u64) -> Vec<Vec<u32>> {
+fn fill(sizes: &[WorkSize], mut ties: Affinities, count: u64, reactors_max: u64) -> Vec<Vec<u32>> {
     let mut by_size: Vec<u32> = (0..sizes.len() as u32).collect();
     // Equal groups are scattered: neighbours in a file tend to be hot at the same time.
     by_size.sort_by_cached_key(|&group| (Reverse(sizes[group as usize].cost_ns), xxh3_64(&group.to_le_bytes())));
     let mut by_size = by_size.into_iter();
     let mut left_ns: u64 = sizes.iter().map(|size| size.cost_ns).sum();
     let mut cells: Vec<Vec<u32>> = Vec::new();
-    let (mut open, mut quota_ns) = (Size::default(), 0);
+    let (mut open, mut quota_ns) = (WorkSize::default(), 0);
     while let Some(group) = ties.closest().or_else(|| by_size.find(|&group| !ties.taken[group as usize])) {
         let size = sizes[group as usize];
         let full = open.cost_ns + size.cost_ns / 2 > quota_ns || open.reactors + size.reactors > reactors_max;
         if full || cells.is_empty() {
             quota_ns = left_ns / count.saturating_sub(cells.len() as u64).max(1);
-            open = Size::default();
+            open = WorkSize::default();
             cells.push(Vec::new());
             ties.open_cell();
         }
@@ -109,14 +109,14 @@ fn fill(sizes: &[Size], mut ties: Ties, count: u64, reactors_max: u64) -> Vec<Ve
 
 /// Something that groups can have in common, and that costs once for each cell that touches it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Tie {
+enum Affinity {
     Bundle(u32),
     UpstreamCell(CellId),
     Reader(u32),
 }
 
 /// Tracks how strongly each group is tied to the open cell.
-struct Ties {
+struct Affinities {
     of_group: Lists,
     groups: Lists,
     /// In sources: a link is worth many.
@@ -129,23 +129,24 @@ struct Ties {
     candidates: BinaryHeap<(u64, Reverse<u32>)>,
 }
 
-impl Ties {
+impl Affinities {
     fn new(topology: &Topology, groups: &[&[u32]], cell_of: &[CellId], costly: bool) -> Self {
         let ties_of = |&reactor: &u32| {
-            let bundles = topology.bundles[reactor].iter().map(|&bundle| Tie::Bundle(bundle));
+            let bundles = topology.bundles[reactor].iter().map(|&bundle| Affinity::Bundle(bundle));
             let cells = topology.inputs[reactor].iter().map(|&input| cell_of[input as usize]);
             // Costly reactors with one reader tend to be hot together, and are better apart.
-            let readers = topology.readers[reactor].iter().filter(move |_| !costly).map(|&reader| Tie::Reader(reader));
-            bundles.chain(cells.filter(|&cell| cell != CellId::MAX).map(Tie::UpstreamCell)).chain(readers)
+            let readers =
+                topology.readers[reactor].iter().filter(move |_| !costly).map(|&reader| Affinity::Reader(reader));
+            bundles.chain(cells.filter(|&cell| cell != CellId::MAX).map(Affinity::UpstreamCell)).chain(readers)
         };
-        let mut ties: IndexSet<Tie, FxBuildHasher> = IndexSet::default();
+        let mut ties: IndexSet<Affinity, FxBuildHasher> = IndexSet::default();
         let mut number = |tie| ties.insert_full(tie).0 as u32;
         let rows = groups.iter().map(|group| group.iter().flat_map(ties_of).map(&mut number).collect::<Vec<_>>());
         let of_group = Lists::from_rows(rows);
-        let weight = |tie: &Tie| match *tie {
-            Tie::Bundle(bundle) => topology.bundle_sources[bundle as usize],
-            Tie::UpstreamCell(_) => 32,
-            Tie::Reader(_) => 4,
+        let weight = |tie: &Affinity| match *tie {
+            Affinity::Bundle(bundle) => topology.bundle_sources[bundle as usize],
+            Affinity::UpstreamCell(_) => 32,
+            Affinity::Reader(_) => 4,
         };
         Self {
             groups: of_group.transposed(ties.len()),

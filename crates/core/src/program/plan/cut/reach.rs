@@ -5,14 +5,14 @@ use crate::program::plan::CellId;
 use rustc_hash::FxHashMap;
 use wavefront_graph::{Graph, SignalId};
 
-pub struct Reach<'a> {
+pub struct CutReach<'a> {
     graph: &'a Graph,
     cut: &'a Cut,
     /// What parts and gathering reactors use, each with their cells.
     by_parts: FxHashMap<SignalId, Vec<CellId>>,
 }
 
-impl<'a> Reach<'a> {
+impl<'a> CutReach<'a> {
     pub fn new(graph: &'a Graph, cut: &'a Cut) -> Self {
         let mut by_parts = FxHashMap::<_, Vec<_>>::default();
         for reader in graph.parted_ids().flat_map(|id| graph.units_of(id)) {

@@ -1,8 +1,8 @@
 //! Splits cells that have grown too heavy. Each part continues the cell that it came from, so no state moves.
 
-use super::budget::{Budget, cheap_cells};
+use super::budget::{CellBudget, cheap_cells};
 use super::topology::Topology;
-use super::{Kept, RECEIVE_NS, estimate_ns, hint_ns, pack, stages};
+use super::{KeptCut, RECEIVE_NS, estimate_ns, hint_ns, pack, stages};
 use crate::program::plan::{CROWD_REACTORS, CellId};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
@@ -16,7 +16,7 @@ const HEAVIEST_PERCENT_MAX: u64 = 75;
 /// The weight of a part counts as this many sources, so that the readers of one heavy source stay together too.
 const SOURCES_PER_PART: u64 = 256;
 
-impl Kept {
+impl KeptCut {
     /// Splits each of these cells into about so many parts of even weight, if that helps.
     pub fn split(&mut self, graph: &Graph, mut cells: Vec<(CellId, u64)>, weigh: impl Fn(CellId, SignalId) -> u64) {
         // From the last, so that the numbers of the others hold.
@@ -66,7 +66,7 @@ fn deal(graph: &Graph, owned: &[SignalId], count: u64, weigh: impl Fn(SignalId) 
     let share = (held_weight(graph, owned, &weigh) / count).max(1);
     let sources = read.iter().map(|&source| (source, 1 + weigh(source) * SOURCES_PER_PART / share));
     let topology = Topology::of(graph, reactors.iter().copied(), |id| numbers.get(id).copied(), sources, weights);
-    let budget = Budget::of_parts(&topology, share);
+    let budget = CellBudget::of_parts(&topology, share);
     let packing = pack::pack(&topology, &stages::fewest(&topology, &budget), &budget, budget.cells);
 
     let mut parts = vec![vec![]; packing.cells as usize];

@@ -3,7 +3,7 @@
 //! A stage starts with every reactor whose inputs lie in earlier stages, and takes in their readers for as long as the
 //! groups that this forms stay within a cap. What it cannot take waits for the next stage.
 
-use super::budget::{Budget, Size};
+use super::budget::{CellBudget, WorkSize};
 use super::topology::Topology;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -21,12 +21,12 @@ pub(super) struct Staging {
     /// Each group's reactors. Groups are named after a reactor, so most of these lists are empty.
     pub members: Lists,
     /// The cap that no group exceeds.
-    pub limit: Size,
+    pub limit: WorkSize,
 }
 
 /// The fewest stages that the budget allows, with the smallest groups that give so few.
-pub(super) fn fewest(topology: &Topology, budget: &Budget) -> Staging {
-    let attempt = |merge: Size, limit: Size, stages_max: u32| {
+pub(super) fn fewest(topology: &Topology, budget: &CellBudget) -> Staging {
+    let attempt = |merge: WorkSize, limit: WorkSize, stages_max: u32| {
         let caps = Caps { merge, grow: merge.at_least(budget.share.scaled(2, 1)).at_most(limit) };
         Stager::new(topology, budget, caps).run(stages_max)
     };
@@ -53,14 +53,14 @@ pub(super) fn fewest(topology: &Topology, budget: &Budget) -> Staging {
 #[derive(Clone, Copy)]
 struct Caps {
     /// For a reactor that joins several groups into one.
-    merge: Size,
+    merge: WorkSize,
     /// For a reactor that extends one group, which costs no parallelism.
-    grow: Size,
+    grow: WorkSize,
 }
 
 struct Stager<'a> {
     topology: &'a Topology,
-    budget: &'a Budget,
+    budget: &'a CellBudget,
     caps: Caps,
     /// Finished stages, and so the number of the open one.
     stages: u32,
@@ -69,7 +69,7 @@ struct Stager<'a> {
     waiting: Vec<u32>,
     /// Groups, as a union-find forest, with their sizes at the roots.
     parent: Vec<u32>,
-    size: Vec<Size>,
+    size: Vec<WorkSize>,
     /// A reader of each bundle, from the latest stage that reads it.
     claimed_by: Vec<Option<u32>>,
     /// Reactors of the open stage whose readers have not been looked at.
@@ -80,7 +80,7 @@ struct Stager<'a> {
 }
 
 impl<'a> Stager<'a> {
-    fn new(topology: &'a Topology, budget: &'a Budget, caps: Caps) -> Self {
+    fn new(topology: &'a Topology, budget: &'a CellBudget, caps: Caps) -> Self {
         let all = 0..topology.len();
         Self {
             topology,
@@ -226,14 +226,14 @@ impl<'a> Stager<'a> {
         self.parent = group_of;
     }
 
-    fn finish(self, limit: Size) -> Staging {
+    fn finish(self, limit: WorkSize) -> Staging {
         let members = Lists::from_rows(self.parent.iter().map(|&group| [group])).transposed(self.parent.len());
         let stage_of_group = |group| members[group].first().map(|&member| self.stage_of[member as usize]);
         let stages = Lists::from_rows((0..members.len() as u32).map(stage_of_group)).transposed(self.stages as usize);
         Staging { stages, members, limit }
     }
 
-    fn size_of(&self, groups: &[u32]) -> Size {
+    fn size_of(&self, groups: &[u32]) -> WorkSize {
         groups.iter().map(|&group| self.size[group as usize]).sum()
     }
 

@@ -12,7 +12,7 @@ type Side = Part;
 
 /// Every edge between two groups leads to the later.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Group {
+pub(super) struct SignalGroup {
     pub tier: u32,
     /// Its place among the graph's.
     pub space: usize,
@@ -21,7 +21,7 @@ pub(super) struct Group {
 
 #[derive(Default)]
 pub(super) struct Tiers {
-    pub groups: BTreeMap<Side, Group>,
+    pub groups: BTreeMap<Side, SignalGroup>,
     /// Of the plain signals that rest on keys. All others have 0.
     pub plain: BTreeMap<SignalId, u32>,
     /// Of those others, the ones that keyed signals rest on. They get cells of their own. Else a batch for any signal
@@ -35,7 +35,7 @@ pub(super) struct Tiers {
 const FEEDING_NS_MAX: u64 = 200_000;
 
 /// A reactor's side, with the sides and the plain signals that it uses.
-struct Reader {
+struct TierReader {
     side: Side,
     space: usize,
     aligned: BTreeSet<Side>,
@@ -47,7 +47,7 @@ impl Tiers {
     pub fn new(graph: &Graph) -> Self {
         let sides = graph.part_ids().filter_map(|id| graph.part(id)).filter(|part| part.index == 0);
         let (sources, reactors): (Vec<_>, Vec<_>) = sides.partition(|side| graph.is_source(side.signal));
-        let readers = Vec::from_iter(reactors.into_iter().map(|side| Reader::new(graph, side)));
+        let readers = Vec::from_iter(reactors.into_iter().map(|side| TierReader::new(graph, side)));
         let (reliances, mut floors) = (reliances(graph), vec![1; graph.spaces().len()]);
         let mut best = Self::earliest(graph, &readers, &reliances, &floors);
         // Each group keeps its own copy of the readings, so a space's reactors wait for its last if that joins some.
@@ -64,13 +64,13 @@ impl Tiers {
             let own = readers.iter().filter(|it| it.aligned.contains(&source)).map(|it| best.groups[&it.side]);
             let any = || best.groups.values().copied().filter(|it| it.space == space && it.reliance == 0).min();
             let home = own.min_by_key(|group| (group.reliance.count_ones(), *group)).or_else(any);
-            best.groups.insert(source, home.unwrap_or(Group { tier: 1, space, reliance: 0 }));
+            best.groups.insert(source, home.unwrap_or(SignalGroup { tier: 1, space, reliance: 0 }));
         }
         best.find_feeding(graph, &readers);
         best
     }
 
-    fn find_feeding(&mut self, graph: &Graph, readers: &[Reader]) {
+    fn find_feeding(&mut self, graph: &Graph, readers: &[TierReader]) {
         let mut found = BTreeSet::from_iter(readers.iter().flat_map(|reader| &reader.plain).copied());
         let (mut unvisited, mut left_ns) = (Vec::from_iter(found.iter().copied()), Some(FEEDING_NS_MAX));
         while let Some(id) = unvisited.pop() {
@@ -87,17 +87,17 @@ impl Tiers {
     }
 
     /// Of the reactors. No side comes before the floor of its space.
-    fn earliest(graph: &Graph, readers: &[Reader], reliances: &[Reliance], floors: &[u32]) -> Self {
+    fn earliest(graph: &Graph, readers: &[TierReader], reliances: &[Reliance], floors: &[u32]) -> Self {
         let (mut tiers, mut passed) = (Self::default(), SignalId(0));
-        for Reader { side, space, aligned, whole, plain } in readers {
+        for TierReader { side, space, aligned, whole, plain } in readers {
             tiers.spread(graph, std::mem::replace(&mut passed, side.signal)..side.signal);
-            let tier_of = |side| tiers.groups.get(side).map(|group: &Group| group.tier);
+            let tier_of = |side| tiers.groups.get(side).map(|group: &SignalGroup| group.tier);
             let tier = (aligned.iter().filter_map(tier_of))
                 .chain(whole.iter().filter_map(tier_of).map(|tier| tier + 2))
                 .chain(plain.iter().filter_map(|id| tiers.plain.get(id)).map(|tier| tier + 1))
                 .fold(floors[*space], u32::max);
             let reliance = reliances[side.signal.index() - graph.source_count()];
-            tiers.groups.insert(*side, Group { tier, space: *space, reliance });
+            tiers.groups.insert(*side, SignalGroup { tier, space: *space, reliance });
             tiers.plain.extend(graph.space(side.signal).is_none().then_some((side.signal, tier + 1)));
         }
         tiers.spread(graph, passed..SignalId(graph.len() as u32));
@@ -115,7 +115,7 @@ impl Tiers {
     }
 }
 
-impl Reader {
+impl TierReader {
     fn new(graph: &Graph, side: Side) -> Self {
         let (aligned, whole, plain) = Default::default();
         let mut reader = Self { side, space: space_of(graph, side), aligned, whole, plain };

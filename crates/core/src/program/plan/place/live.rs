@@ -14,7 +14,7 @@ const SPARE_PART: u64 = 16;
 
 /// The cells that a node is meant for. It runs others only if they have no better place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Purpose {
+pub enum NodePurpose {
     #[default]
     Any,
     Live,
@@ -23,7 +23,7 @@ pub enum Purpose {
     Tree,
 }
 
-impl Purpose {
+impl NodePurpose {
     pub fn suits(self, shape: &CellShape) -> bool {
         self == Self::Any || self == if shape.is_live { Self::Live } else { Self::Bulk }
     }
@@ -104,7 +104,7 @@ pub fn dedicate(
         (is_unfit, !own.are_all_live(), !own.has_live, host.round_trip_us, own.bulk_bytes, host.id)
     });
     let mut in_zone = BTreeMap::<&str, usize>::new();
-    let of_tree = if demand.is_shared { Purpose::Bulk } else { Purpose::Tree };
+    let of_tree = if demand.is_shared { NodePurpose::Bulk } else { NodePurpose::Tree };
     line.extract_if(.., |host| host.is_leader || host.is_root).for_each(|host| host.purpose = of_tree);
     let (first, later): (Vec<_>, Vec<_>) = line.into_iter().partition(|host| {
         let taken = in_zone.entry(host.zone).or_default();
@@ -114,9 +114,9 @@ pub fn dedicate(
     let own = if demand.is_shared { 0 } else { count.min(own_max.saturating_sub(spared)) };
     for (place, host) in first.into_iter().chain(later).enumerate() {
         host.purpose = match place {
-            _ if place < own => Purpose::Live,
-            _ if place < count => Purpose::Any,
-            _ => Purpose::Bulk,
+            _ if place < own => NodePurpose::Live,
+            _ if place < count => NodePurpose::Any,
+            _ => NodePurpose::Bulk,
         };
     }
     Some(count)

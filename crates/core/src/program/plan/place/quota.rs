@@ -1,6 +1,6 @@
 //! Each node's *quota* of the cells' states: its part of all memory, and of all disks, and a little more.
 
-use super::{CellShape, Host, Purpose, SMALL_CLUSTER_MAX};
+use super::{CellShape, Host, NodePurpose, SMALL_CLUSTER_MAX};
 
 /// A node may have this part more than is even, so that work has a say too.
 const LEEWAY_PART: u64 = 8;
@@ -33,12 +33,12 @@ impl Resource {
         let size = |host: &&Host| match size_of(host) {
             // Every wave waits for the leader, and a large cluster hardly misses its room.
             _ if host.is_leader && hosts.len() > SMALL_CLUSTER_MAX => 0,
-            _ if host.purpose == Purpose::Tree => 0,
+            _ if host.purpose == NodePurpose::Tree => 0,
             0 => u128::from(largest),
             size => size.into(),
         };
         // Live nodes share the live cells' bytes, and the others share the rest.
-        let side = |host: &Host| usize::from(host.purpose == Purpose::Live);
+        let side = |host: &Host| usize::from(host.purpose == NodePurpose::Live);
         let (mut sizes, mut all) = ([0; 2], [0; 2]);
         hosts.iter().filter(|host| !host.draining).for_each(|host| sizes[side(host)] += size(host));
         for (shape, &lanes) in shapes.iter().zip(lanes) {

@@ -5,12 +5,12 @@ use serde::{Deserialize, Serialize};
 
 /// The bytes that a node can take before its memory is low, and before it is exhausted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Room {
+pub struct MemoryRoom {
     pub before_low: u64,
     pub before_exhausted: u64,
 }
 
-impl Room {
+impl MemoryRoom {
     pub fn less(self, bytes: u64) -> Self {
         let [before_low, before_exhausted] =
             [self.before_low, self.before_exhausted].map(|it| it.saturating_sub(bytes));
@@ -26,7 +26,7 @@ pub(super) struct Rooms {
 }
 
 struct Tenancy {
-    room: Room,
+    room: MemoryRoom,
     size: u64,
     is_leaving: bool,
     /// By the runners that it had, and by new ones.
@@ -45,7 +45,7 @@ impl Rooms {
     /// Takes the present runners, each as its host and its cell.
     pub fn new<'a>(hosts: &[&Host], runners: impl Iterator<Item = (usize, &'a CellShape)>) -> Self {
         let tenancy = |host: &&Host| {
-            let room = host.room.unwrap_or(Room { before_low: u64::MAX, before_exhausted: u64::MAX });
+            let room = host.room.unwrap_or(MemoryRoom { before_low: u64::MAX, before_exhausted: u64::MAX });
             Tenancy { room, size: host.memory_bytes, is_leaving: host.is_leaving, held: 0, added: 0 }
         };
         let mut hosts = Vec::from_iter(hosts.iter().map(tenancy));

@@ -41,7 +41,7 @@ impl Cluster {
         let mut started = vec![];
         for _ in 0..100 {
             let Self { shapes, hosts, assignments, demand } = self;
-            hosts.iter_mut().for_each(|host| host.purpose = Purpose::Any);
+            hosts.iter_mut().for_each(|host| host.purpose = NodePurpose::Any);
             dedicate(shapes, hosts, assignments, *demand);
             let runners = |nodes: &Vec<_>| nodes.iter().map(|&node| Assignment { node, caught_up: true }).collect();
             let next = place(shapes, hosts, &Vec::from_iter(assignments.iter().map(runners)), 2, true);

@@ -28,7 +28,7 @@ impl Cluster {
         let mut unplaced = 0;
         for _ in 0..20 {
             let host = |&(id, others_mb): &(u64, u64)| {
-                let empty = Room { before_low: 320 * MB, before_exhausted: 370 * MB };
+                let empty = MemoryRoom { before_low: 320 * MB, before_exhausted: 370 * MB };
                 let room = Some(empty.less((others_mb + 30 * self.cells_on(id)) * MB));
                 let draining = self.leaver == Some(id);
                 Host { id: NodeId(id), memory_bytes: 400 * MB, room, draining, is_leaving: draining, ..Host::default() }

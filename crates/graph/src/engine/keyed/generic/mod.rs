@@ -17,13 +17,13 @@ pub(crate) use wiring::absent_value;
 
 use super::{KeyedWave, Operator, Operators, Output, PartView, Reach, Site};
 use crate::engine::plain::{pieces, wiring_hash};
-use crate::model::runner::Runner;
+use crate::engine::runner::Runner;
 use crate::storage::chunk::staggered;
 use crate::types::guard::on_key;
 use crate::{Change, Graph, Keying, Result, Rise, RuleSet, SetAside, SignalId, Value};
-use news::{Item, Topic};
+use news::{KeyCause, Topic};
 use stage::Stage;
-use state::{Blank, Keys, Row};
+use state::{Blank, KeyState, KeyStates};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -56,7 +56,7 @@ impl PerKey {
 }
 
 impl Operator for PerKey {
-    type State = Keys;
+    type State = KeyStates;
 
     fn begin(&mut self, wave: KeyedWave) -> Reach {
         // Only its state tells whether a part was saved under another wiring.
@@ -65,20 +65,20 @@ impl Operator for PerKey {
         if stage.begin(wave) || self.is_first { Reach::All } else { Reach::None }
     }
 
-    fn run(&mut self, keys: &mut Keys, part: PartView, out: &mut Output) {
+    fn run(&mut self, keys: &mut KeyStates, part: PartView, out: &mut Output) {
         let is_outdated = self.is_first && self.is_outdated(keys);
         let (stage, time) = (self.stage.as_mut().expect("the wave has begun"), part.wave.facts.time());
         let is_rewired =
             (std::mem::replace(&mut keys.wiring, self.wiring) != self.wiring || is_outdated) && !part.is_new;
         if part.is_new {
-            let (mut row, mut value) = (Row::default(), Value::Int(0));
+            let (mut row, mut value) = (KeyState::default(), Value::Int(0));
             let wake_ms = stage.start(part, None, &mut row, &mut value);
             keys.blank = Blank { row, value, wake_ms, owed: Vec::new() };
         }
         let mut items = news::of_part(stage.wiring(), part, part.is_new || is_rewired);
-        items.extend(keys.take_due(time).into_iter().map(|key| Item { key, slot: 0, topic: Topic::Due }));
+        items.extend(keys.take_due(time).into_iter().map(|key| KeyCause { key, slot: 0, topic: Topic::Due }));
         if is_rewired || stage.reaches_all() {
-            items.extend(out.shown.keys().map(|key| Item { key, slot: 0, topic: Topic::Nothing }));
+            items.extend(out.shown.keys().map(|key| KeyCause { key, slot: 0, topic: Topic::Nothing }));
         }
         items.sort_by_key(|item| item.key);
         for items in items.chunk_by(|one, next| one.key == next.key).filter(|it| !part.is_quarantined(it[0].key)) {
@@ -94,7 +94,7 @@ impl Operator for PerKey {
     }
 
     /// The blank runs only with all keys, so it tells whether one of them may have a state of earlier rules.
-    fn is_outdated(&self, keys: &Keys) -> bool {
+    fn is_outdated(&self, keys: &KeyStates) -> bool {
         let (rule_set, mut runner) = (self.graph.rule_set(), self.runner());
         rule_set >= RuleSet::Six
             && !self.graph.has_own_kind(self.id)
@@ -102,14 +102,14 @@ impl Operator for PerKey {
             && runner.has_earlier_rules(rule_set)
     }
 
-    fn check(&self, keys: &Keys) -> Result<()> {
+    fn check(&self, keys: &KeyStates) -> Result<()> {
         let state = &keys.blank.row.state;
         if state.is_empty() { Ok(()) } else { self.runner().restore_unscoped(self.graph.setup(self.id), state) }
     }
 
-    fn migrate(&self, _: u32, state: &[u8]) -> Result<Keys> {
-        let (mut keys, mut runner, setup) = (Keys::of_any_kind(state)?, self.runner(), self.graph.setup(self.id));
-        let mut migrate = |row: &mut Row| {
+    fn migrate(&self, _: u32, state: &[u8]) -> Result<KeyStates> {
+        let (mut keys, mut runner, setup) = (KeyStates::of_any_kind(state)?, self.runner(), self.graph.setup(self.id));
+        let mut migrate = |row: &mut KeyState| {
             runner.restore_unscoped(setup, &row.state)?;
             row.store(&runner, setup).map_err(crate::Error::new)
         };
@@ -123,20 +123,27 @@ impl Operator for PerKey {
         Ok(keys)
     }
 
-    fn set_aside(keys: &Keys) -> Option<&SetAside> {
+    fn set_aside(keys: &KeyStates) -> Option<&SetAside> {
         Some(&keys.aside)
     }
 
-    fn rise(keys: &Keys, key: u64) -> Option<Box<Rise>> {
+    fn rise(keys: &KeyStates, key: u64) -> Option<Box<Rise>> {
         keys.rises.get(key)
     }
 }
 
 /// Takes one key through the open wave.
-fn visit(stage: &mut Stage, keys: &mut Keys, part: PartView, items: &[Item], is_rewired: bool, out: &mut Output) {
+fn visit(
+    stage: &mut Stage,
+    keys: &mut KeyStates,
+    part: PartView,
+    items: &[KeyCause],
+    is_rewired: bool,
+    out: &mut Output,
+) {
     let (key, time) = (items[0].key, part.wave.facts.time());
     let (shown, mut is_due) = (out.shown.get(key), items.iter().any(|item| matches!(item.topic, Topic::Due)));
-    let (mut row, mut value) = (Row::default(), shown.cloned().unwrap_or(Value::Int(0)));
+    let (mut row, mut value) = (KeyState::default(), shown.cloned().unwrap_or(Value::Int(0)));
     // The start takes the board, so it comes before the news.
     let started = (part.is_new && stage.wiring().has_key(part, key))
         .then(|| stage.start(part, Some((key, items)), &mut row, &mut value));
@@ -188,7 +195,7 @@ fn tell(
     stage: &Stage,
     part: PartView,
     key: u64,
-    row: &mut Row,
+    row: &mut KeyState,
     values: [&Value; 2],
     told: Vec<Change<Value>>,
     out: &mut Output,

@@ -1,12 +1,12 @@
 //! Lists a part's news, so that it can be sorted by key.
 
-use super::wiring::Wiring;
+use super::wiring::StageWiring;
 use crate::engine::keyed::{PartView, Run};
 use crate::types::piece::Piece;
 use crate::{Change, Value};
 
 /// One reason to look at a key.
-pub(super) struct Item<'a> {
+pub(super) struct KeyCause<'a> {
     pub key: u64,
     /// Of the signal that it tells of, if any.
     pub slot: u32,
@@ -24,10 +24,10 @@ pub(super) enum Topic<'a> {
 }
 
 /// A source's updates come in the order written. `lists_all` adds each key that an input has.
-pub(super) fn of_part<'a>(wiring: &Wiring, part: PartView<'a>, lists_all: bool) -> Vec<Item<'a>> {
+pub(super) fn of_part<'a>(wiring: &StageWiring, part: PartView<'a>, lists_all: bool) -> Vec<KeyCause<'a>> {
     let mut items = Vec::new();
     for (slot, signal, _) in wiring.own_signals() {
-        let (news, mut add) = (part.news(signal.id), |key, topic| items.push(Item { key, slot, topic }));
+        let (news, mut add) = (part.news(signal.id), |key, topic| items.push(KeyCause { key, slot, topic }));
         news.changed.iter().for_each(|(key, before)| add(*key, Topic::Changed(before.as_ref())));
         if lists_all && signal.is_input {
             part.values(signal.id).keys().for_each(|key| add(key, Topic::Nothing));

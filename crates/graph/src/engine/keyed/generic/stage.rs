@@ -1,23 +1,23 @@
 //! Shows one key's inputs on a board, as the plain engine would, and runs the key's reactor there.
 
 use super::newest::newest_increment;
-use super::news::{Item, Topic};
-use super::state::{Heard, Row};
+use super::news::{KeyCause, Topic};
+use super::state::{KeyState, LastHeard};
 use super::view::{KeySupplies, KeyView};
-use super::wiring::{Keying, Signal, Wiring};
+use super::wiring::{InputKeying, StageWiring, WiredSignal};
+use crate::engine::author::reactor::Moment;
 use crate::engine::keyed::metering::Puller;
 use crate::engine::keyed::{KeyedWave, PartView};
-use crate::engine::plain::taps::{Feeding, Form, Supply, taps_of};
+use crate::engine::live::{Board, Live, Role, Wires};
+use crate::engine::plain::taps::{Feeding, Supply, TapForm, taps_of};
 use crate::engine::plain::{Alarm, AlarmRun, Amends, Gatherer, Intake, Supplies, pieces};
+use crate::engine::runner::{Call, Outcome, Runner};
 use crate::limits::KEY_ROOM;
-use crate::model::author::reactor::Moment;
-use crate::model::live::{Board, Live, Role, Wires};
-use crate::model::runner::{Call, Outcome, Runner};
 use crate::{Amend, Change, Error, RuleSet, SetAside, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) struct Stage {
-    wiring: Wiring,
+    wiring: StageWiring,
     board: Board,
     puller: Puller,
     /// Each key's state passes through it.
@@ -43,7 +43,7 @@ pub(super) struct Cue {
 }
 
 #[derive(Default)]
-pub(super) struct Ran {
+pub(super) struct KeyRan {
     /// Before and after.
     pub wakes_ms: [Option<u64>; 2],
     pub passed: Vec<Change<Value>>,
@@ -52,7 +52,7 @@ pub(super) struct Ran {
 
 impl Stage {
     pub fn new(wave: KeyedWave, wiring_hash: u32) -> Self {
-        let (graph, wiring) = (wave.graph(), Wiring::of(wave));
+        let (graph, wiring) = (wave.graph(), StageWiring::of(wave));
         let board = Board {
             signals: wiring.signals.iter().map(|signal| Live::new(Value::Int(0), signal.role)).collect(),
             room: graph.room().min(KEY_ROOM),
@@ -80,7 +80,7 @@ impl Stage {
         }
     }
 
-    pub fn wiring(&self) -> &Wiring {
+    pub fn wiring(&self) -> &StageWiring {
         &self.wiring
     }
 
@@ -92,13 +92,13 @@ impl Stage {
     pub fn begin(&mut self, wave: KeyedWave) -> bool {
         let (facts, graph, wiring) = (wave.facts, wave.graph(), &self.wiring);
         let is_restating = facts.is_edit_wave() && graph.restating().any(|id| id == wiring.id);
-        let is_looked_up = |signal: &Signal| signal.keying == Keying::OtherSpace && wave.has_news(signal.id);
+        let is_looked_up = |signal: &WiredSignal| signal.keying == InputKeying::OtherSpace && wave.has_news(signal.id);
         // An outage is no part of any age, and an edit may change which meters lie behind an input.
         let ages_anew = wiring.watches_ages && (facts.is_edit_wave() || facts.time().outage_ms > 0);
         self.runs_all = is_restating || ages_anew || wiring.signals.iter().any(is_looked_up);
         self.board.is_edit_wave = facts.is_edit_wave();
         self.show_plain(wave);
-        let is_plain = |&slot: &u32| self.wiring.signals[slot as usize].keying == Keying::Plain;
+        let is_plain = |&slot: &u32| self.wiring.signals[slot as usize].keying == InputKeying::Plain;
         let has_plain_news =
             (0..self.wiring.edges.len()).any(|it| is_plain(&self.wiring.slots[it]) && self.has_news(it));
         self.reaches_all = self.runs_all || has_plain_news;
@@ -108,7 +108,8 @@ impl Stage {
     fn show_plain(&mut self, wave: KeyedWave) {
         let (facts, board) = (wave.facts, &mut self.board);
         board.log.clear();
-        for (slot, signal) in (0..).zip(&self.wiring.signals).filter(|(_, signal)| signal.keying == Keying::Plain) {
+        for (slot, signal) in (0..).zip(&self.wiring.signals).filter(|(_, signal)| signal.keying == InputKeying::Plain)
+        {
             let live = facts.signal(signal.id);
             board.signals[slot as usize] = Live::moving(live.previous(), &live.value, signal.role);
             let mut changes = Vec::new();
@@ -128,7 +129,7 @@ impl Stage {
         self.plain_log_len = board.log.len();
     }
 
-    fn show_key(&mut self, part: PartView, key: Option<u64>, items: &[Item]) {
+    fn show_key(&mut self, part: PartView, key: Option<u64>, items: &[KeyCause]) {
         let (facts, view) = (part.wave.facts, KeyView { part, key, wiring: &self.wiring, heard: &[] });
         self.board.log.truncate(self.plain_log_len);
         for (slot, signal, absent) in self.wiring.own_signals() {
@@ -187,7 +188,7 @@ impl Stage {
     }
 
     /// Makes all ready for a key's [run](Self::run).
-    pub fn load(&mut self, part: PartView, key: Option<u64>, items: &[Item]) -> Cue {
+    pub fn load(&mut self, part: PartView, key: Option<u64>, items: &[KeyCause]) -> Cue {
         self.show_key(part, key, items);
         let (mut intake, mut amends) = (std::mem::take(&mut self.board.intake), std::mem::take(&mut self.board.amends));
         intake.clear();
@@ -208,7 +209,7 @@ impl Stage {
         &self,
         part: PartView,
         key: Option<u64>,
-        items: &[Item],
+        items: &[KeyCause],
         intake: &mut Intake,
         amends: &mut Vec<Amend>,
     ) -> Cue {
@@ -218,7 +219,7 @@ impl Stage {
         let restated = if facts.is_edit_wave() { graph.restated(wiring.id) } else { &[] };
         let mut gatherer = Gatherer { supplies, counts: wiring.counts, restated, intake };
         let taken = |intake: &Intake, amends: &[Amend]| (intake.pieces.len(), intake.tallied.count, amends.len());
-        let is_keyed = |slot: u32| wiring.signals[slot as usize].keying != Keying::Plain;
+        let is_keyed = |slot: u32| wiring.signals[slot as usize].keying != InputKeying::Plain;
         let mut cue = Cue { must_run: self.runs_all, has_own_amounts: false };
         for (nth, (edge, &slot)) in wiring.edges.iter().zip(&wiring.slots).enumerate() {
             let (live, feeding) = (&self.board.signals[slot as usize], wiring.feedings.get(edge.feeding as usize));
@@ -232,8 +233,8 @@ impl Stage {
             let had = taken(gatherer.intake, amends);
             match feeding {
                 _ if self.skips(nth) => {}
-                None | Some(Feeding { form: Form::Nothing, .. }) => {}
-                Some(&Feeding { form: Form::Amends { listed }, ref taps, .. }) => {
+                None | Some(Feeding { form: TapForm::Nothing, .. }) => {}
+                Some(&Feeding { form: TapForm::Amends { listed }, ref taps, .. }) => {
                     supplies.amend(slot, taps, listed, amends);
                 }
                 Some(Feeding { taps, .. }) => {
@@ -264,8 +265,8 @@ impl Stage {
     pub fn start(
         &mut self,
         part: PartView,
-        key: Option<(u64, &[Item])>,
-        row: &mut Row,
+        key: Option<(u64, &[KeyCause])>,
+        row: &mut KeyState,
         value: &mut Value,
     ) -> Option<u64> {
         let (key, items) = key.map_or((None, &[][..]), |(key, items)| (Some(key), items));
@@ -288,11 +289,11 @@ impl Stage {
     }
 
     /// Runs the key that is [loaded](Self::load), and brings its row and its value up to date.
-    pub fn run(&mut self, part: PartView, key: Option<u64>, row: &mut Row, value: &mut Value) -> Ran {
+    pub fn run(&mut self, part: PartView, key: Option<u64>, row: &mut KeyState, value: &mut Value) -> KeyRan {
         let (facts, graph) = (part.wave.facts, part.wave.graph());
         if let Err(error) = self.runner.restore_unscoped(graph.setup(self.wiring.id), &row.state) {
             self.runner = Runner::new(graph.setup(self.wiring.id), self.wiring_hash);
-            self.runner.quarantine(&format!("its saved state cannot be used: {error}"));
+            self.runner.quarantine(&format!("its saved state cannot be used: {error}").into());
         }
         if self.wiring.watches_ages {
             self.hear(part, key, row);
@@ -306,7 +307,7 @@ impl Stage {
                 readings: readings.range(readings.len().saturating_sub(count as usize)..).cloned().collect(),
             }
         });
-        Ran { wakes_ms: [wake_ms, self.dismiss()], passed, aside: aside.unwrap_or_default() }
+        KeyRan { wakes_ms: [wake_ms, self.dismiss()], passed, aside: aside.unwrap_or_default() }
     }
 
     /// How the last run has left its key, if the reactor is an alarm.
@@ -323,7 +324,7 @@ impl Stage {
     }
 
     /// A keyed reactor has no track that would tell when it last had an update.
-    fn hear(&self, part: PartView, key: Option<u64>, row: &mut Row) {
+    fn hear(&self, part: PartView, key: Option<u64>, row: &mut KeyState) {
         let (graph, time_ms) = (part.wave.graph(), part.wave.facts.time().time_ms);
         if part.wave.facts.is_edit_wave() && graph.rule_set() >= RuleSet::Five {
             // A name may pass to another signal, and a former input goes on unheard.
@@ -346,7 +347,7 @@ impl Stage {
                 continue;
             };
             before.map(|place| row.heard.remove(place));
-            row.heard.extend(heard.map(|(time_ms, value)| Heard { name_hash, time_ms, value }));
+            row.heard.extend(heard.map(|(time_ms, value)| LastHeard { name_hash, time_ms, value }));
         }
     }
 
@@ -356,7 +357,7 @@ impl Stage {
         part: PartView,
         key: Option<u64>,
         moment: Moment,
-        row: &mut Row,
+        row: &mut KeyState,
         value: &mut Value,
     ) -> Vec<Change<Value>> {
         let (graph, wiring, mut passed) = (part.wave.graph(), &self.wiring, Vec::new());
@@ -370,7 +371,7 @@ impl Stage {
             Outcome::Other => *value = call.into_value(graph.name(wiring.id)),
         }
         if let Err(cause) = row.store(&self.runner, graph.setup(wiring.id)) {
-            self.runner.quarantine(&cause);
+            self.runner.quarantine(&cause.as_ref().into());
             row.store(&self.runner, graph.setup(wiring.id)).expect("a quarantine is short");
             *value = Error::new(cause).into_value(graph.name(wiring.id));
             passed.clear();

@@ -3,9 +3,9 @@
 use super::rises::Rises;
 use crate::engine::keyed::KeyedWave;
 use crate::engine::plain::pieces;
+use crate::engine::runner::Runner;
 use crate::limits::KEY_STATE_BYTES_MAX;
 use crate::model::graph::Setup;
-use crate::model::runner::Runner;
 use crate::storage::chunk::unscoped;
 use crate::types::piece::Piece;
 use crate::types::time::{AFTER_OUTAGE, BY_CLOCKS};
@@ -18,11 +18,11 @@ use std::sync::Arc;
 const MARK: [u8; 8] = *b"per key\0";
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Keys {
+pub(crate) struct KeyStates {
     mark: [u8; 8],
     /// That of its last run.
     pub(super) wiring: u32,
-    pub(super) rows: Table<u64, Row>,
+    pub(super) rows: Table<u64, KeyState>,
     /// Each wake-up with its key.
     wakes: Table<(u64, u64), ()>,
     pub(super) blank: Blank,
@@ -32,17 +32,17 @@ pub(crate) struct Keys {
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Row {
+pub(super) struct KeyState {
     /// What its [`Runner`] has saved, with any chunks inside.
     pub state: Bytes,
     /// See [`pieces::untold_growth`].
     pub known_growth: Vec<Piece>,
-    pub heard: Vec<Heard>,
+    pub heard: Vec<LastHeard>,
 }
 
 /// The last update of a keyed reactor whose age the reactor watches.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Heard {
+pub(super) struct LastHeard {
     pub name_hash: u64,
     pub time_ms: u64,
     pub value: Value,
@@ -51,22 +51,22 @@ pub(super) struct Heard {
 /// The reactor of a key that has not come yet.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Blank {
-    pub row: Row,
+    pub row: KeyState,
     pub value: Value,
     pub wake_ms: Option<u64>,
     /// The dated amounts that it has passed on. A new key tells them first, since it may take them back later.
     pub owed: Vec<Piece>,
 }
 
-impl Default for Keys {
+impl Default for KeyStates {
     fn default() -> Self {
         let (wiring, rows, wakes, aside, rises) = Default::default();
-        let blank = Blank { row: Row::default(), value: Value::Int(0), wake_ms: None, owed: Vec::new() };
+        let blank = Blank { row: KeyState::default(), value: Value::Int(0), wake_ms: None, owed: Vec::new() };
         Self { mark: MARK, wiring, rows, wakes, blank, aside, rises }
     }
 }
 
-impl Keys {
+impl KeyStates {
     /// Reads what a reactor of another kind has saved.
     pub(super) fn of_any_kind(state: &[u8]) -> Result<Self> {
         match state.starts_with(&MARK) {
@@ -104,7 +104,7 @@ impl Keys {
     }
 }
 
-impl Row {
+impl KeyState {
     /// Fails with the cause if the state cannot be kept.
     pub fn store(&mut self, runner: &Runner, setup: &Setup) -> Result<(), Arc<str>> {
         let mut state = Vec::with_capacity(self.state.len() + 16);

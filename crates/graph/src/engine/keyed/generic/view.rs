@@ -1,14 +1,14 @@
 //! What one key's reactor may read beside its board.
 
-use super::news::{Item, Topic};
-use super::state::Heard;
-use super::wiring::{Keying, Wiring};
+use super::news::{KeyCause, Topic};
+use super::state::LastHeard;
+use super::wiring::{InputKeying, StageWiring};
 use crate::engine::keyed::metering::{Puller, Sought};
 use crate::engine::keyed::{PartView, Run, SourcePart};
+use crate::engine::live::{Board, SlotNames};
 use crate::engine::metering::prices::{KeyedFacts, KeyedSource};
 use crate::engine::plain::taps::Supply;
 use crate::engine::plain::{Facts, Supplies, pieces};
-use crate::model::live::{Board, SlotNames};
 use crate::storage::store::Series;
 use crate::types::piece::Piece;
 use crate::{Change, SignalId, Value};
@@ -21,8 +21,8 @@ pub(crate) struct KeyView<'a> {
     pub(super) part: PartView<'a>,
     /// `None` for the blank reactor.
     pub key: Option<u64>,
-    pub(super) wiring: &'a Wiring,
-    pub(super) heard: &'a [Heard],
+    pub(super) wiring: &'a StageWiring,
+    pub(super) heard: &'a [LastHeard],
 }
 
 impl<'a> KeyView<'a> {
@@ -74,13 +74,13 @@ impl SlotNames for KeyView<'_> {
 pub(super) struct KeySupplies<'a> {
     pub view: KeyView<'a>,
     pub board: &'a Board,
-    pub items: &'a [Item<'a>],
+    pub items: &'a [KeyCause<'a>],
     pub puller: &'a Puller,
 }
 
 impl<'a> KeySupplies<'a> {
     fn is_plain(self, slot: u32) -> bool {
-        self.view.wiring.signals[slot as usize].keying == Keying::Plain
+        self.view.wiring.signals[slot as usize].keying == InputKeying::Plain
     }
 
     pub fn topics(self, slot: u32) -> impl Iterator<Item = &'a Topic<'a>> {

@@ -1,16 +1,16 @@
 //! The edges of a reactor with `per`, on a board that has only what it reads.
 
 use crate::engine::keyed::{KeyedWave, PartView};
-use crate::engine::plain::taps::{Feeding, Form};
+use crate::engine::live::Role;
+use crate::engine::plain::taps::{Feeding, TapForm};
 use crate::engine::plain::{Edge, Edges};
-use crate::model::live::Role;
 use crate::{Data, Error, Graph, SignalId, Sort, Tracking, Value, ValueType};
 
-pub(super) struct Wiring {
+pub(super) struct StageWiring {
     pub id: SignalId,
     pub value_type: ValueType,
     /// By slot, and rising.
-    pub signals: Vec<Signal>,
+    pub signals: Vec<WiredSignal>,
     /// Those of its inputs, and then the hidden ones.
     pub edges: Vec<Edge>,
     pub slots: Vec<u32>,
@@ -27,10 +27,10 @@ pub(super) struct Wiring {
     pub tells_all_growth: bool,
 }
 
-pub(super) struct Signal {
+pub(super) struct WiredSignal {
     pub id: SignalId,
     pub role: Role,
-    pub keying: Keying,
+    pub keying: InputKeying,
     pub is_input: bool,
     /// The reactor can tell its amounts from their sum.
     pub is_heard: bool,
@@ -39,7 +39,7 @@ pub(super) struct Signal {
 }
 
 #[derive(PartialEq)]
-pub(super) enum Keying {
+pub(super) enum InputKeying {
     Plain,
     /// With the value of a key that it lacks.
     Own(Value),
@@ -58,7 +58,7 @@ pub(crate) fn absent_value(graph: &Graph, id: SignalId) -> Option<Value> {
     })
 }
 
-impl Wiring {
+impl StageWiring {
     /// Of the reactor that runs.
     pub fn of(wave: KeyedWave) -> Self {
         let (graph, id) = (wave.graph(), wave.facts.reactor());
@@ -70,13 +70,13 @@ impl Wiring {
         let slot = |edge: &Edge| ids.partition_point(|&id| Some(id) < edge.signal) as u32;
         let (slots, traits, is_users) = (Vec::from_iter(edges.iter().map(slot)), setup.kind.traits, graph.is_users(id));
         let (counts, watches_ages) = (traits.sort == Sort::Counting, setup.recipe.tracking() == Some(Tracking::Newest));
-        let signal = |&input: &SignalId| Signal {
+        let signal = |&input: &SignalId| WiredSignal {
             id: input,
             role: Role::in_graph(graph, input),
             keying: match absent_value(graph, input) {
-                None => Keying::Plain,
-                Some(absent) if graph.space(input) == graph.space(id) => Keying::Own(absent),
-                Some(_) => Keying::OtherSpace,
+                None => InputKeying::Plain,
+                Some(absent) if graph.space(input) == graph.space(id) => InputKeying::Own(absent),
+                Some(_) => InputKeying::OtherSpace,
             },
             is_input: false,
             is_heard: graph.is_source(input) || restated.iter().any(|&(id, _)| id == input),
@@ -88,7 +88,7 @@ impl Wiring {
             let reads_changes = is_users || traits.counts_updates;
             let is_watched = watches_ages && !graph.is_tracking(signal.id);
             let is_heard = edge.hears.amounts
-                && (reads_changes || is_watched || feeding.is_some_and(|it| it.form != Form::Nothing));
+                && (reads_changes || is_watched || feeding.is_some_and(|it| it.form != TapForm::Nothing));
             signal.is_input |= nth < input_count;
             signal.is_heard |= is_heard;
             signal.is_logged |= reads_changes && (is_heard || edge.needs_each_update || edge.is_tallied);
@@ -111,9 +111,9 @@ impl Wiring {
     }
 
     /// Those that the reactor reads key by key, each with its slot and the value of a key that it lacks.
-    pub fn own_signals(&self) -> impl Iterator<Item = (u32, &Signal, &Value)> {
+    pub fn own_signals(&self) -> impl Iterator<Item = (u32, &WiredSignal, &Value)> {
         (0..).zip(&self.signals).filter_map(|(slot, signal)| match &signal.keying {
-            Keying::Own(absent) => Some((slot, signal, absent)),
+            InputKeying::Own(absent) => Some((slot, signal, absent)),
             _ => None,
         })
     }

@@ -9,14 +9,14 @@ use std::ops::Range;
 
 /// Where a sum lies.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Place {
+struct SumPlace {
     phase: Phase,
     at_ms: u64,
     /// The number and the time of an undated one's wave.
     wave: Option<(u64, u64)>,
 }
 
-impl Place {
+impl SumPlace {
     fn of(point: &Piece) -> Self {
         Self { phase: point.phase, at_ms: point.at_ms, wave: point.arrival.map(|it| (it.wave, it.time_ms)) }
     }
@@ -31,16 +31,16 @@ impl Place {
 /// Amounts, or the doubts about them.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub(super) struct Book<N: Number> {
+pub(super) struct GroupBook<N: Number> {
     /// Rising.
-    sums: Vec<(Place, N::Sum)>,
+    sums: Vec<(SumPlace, N::Sum)>,
     /// Those that some reader needs one by one. Each still has the key that it came from.
     each: Vec<Piece>,
 }
 
-impl<N: Number> Book<N> {
+impl<N: Number> GroupBook<N> {
     #[inline]
-    fn at(&mut self, place: Place) -> &mut N::Sum {
+    fn at(&mut self, place: SumPlace) -> &mut N::Sum {
         let nth = self.sums.binary_search_by_key(&place, |(place, _)| *place).unwrap_or_else(|nth| {
             self.sums.insert(nth, (place, N::Sum::default()));
             nth
@@ -51,13 +51,13 @@ impl<N: Number> Book<N> {
     /// The sum of the dated amounts that no reader can tell from one of this time.
     #[inline]
     pub fn around(&mut self, time_ms: u64, phase: Phase, grain: &Grain) -> &mut N::Sum {
-        self.at(Place { phase, at_ms: grain.stretch(time_ms).start, wave: None })
+        self.at(SumPlace { phase, at_ms: grain.stretch(time_ms).start, wave: None })
     }
 
     /// Adds an int at the start of a stretch.
     pub fn add_int(&mut self, at_ms: u64, int: i128) {
         let sum = N::sum_of_tally(|| int).expect("only a sum of ints gets some");
-        self.at(Place { phase: Phase::Now, at_ms, wave: None }).add_sum(&sum);
+        self.at(SumPlace { phase: Phase::Now, at_ms, wave: None }).add_sum(&sum);
     }
 
     /// If it is dated, it lies within one stretch of the grain.
@@ -66,7 +66,7 @@ impl<N: Number> Book<N> {
         match piece.arrival.is_none_or(is_like_dated) {
             _ if grain.is_each => self.each.push(piece),
             true => piece.add_to::<N>(self.around(piece.from_ms, piece.phase, grain)),
-            false => piece.add_to::<N>(self.at(Place::of(&piece))),
+            false => piece.add_to::<N>(self.at(SumPlace::of(&piece))),
         }
     }
 
@@ -97,12 +97,12 @@ pub(super) fn state_again(times: Range<u64>, kept: &[Piece], pieces: &mut Vec<Pi
 /// They may have been summed by other bounds than are now taken back, and a sum may have reached across the date. What
 /// is left over thus belongs before it.
 pub(super) fn clear_from<N: Number>(from_ms: u64, kept: &[Piece], pieces: &mut Vec<Piece>) {
-    let (mut points, mut spans, mut rest) = (Book::<N>::default(), Vec::new(), N::Sum::default());
+    let (mut points, mut spans, mut rest) = (GroupBook::<N>::default(), Vec::new(), N::Sum::default());
     let standing = kept.iter().chain(pieces.iter()).filter(|piece| piece.phase != Phase::Restated);
     for piece in standing.filter_map(|piece| piece.wired_in(from_ms..u64::MAX)) {
         piece.add_to::<N>(&mut rest);
         let undone = Piece { key: 0, via: 0, phase: Phase::Former, ..piece.undone() };
-        if undone.is_point() { undone.add_to::<N>(points.at(Place::of(&undone))) } else { spans.push(undone) }
+        if undone.is_point() { undone.add_to::<N>(points.at(SumPlace::of(&undone))) } else { spans.push(undone) }
     }
     pieces.extend(condense(spans, true).into_iter().chain(points.into_pieces(|piece| piece)));
     Piece::of_sum::<N>(&Piece::point(from_ms.saturating_sub(1), 0), &rest, |piece| pieces.push(piece));

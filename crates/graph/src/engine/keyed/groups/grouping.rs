@@ -3,11 +3,11 @@
 use super::report::Report;
 use super::routing::{Routes, Routing};
 use super::strays::Strays;
-use crate::engine::keyed::metering::{Grain, Intake, KeyNews, Sought, common, doubt_in, doubts_of};
+use crate::engine::keyed::metering::{Grain, KeyNews, KeyedIntake, Sought, common, doubt_in, doubts_of};
 use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Offer, PartView, Run, Slotted};
 use crate::engine::metering::batches::Batches;
 use crate::engine::metering::prices::Version;
-use crate::standard::NO_GROUP;
+use crate::model::terms::NO_GROUP;
 use crate::storage::store::Lost;
 use crate::types::piece::{Phase, Piece};
 use crate::{Graph, IntSum, Number, RuleSet, SignalId};
@@ -15,7 +15,7 @@ use std::ops::Range;
 
 pub(super) struct Grouping {
     routing: Routing,
-    intake: Intake,
+    intake: KeyedIntake,
     grain: Grain,
 }
 
@@ -40,7 +40,7 @@ impl Grouping {
     /// Of the reactor that runs.
     pub fn of(wave: KeyedWave) -> Self {
         let grain = Grain::of(wave, wave.facts.reactor());
-        Self { routing: Routing::of(wave), intake: Intake::of(wave), grain }
+        Self { routing: Routing::of(wave), intake: KeyedIntake::of(wave), grain }
     }
 
     /// All groups that have had amounts of the key, before the open wave or after it.
@@ -186,7 +186,7 @@ impl<N: Number> Booker<'_, N> {
 
     /// Gives doubts for those that are lost.
     fn pull(&self, wiring: Version, times: Range<u64>, amounts: &mut Amounts) -> Amounts {
-        let Intake { id, puller, .. } = &self.grouping.intake;
+        let KeyedIntake { id, puller, .. } = &self.grouping.intake;
         self.pull_by(times, amounts, |sought, out| puller.pull_inputs(*id, wiring, sought, out))
     }
 

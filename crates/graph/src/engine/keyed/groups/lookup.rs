@@ -2,6 +2,7 @@
 
 use crate::engine::keyed::metering::value_of;
 use crate::engine::keyed::{KeyedWave, Operator, Output, PartView, Reach};
+use crate::types::reason::Clause;
 use crate::{Data, Error, Result, SignalId, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,7 +40,7 @@ fn looked_up(wave: KeyedWave, choices: &[SignalId], mapped: &Value) -> Result<Va
         (Some(space), _) => value_of(wave.part(space.part_of(to)), choices[0], to).into_owned(),
         (None, Some(&id)) => wave.facts.value(id).clone(),
         (None, None) => {
-            return Err(Error::new(format!("its mapping names signal {to}, but the last is {}", choices.len() - 1)));
+            return Err(Error::new(format!("{}, but the last is {}", Clause::Unmapped(to), choices.len() - 1)));
         }
     };
     Ok(typed(wave, value))

@@ -20,4 +20,4 @@ pub(crate) use partial::{PartialSum, group_of};
 pub(crate) use report::{deal_report, have_moved_keys};
 pub(crate) use routing::Routing;
 pub(crate) use sums::{GroupSums, Groups};
-pub(crate) use top::{Candidates, PartialTop};
+pub(crate) use top::{PartialTop, TopCandidates};

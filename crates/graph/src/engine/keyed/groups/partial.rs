@@ -6,7 +6,7 @@ use super::report::Report;
 use super::strays::Strays;
 use crate::engine::keyed::metering::{is_dated, value_of};
 use crate::engine::keyed::{KeyMap, KeyedWave, Offer, Operator, Output, PartView, Reach, SlotPlan, Slotted};
-use crate::standard::NO_GROUP;
+use crate::model::terms::NO_GROUP;
 use crate::{Error, ExactSum, Graph, IntSum, Number, SignalId, Value};
 use bytes::Bytes;
 use itertools::Itertools;
@@ -36,14 +36,14 @@ pub(crate) struct Troubles {
 
 /// The inputs of the reactor that runs.
 #[derive(Clone, Copy)]
-struct Inputs<'a> {
+struct GroupInputs<'a> {
     part: PartView<'a>,
     mapping: Option<SignalId>,
     summed: SignalId,
     is_edit_wave: bool,
 }
 
-impl<'a> Inputs<'a> {
+impl<'a> GroupInputs<'a> {
     fn of(part: PartView<'a>) -> Self {
         let facts = part.wave.facts;
         let (&summed, mapping) = facts.graph().inputs(facts.reactor()).split_last().expect("it has an input");
@@ -85,8 +85,8 @@ impl<N: Number> PartialSum<N> {
         Self { picked, grouping: None, report: Report::default(), moved: BTreeSet::new() }
     }
 
-    fn note_moves(&mut self, inputs: Inputs) {
-        let Inputs { part, mapping, summed, .. } = inputs;
+    fn note_moves(&mut self, inputs: GroupInputs) {
+        let GroupInputs { part, mapping, summed, .. } = inputs;
         let moved = |id| part.news(id).changed.iter().map(|&(key, _)| key).filter(move |&key| part.has_moved(id, key));
         let keys = moved(summed).filter(|&key| self.picked.is_none_or(|it| it == key));
         match self.grouping.as_ref().zip(mapping) {
@@ -102,7 +102,7 @@ impl<N: Number> PartialSum<N> {
         }
     }
 
-    fn add_value(&mut self, inputs: Inputs, key: u64, value: Option<&Value>) {
+    fn add_value(&mut self, inputs: GroupInputs, key: u64, value: Option<&Value>) {
         if let Some(old) = inputs.previous(inputs.summed, key).filter(|_| !inputs.is_edit_wave) {
             let share = self.report.of(inputs.group(key, true));
             share.level.remove(number(old));
@@ -145,7 +145,7 @@ impl<N: Number> Slotted for PartialSum<N> {
     fn unpack(_: &mut Troubles, _: u64, []: Self::Words) {}
 
     fn run_slots(&mut self, offer: Offer<Self>) {
-        let Inputs { mapping, summed, .. } = Inputs::of(offer.wave().part(0));
+        let GroupInputs { mapping, summed, .. } = GroupInputs::of(offer.wave().part(0));
         if let Some(growth) = mapping.is_none().then(|| N::sum_of_tally(|| offer.growth(summed))).flatten() {
             self.report.of(0).level.add_sum(&growth);
         }
@@ -168,7 +168,7 @@ impl<N: Number> Operator for PartialSum<N> {
     }
 
     fn run(&mut self, Troubles { doubts, errors, strays }: &mut Troubles, part: PartView, _: &mut Output) {
-        let inputs = Inputs::of(part);
+        let inputs = GroupInputs::of(part);
         if tells_moves(part.wave) {
             self.note_moves(inputs);
         }

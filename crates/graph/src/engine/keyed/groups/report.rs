@@ -1,6 +1,6 @@
 //! What the partial side of a `group_sum` or a `pick` tells the final one.
 
-use super::books::Book;
+use super::books::GroupBook;
 use crate::types::append::append;
 use crate::{ExactSum, Number, Value};
 use bytes::Bytes;
@@ -21,8 +21,8 @@ pub(super) struct Share<N: Number> {
     pub errors: Vec<(u64, Option<Arc<str>>)>,
     /// Of a `pick`.
     pub picked: Option<Value>,
-    pub amounts: Book<N>,
-    pub doubts: Book<i64>,
+    pub amounts: GroupBook<N>,
+    pub doubts: GroupBook<i64>,
 }
 
 impl<N: Number> Share<N> {
@@ -53,7 +53,7 @@ pub(super) struct Report<N: Number> {
 }
 
 /// Both are rising.
-type Encoded<S> = (Vec<(u64, S)>, Vec<Int>);
+type EncodedReport<S> = (Vec<(u64, S)>, Vec<Int>);
 
 impl<N: Number> Report<N> {
     #[inline]
@@ -61,7 +61,7 @@ impl<N: Number> Report<N> {
         self.shares.entry(group).or_default()
     }
 
-    /// As [`Book::add_int`].
+    /// As [`GroupBook::add_int`].
     #[inline(always)]
     pub fn add_int(&mut self, group: u64, at_ms: u64, int: i64) {
         match &mut self.last {
@@ -88,7 +88,7 @@ impl<N: Number> Report<N> {
     }
 }
 
-fn encode<N: Number>(encoded: &Encoded<Share<N>>, moved: Option<BTreeSet<u64>>) -> Bytes {
+fn encode<N: Number>(encoded: &EncodedReport<Share<N>>, moved: Option<BTreeSet<u64>>) -> Bytes {
     let mut bytes = Vec::with_capacity(16 * encoded.1.len());
     append(&mut bytes, encoded).expect("numbers and values encode");
     if let Some(moved) = moved {
@@ -120,7 +120,7 @@ impl<N: Number> Joined<N> {
     pub fn of(reports: &[Bytes], part_count: u32, part_of: impl Fn(u64) -> u32) -> Self {
         let mut all = Self { shares: BTreeMap::new(), ints: Vec::new() };
         for bytes in reports {
-            let (shares, ints): Encoded<Share<N>> = postcard::from_bytes(bytes).expect("a partial side wrote it");
+            let (shares, ints): EncodedReport<Share<N>> = postcard::from_bytes(bytes).expect("a partial side wrote it");
             for (group, share) in shares {
                 all.shares.entry(part_of(group)).or_default().entry(group).or_default().join(share);
             }
@@ -155,9 +155,10 @@ pub(crate) fn deal_report<N: Number>(
     hands: usize,
     hand_of: impl Fn(u64) -> Option<usize>,
 ) -> Vec<Bytes> {
-    let ((shares, ints), rest): (Encoded<Share<N>>, _) =
+    let ((shares, ints), rest): (EncodedReport<Share<N>>, _) =
         postcard::take_from_bytes(report).expect("a partial side wrote it");
-    let mut dealt = Vec::from_iter((0..hands).map(|_| (Encoded::default(), (!rest.is_empty()).then(BTreeSet::new))));
+    let mut dealt =
+        Vec::from_iter((0..hands).map(|_| (EncodedReport::default(), (!rest.is_empty()).then(BTreeSet::new))));
     for (group, share) in shares {
         if let Some(hand) = hand_of(group) {
             dealt[hand].0.0.push((group, share));

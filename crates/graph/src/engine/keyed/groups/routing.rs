@@ -4,7 +4,7 @@ use crate::engine::keyed::KeyedWave;
 use crate::engine::keyed::metering::{Mapping, common};
 use crate::engine::metering::prices::Version;
 use crate::engine::metering::step_at;
-use crate::standard::{NO_GROUP, PickParams};
+use crate::model::terms::{NO_GROUP, PickParams};
 use crate::types::piece::Piece;
 use crate::{Dated, SignalId};
 use std::cell::RefCell;

@@ -7,6 +7,7 @@ use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Ledger, Operator, Output,
 use crate::engine::metering::batches::Batches;
 use crate::engine::plain::Facts;
 use crate::types::piece::{Original, Phase, Piece, Scalar};
+use crate::types::reason::{Clause, Diagnosis};
 use crate::{Error, ExactSum, IntSum, Number, Result, RuleSet, Table, Value};
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
@@ -39,7 +40,7 @@ struct Group<N: Number> {
 }
 
 /// What a group passes on in a wave.
-struct Growth {
+struct GroupGrowth {
     amounts: Vec<Piece>,
     doubts: Vec<Piece>,
 }
@@ -59,7 +60,7 @@ impl<N: Number> Groups<N> {
         known
     }
 
-    fn take(&mut self, group: u64, mut share: Share<N>, ledger: Option<&Ledger>, facts: Facts) -> Growth {
+    fn take(&mut self, group: u64, mut share: Share<N>, ledger: Option<&Ledger>, facts: Facts) -> GroupGrowth {
         let (graph, id) = (facts.graph(), facts.reactor());
         // Readers that count updates must still tell the keys apart.
         let rename = |it: Piece| Piece { key: 0, via: it.via ^ xxh3_64(&it.key.to_le_bytes()), final_ms: 0, ..it };
@@ -75,7 +76,7 @@ impl<N: Number> Groups<N> {
         for (key, error) in share.errors {
             self.errors.remove((group, key)).or_else(|| self.unknowns.remove((group, key)));
             if let Some(cause) = error {
-                let is_unknown = Error::passed_on(cause.clone()).is_unknown();
+                let is_unknown = Diagnosis(&cause).is_unknown();
                 if is_unknown { &mut self.unknowns } else { &mut self.errors }.insert((group, key), cause);
             }
         }
@@ -91,7 +92,7 @@ impl<N: Number> Groups<N> {
             true => self.all.insert(group, sums),
             false => self.all.remove(group),
         };
-        Growth { amounts, doubts }
+        GroupGrowth { amounts, doubts }
     }
 
     /// The usual case of [`take`](Self::take): a total that has a past and no error gets only ints. Gives its value.
@@ -111,7 +112,7 @@ impl<N: Number> Groups<N> {
     pub fn check(&self, group: u64) -> Result<()> {
         let first = |errors: &Table<(u64, u64), Arc<str>>| {
             let ((_, key), cause) = errors.at_or_after((group, 0)).filter(|((of, _), _)| *of == group)?;
-            Some(Error::passed_on(format!("key {key} of {cause}").into()))
+            Some(Error::passed_on(format!("{}{cause}", Clause::Key(key)).into()))
         };
         let in_doubt = || self.all.get(group).filter(|it| it.doubt != IntSum::default()).map(|_| Error::in_doubt());
         first(&self.unknowns).or_else(in_doubt).or_else(|| first(&self.errors)).map_or(Ok(()), Err)
@@ -188,7 +189,7 @@ impl<N: Number> Operator for GroupSums<N> {
                     _ => (ints[0].0.0, Share::default().with(ints)),
                 },
             };
-            let Growth { amounts, doubts } = groups.take(group, share, out.ledger, facts);
+            let GroupGrowth { amounts, doubts } = groups.take(group, share, out.ledger, facts);
             amounts.into_iter().for_each(|piece| push(piece.of_key(group).in_phase(Phase::Now), out.amounts));
             out.amounts.doubts.extend(doubts.into_iter().map(|doubt| doubt.of_key(group).in_phase(Phase::Now)));
             let sum = |it: &Group<N>| if is_total { it.total.get() } else { it.level.get() };

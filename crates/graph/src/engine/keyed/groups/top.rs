@@ -47,7 +47,7 @@ pub(crate) struct PartialTop<N> {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Order {
+pub(crate) struct RankOrder {
     ranks: Table<Rank, ()>,
     /// It has told all ranks up to this one, and no others.
     last_told: Option<Rank>,
@@ -59,13 +59,13 @@ impl<N> PartialTop<N> {
         Self { n, moves: BTreeMap::new(), number: PhantomData }
     }
 
-    fn tell(&mut self, order: &mut Order, rank: Rank, by: i8) {
+    fn tell(&mut self, order: &mut RankOrder, rank: Rank, by: i8) {
         order.told_count = order.told_count.wrapping_add_signed(by.into());
         *self.moves.entry(rank).or_default() += by;
     }
 
     /// Moves the bound until `n` lie before it, or all do.
-    fn balance(&mut self, order: &mut Order) {
+    fn balance(&mut self, order: &mut RankOrder) {
         while order.told_count > self.n
             && let Some((last, ())) = order.last_told.and_then(|last| order.ranks.at_or_before(last))
         {
@@ -83,17 +83,17 @@ impl<N> PartialTop<N> {
 }
 
 impl<N: Number> Operator for PartialTop<N> {
-    type State = Order;
+    type State = RankOrder;
 
     fn begin(&mut self, _: KeyedWave) -> Reach {
         Reach::None
     }
 
-    fn run(&mut self, order: &mut Order, part: PartView, _: &mut Output) {
+    fn run(&mut self, order: &mut RankOrder, part: PartView, _: &mut Output) {
         let input = part.wave.graph().inputs(part.wave.facts.reactor())[0];
         let values = part.values(input);
         if part.wave.facts.is_edit_wave() {
-            *order = Order::default();
+            *order = RankOrder::default();
             let mut ranks = Vec::from_iter(values.iter().filter_map(|(key, value)| rank::<N>(key, Some(value))));
             ranks.sort_unstable();
             ranks.into_iter().for_each(|rank| _ = order.ranks.insert(rank, ()));
@@ -121,9 +121,9 @@ impl<N: Number> Operator for PartialTop<N> {
 
 /// The best of each part.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Candidates(Table<Rank, ()>);
+pub(crate) struct TopCandidates(Table<Rank, ()>);
 
-impl Candidates {
+impl TopCandidates {
     pub fn gather(&mut self, facts: Facts) {
         if facts.is_edit_wave() {
             *self = Self::default();

@@ -5,11 +5,11 @@ use super::doubts::{DoubtSums, doubt_in, doubts_of};
 use super::early::{Early, EarlyAmounts};
 use super::grain::{Summing, Sums, as_int, common, sum_of};
 use super::intake::{first_error, value_of};
-use super::mapping::Standing;
+use super::mapping::StandingMapping;
 use super::plans::Plans;
 use super::pull::{ALWAYS, join};
 use super::waiting::{Waiting, Waits, kept_waiting};
-use super::{Grain, Intake, Sought, Teller};
+use super::{Grain, KeyedIntake, Sought, Teller};
 use crate::engine::keyed::{
     Amounts, KeyMap, KeyedWave, Offer, Operator, Output, PartView, PlacedKey, Reach, Run, SlotPlan, Slotted,
 };
@@ -17,7 +17,6 @@ use crate::engine::metering::pile::Pile;
 use crate::engine::metering::prices::{Barred, Price, Schedule, UnitCost, Version, barred, parts};
 use crate::engine::plain::widen;
 use crate::model::kinds::Kind;
-use crate::standard::Bill;
 use crate::storage::store::Lost;
 use crate::types::exact::widened;
 use crate::types::piece::Piece;
@@ -33,7 +32,7 @@ const PRICELESS_MAX: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct KeyedBill<N> {
-    setup: Option<(Setup, Plans)>,
+    setup: Option<(BillSetup, Plans)>,
     /// From when the open wave may have changed the price of every key.
     moved_ms: u64,
     /// The bars by which that was worked out.
@@ -45,8 +44,8 @@ pub(crate) struct KeyedBill<N> {
     number: PhantomData<fn(N)>,
 }
 
-struct Setup {
-    intake: Intake,
+struct BillSetup {
+    intake: KeyedIntake,
     grain: Grain,
     costs: Costs,
     plans: Vec<Arc<Schedule>>,
@@ -64,7 +63,7 @@ struct Setup {
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(crate) struct Accounts<N: Number> {
-    all: KeyMap<Account<N::Sum>>,
+    all: KeyMap<KeyAccount<N::Sum>>,
     until_ms: u64,
     /// The doubts about the amounts that wait for a price, and those of its inputs.
     awaited: DoubtSums,
@@ -88,7 +87,7 @@ impl Outlasting {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Account<S> {
+struct KeyAccount<S> {
     owed: S,
     /// All its amounts lie in these.
     times: Range<u64>,
@@ -98,7 +97,7 @@ struct Account<S> {
 struct UsualCosts<'a> {
     wave: KeyedWave<'a>,
     plans: &'a mut Plans,
-    mapping: Option<Standing<'a>>,
+    mapping: Option<StandingMapping<'a>>,
     summing: Summing<'a>,
     sums: Vec<(u64, i64)>,
     quarters: Vec<i64>,
@@ -122,8 +121,8 @@ impl<'a> UsualCosts<'a> {
         weigh(&mut self.summing, key, (run, start_ms), plan.column(wave, run, false)?)
     }
 
-    /// As [`Setup::reprice`], for a key whose mappings the wave has left alone.
-    fn anew(&mut self, setup: &Setup, sought: &Sought, room: &mut Amounts) -> Option<&[(u64, i64)]> {
+    /// As [`BillSetup::reprice`], for a key whose mappings the wave has left alone.
+    fn anew(&mut self, setup: &BillSetup, sought: &Sought, room: &mut Amounts) -> Option<&[(u64, i64)]> {
         let (wave, key) = (self.wave, sought.part.placed(sought.key));
         (!setup.can_doubt && !wave.facts.is_edit_wave()).then_some(())?;
         let plan = self.plans.of_key(&wave, self.mapping.as_ref(), key, sought.times.start)?;
@@ -165,7 +164,7 @@ fn weigh<'s>(
     Some(sums)
 }
 
-impl<S> Account<S> {
+impl<S> KeyAccount<S> {
     /// Adds costs, each with its time, and tells them.
     #[inline]
     fn charge<N: Number<Sum = S>>(&mut self, key: u64, costs: &[(u64, i64)], grain: &Grain, told: &mut Amounts)
@@ -211,7 +210,7 @@ struct Unknown<N: Number> {
     held: Option<Range<u64>>,
 }
 
-impl Setup {
+impl BillSetup {
     fn of(wave: KeyedWave) -> Self {
         let (graph, id) = (wave.graph(), wave.facts.reactor());
         let (costs, price) = (Costs::of(wave, id), graph.inputs(id)[0]);
@@ -221,7 +220,7 @@ impl Setup {
         let keyed = graph.held(id).into_iter().filter(|&held| graph.space(held).is_some()).filter(is_in_price);
         let (own, foreign) = keyed.partition(|&held| graph.space(held) == graph.space(id));
         let (intake, grain, shown_price) =
-            (Intake::of(wave), Grain::of(wave, id), Some(price).filter(|&it| !graph.looks_up(it)));
+            (KeyedIntake::of(wave), Grain::of(wave, id), Some(price).filter(|&it| !graph.looks_up(it)));
         Self { intake, grain, costs, plans, has_only_plans, can_doubt, own, foreign, shown_price }
     }
 
@@ -329,7 +328,7 @@ impl<N: Number> Slotted for KeyedBill<N> {
     fn pack(accounts: &Accounts<N>, key: u64) -> Option<Words> {
         (!accounts.unknown.contains_key(&key) && !accounts.awaited.has(key) && !accounts.doubts.has(key))
             .then_some(())?;
-        let Account { owed, times } = accounts.all.get(key).cloned().unwrap_or_default();
+        let KeyAccount { owed, times } = accounts.all.get(key).cloned().unwrap_or_default();
         let early_ms = accounts.waiting.early.of(key).map_or(0, |early| early.until_ms);
         Some([as_int::<N>(&owed)?, times.start.cast_signed(), times.end.cast_signed(), early_ms.cast_signed()])
     }
@@ -371,7 +370,7 @@ impl<N: Number> Slotted for KeyedBill<N> {
             let is_first = asks_each || start_ms == end_ms || run.start_ms <= start_ms.cast_unsigned();
             let costs = usual.of(key, run, is_first && !self.is_full[key.part as usize])?;
             *owed = costs.added_to(*owed)?;
-            let mut account = Account { owed: (), times: start_ms.cast_unsigned()..end_ms.cast_unsigned() };
+            let mut account = KeyAccount { owed: (), times: start_ms.cast_unsigned()..end_ms.cast_unsigned() };
             account.reach(times, &mut self.until_ms[key.part as usize]);
             (*start_ms, *end_ms) = (account.times.start.cast_signed(), account.times.end.cast_signed());
             setup.grain.is_wanted.then(|| out.push_sums(costs));
@@ -387,7 +386,7 @@ impl<N: Number> Operator for KeyedBill<N> {
     fn begin(&mut self, wave: KeyedWave) -> Reach {
         let is_first = self.setup.is_none();
         let (setup, plans) = self.setup.get_or_insert_with(|| {
-            let setup = Setup::of(wave);
+            let setup = BillSetup::of(wave);
             let plans = Plans::of(wave, &setup.costs.schedule);
             (setup, plans)
         });
@@ -408,13 +407,13 @@ impl<N: Number> Operator for KeyedBill<N> {
 
     /// Only a bill of ints migrates to a bill.
     fn migrate(&self, kind_hash: u32, state: &[u8]) -> Result<Accounts<N>> {
-        if kind_hash != Kind::new::<Bill>("bill").hash() {
+        if kind_hash != Kind::hash_of("bill(int, int…) -> int") {
             return Err(Error::new("it is that of another kind"));
         }
         let Accounts::<i64> { all: ints, until_ms, awaited, doubts, unknown, waiting } = postcard::from_bytes(state)?;
         let mut all = KeyMap::default();
-        for (key, Account { owed, times }) in ints.iter() {
-            all.insert(key, Account { owed: widened::<N>(owed), times: times.clone() });
+        for (key, KeyAccount { owed, times }) in ints.iter() {
+            all.insert(key, KeyAccount { owed: widened::<N>(owed), times: times.clone() });
         }
         let widen = |(key, Unknown::<i64> { priceless, lost_ms, doubted, held })| {
             (key, Unknown { priceless: priceless.widened(), lost_ms, doubted, held })
@@ -432,7 +431,7 @@ impl<N: Number> Operator for KeyedBill<N> {
             (self.moved_ms, self.barred) = (setup.moved_ms(part.wave, false), barred());
             plans.forget();
         }
-        let Setup { intake, grain, costs, .. } = &*setup;
+        let BillSetup { intake, grain, costs, .. } = &*setup;
         let (wave, shown, name) = (part.wave, out.shown, part.wave.graph().name(intake.id));
         let mut remapped = Vec::new();
         for news in setup.own.iter().map(|&id| part.news(id)) {

@@ -1,10 +1,10 @@
 //! `close`, by key. A period with an amount that nobody knows closes as an error, and again once that is known.
 
 use super::grain::as_int;
-use super::periods::{Doubts, Now, PeriodKind, Settled};
+use super::periods::{Doubts, Now, PeriodKind, SettledPeriod};
 use crate::engine::metering::periods::{Booked, PackedStatements, Periods, Stated, StatedPeriods, Statements};
 use crate::engine::rows::Asked;
-use crate::standard::{Closing, Statement};
+use crate::model::terms::{Closing, Statement};
 use crate::{Custom, Data, Error, ExactSum, Number, Result, RuleSet, SeriesRow, Value};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -54,7 +54,7 @@ where
         &mut statements.unstated
     }
 
-    fn settle(&self, statements: &mut Self::Periods, doubts: &mut Doubts, now: Now) -> Result<Settled> {
+    fn settle(&self, statements: &mut Self::Periods, doubts: &mut Doubts, now: Now) -> Result<SettledPeriod> {
         let (Now { calendar, clock_ms, expired_ms, input, last_ms }, settle_after_ms) = (now, self.settle_after_ms);
         // A statement would lack an amount that nobody knows, so periods wait until the input is known again.
         input.err().filter(Error::is_unknown).map_or(Ok(()), Err)?;
@@ -94,7 +94,7 @@ where
             let period = [last.start_ms, end_ms, last.revision];
             statement::<N>(end_ms, last, Some(doubts)).map_err(|error| error.of_period(period, self.rule_set))
         });
-        Ok(Settled { value, due_ms, open: is_later.then_some(open), closed })
+        Ok(SettledPeriod { value, due_ms, open: is_later.then_some(open), closed })
     }
 
     fn grown(_: i64) -> Option<i64> {

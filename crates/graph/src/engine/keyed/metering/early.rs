@@ -1,6 +1,6 @@
 //! The amounts from before a key's first price. They take a later one, which can come or change after they have expired.
 
-use super::{Intake, Sought};
+use super::{KeyedIntake, Sought};
 use crate::engine::keyed::{Amounts, KeyMap};
 use crate::engine::metering::prices::{Price, UnitCost, Version, parts};
 use crate::storage::store::Lost;
@@ -80,7 +80,7 @@ impl EarlyAmounts {
     }
 
     /// Takes a key whose amounts lie in the sought times, if it had no price of its own at their start.
-    pub fn begin(&mut self, intake: &Intake, sought: &Sought, price: Price) {
+    pub fn begin(&mut self, intake: &KeyedIntake, sought: &Sought, price: Price) {
         let Some(until_ms) = price.borrows_until_ms(sought.times.start) else { return };
         let (mut early, mut amounts) = (Early { until_ms, pieces: Vec::new() }, Amounts::default());
         // A busy key has too many in its first days already, and may ask again in every wave.

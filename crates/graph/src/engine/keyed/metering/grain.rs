@@ -1,7 +1,7 @@
 //! How finely a running total must tell its amounts.
 
 use super::Mapping;
-use super::mapping::Standing;
+use super::mapping::StandingMapping;
 use crate::engine::keyed::{Amounts, FedRun, KeyedWave, PlacedKey, Run};
 use crate::engine::metering::periods::Calendar;
 use crate::engine::metering::pile::quarter_hour_of;
@@ -43,7 +43,7 @@ pub(crate) struct Grain {
 /// Tells runs as sums, where that takes no search and cuts no step.
 pub(crate) struct Summing<'a> {
     grain: &'a Grain,
-    mappings: Vec<Standing<'a>>,
+    mappings: Vec<StandingMapping<'a>>,
     /// The one that was asked for last. Most runs of a wave lie in the same.
     stretch: Range<u64>,
     /// Of the last run, each with its time.
@@ -249,7 +249,7 @@ fn takes_amounts(graph: &Graph, reader: SignalId, id: SignalId) -> bool {
         graph.rule_set() < RuleSet::Five
             || Edges::of(graph, reader).edges.iter().any(|edge| edge.signal == Some(id) && edge.hears.amounts)
     };
-    let reads_updates = |(input, port): (_, &crate::model::author::ports::Port)| {
+    let reads_updates = |(input, port): (_, &crate::model::kinds::Port)| {
         input == id
             && (port.reads_each_update
                 || (graph.has_own_kind(reader) && is_heard())

@@ -17,7 +17,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 /// Of one reactor. It may be kept from wave to wave.
-pub(crate) struct Intake {
+pub(crate) struct KeyedIntake {
     pub id: SignalId,
     pub puller: Puller,
     wiring: Arc<Wiring>,
@@ -33,7 +33,7 @@ pub(crate) struct Intake {
 }
 
 /// One reason to visit a key, with the place of its lead.
-enum Item<'a> {
+enum IntakeItem<'a> {
     Nothing,
     Run(usize, Run<'a>),
     Piece(usize, &'a Piece),
@@ -43,7 +43,7 @@ enum Item<'a> {
 
 /// The runs of a wave that are yet to be counted.
 pub(crate) struct Remaining<'a> {
-    items: Vec<(u64, Item<'a>)>,
+    items: Vec<(u64, IntakeItem<'a>)>,
     /// A key is also visited if an input has gone from one value to another.
     follows_values: bool,
 }
@@ -57,7 +57,7 @@ pub(crate) struct KeyNews<'a> {
     pub lost: Lost,
 }
 
-impl Intake {
+impl KeyedIntake {
     /// Of the reactor that runs.
     pub fn of(wave: KeyedWave) -> Self {
         let (graph, id, puller) = (wave.graph(), wave.facts.reactor(), Puller::default());
@@ -141,13 +141,13 @@ impl Intake {
     pub fn declined<'a>(&self, part: PartView<'a>) -> Remaining<'a> {
         let items = match part.declined {
             Some(declined) => {
-                declined.iter().filter_map(|it| Some((it.run.key, Item::Run(it.lead?, it.run)))).collect()
+                declined.iter().filter_map(|it| Some((it.run.key, IntakeItem::Run(it.lead?, it.run)))).collect()
             }
             None => {
                 let leads = self.leads(part.wave).iter().enumerate();
                 let runs =
                     |(place, lead)| led_by(lead, part).unwrap_or(Amounts::NONE).runs().map(move |run| (place, run));
-                leads.flat_map(runs).map(|(place, run)| (run.key, Item::Run(place, run))).collect()
+                leads.flat_map(runs).map(|(place, run)| (run.key, IntakeItem::Run(place, run))).collect()
             }
         };
         Remaining { items, follows_values: false }
@@ -187,19 +187,20 @@ impl Intake {
         mut each: impl FnMut(KeyNews),
     ) {
         let (wave, leads, arrival) = (part.wave, self.leads(part.wave), part.wave.facts.arrival());
-        items.extend(more.into_iter().map(|key| (key, Item::Nothing)));
+        items.extend(more.into_iter().map(|key| (key, IntakeItem::Nothing)));
         for &input in &self.keyed {
             let (News { changed, unsound, .. }, only_new) = (part.news(input), self.price_lookup == Some(input));
             let unsound = unsound.iter().map(|&place| &changed[place as usize]);
             let changed = changed.iter().take_while(|_| follows_values).chain(unsound);
-            items.extend(changed.filter(|it| !only_new || it.1.is_none()).map(|&(key, _)| (key, Item::Nothing)));
+            items.extend(changed.filter(|it| !only_new || it.1.is_none()).map(|&(key, _)| (key, IntakeItem::Nothing)));
         }
         if wave.facts.is_edit_wave() || part.is_new {
-            items
-                .extend(self.keyed.iter().flat_map(|&input| part.values(input).keys()).map(|key| (key, Item::Nothing)));
+            items.extend(
+                self.keyed.iter().flat_map(|&input| part.values(input).keys()).map(|key| (key, IntakeItem::Nothing)),
+            );
         }
         for input in leads.iter().filter(|lead| lead.is_keyed && self.succeeds(part)).map(|lead| lead.input).dedup() {
-            items.extend(part.values(input).keys().map(|key| (key, Item::Nothing)));
+            items.extend(part.values(input).keys().map(|key| (key, IntakeItem::Nothing)));
         }
         let mut plain = Amounts::default();
         for (place, lead) in leads.iter().enumerate() {
@@ -210,15 +211,15 @@ impl Intake {
             }
             if !matches!(lead.tap.supply, Supply::Track(_)) {
                 let changes = part.news(lead.input).changes.iter();
-                items.extend(changes.map(|change| (change.key, Item::Change(place, change))));
+                items.extend(changes.map(|change| (change.key, IntakeItem::Change(place, change))));
             }
             if let Some(amounts) = led_by(lead, part) {
-                items.extend(amounts.pieces.iter().map(|piece| (piece.key, Item::Piece(place, piece))));
-                items.extend(amounts.doubts.iter().map(|doubt| (doubt.key, Item::Doubt(place, doubt))));
+                items.extend(amounts.pieces.iter().map(|piece| (piece.key, IntakeItem::Piece(place, piece))));
+                items.extend(amounts.doubts.iter().map(|doubt| (doubt.key, IntakeItem::Doubt(place, doubt))));
             }
         }
         if wave.facts.is_edit_wave() || !plain.is_empty() {
-            items.extend(known.keys().map(|key| (key, Item::Nothing)));
+            items.extend(known.keys().map(|key| (key, IntakeItem::Nothing)));
         }
         items.sort_by_key(|&(key, _)| key);
         let (amounts, has_plain) = (&mut *self.room.borrow_mut(), leads.iter().any(|lead| !lead.is_keyed));
@@ -227,11 +228,11 @@ impl Intake {
             amounts.clear();
             for (_, item) in items {
                 match *item {
-                    Item::Nothing => {}
-                    Item::Run(place, run) => leads[place].pass_run(run, &ALWAYS, amounts),
-                    Item::Piece(place, piece) => leads[place].pass_piece(key, piece, &ALWAYS, amounts),
-                    Item::Doubt(place, doubt) => leads[place].pass_doubt(key, doubt, &ALWAYS, amounts),
-                    Item::Change(place, change) => {
+                    IntakeItem::Nothing => {}
+                    IntakeItem::Run(place, run) => leads[place].pass_run(run, &ALWAYS, amounts),
+                    IntakeItem::Piece(place, piece) => leads[place].pass_piece(key, piece, &ALWAYS, amounts),
+                    IntakeItem::Doubt(place, doubt) => leads[place].pass_doubt(key, doubt, &ALWAYS, amounts),
+                    IntakeItem::Change(place, change) => {
                         pieces::of_change(change, arrival)
                             .for_each(|it| leads[place].pass_piece(key, &it, &ALWAYS, amounts));
                     }

@@ -8,10 +8,10 @@ use super::grain::period_of;
 use super::intake::KeyNews;
 use super::periods::expired_ms;
 use super::pull::{ALWAYS, join};
-use super::{Intake, Sought, value_of};
+use super::{KeyedIntake, Sought, value_of};
 use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Site, SlotPlan, Slotted};
 use crate::engine::metering::invoices::{
-    self, Book, Changed, Input, Invoice, Past, Readings, Source, SpellList, Terms, Tip,
+    self, Book, Changed, Invoice, LineInput, Past, Readings, Source, SpellList, Terms, Tip,
 };
 use crate::engine::metering::periods::PackedStatements;
 use crate::engine::metering::pile::quarter_hour_of;
@@ -34,7 +34,7 @@ pub(crate) struct KeyedInvoices<N> {
     settle_after_ms: u64,
     terms: OnceCell<Result<Terms<N>>>,
     /// Each with its place among the inputs of the terms.
-    intakes: OnceCell<Vec<(usize, Intake)>>,
+    intakes: OnceCell<Vec<(usize, KeyedIntake)>>,
     /// What all keys share until their first statement.
     blank: Result<Value>,
     /// Empty ones that have room, until the wave ends.
@@ -55,7 +55,7 @@ struct Brought {
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Row {
+struct InvoiceRow {
     due_ms: u64,
     #[serde(serialize_with = "crate::types::append::put_bytes", deserialize_with = "crate::types::append::take_bytes")]
     book: Vec<u8>,
@@ -64,7 +64,7 @@ struct Row {
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(crate) struct Books<N: Number> {
-    rows: KeyMap<Row>,
+    rows: KeyMap<InvoiceRow>,
     /// The keys that are due at once. No other is before `due_ms`.
     backlog: BTreeSet<u64>,
     due_ms: u64,
@@ -91,7 +91,7 @@ impl<N: Number> Books<N> {
     }
 }
 
-impl Row {
+impl InvoiceRow {
     fn open<N: Number>(&self, key: u64, tip: Option<Tip<N>>) -> KeyBook<N> {
         let unpack = || postcard::from_bytes(&self.book).expect("a row has its book");
         let mut book: KeyBook<N> = if self.book.is_empty() { Book::default() } else { unpack() };
@@ -107,19 +107,19 @@ impl Row {
 }
 
 #[derive(Clone, Copy)]
-struct KeyPast<'a, N> {
+struct InvoicePast<'a, N> {
     part: PartView<'a>,
     key: u64,
     terms: &'a Terms<N>,
-    intakes: &'a [(usize, Intake)],
+    intakes: &'a [(usize, KeyedIntake)],
     skew_ms: u64,
     heard: KeyHeard<'a>,
     /// A meter whose news is known to change no gap.
     gapless: Option<SignalId>,
 }
 
-impl<N> KeyPast<'_, N> {
-    fn with_sought<T>(&self, input: &Input, times: Range<u64>, work: impl FnOnce(&Sought) -> T) -> T {
+impl<N> InvoicePast<'_, N> {
+    fn with_sought<T>(&self, input: &LineInput, times: Range<u64>, work: impl FnOnce(&Sought) -> T) -> T {
         let is_fine = input.is_fine || self.terms.calendar.zone_updates() > 0;
         let bounds =
             |time_ms| if is_fine { quarter_hour_of(time_ms) } else { period_of(&self.terms.calendar, time_ms) };
@@ -128,8 +128,8 @@ impl<N> KeyPast<'_, N> {
     }
 }
 
-impl<N> Past for KeyPast<'_, N> {
-    fn amounts(&self, input: &Input, times: Range<u64>, out: &mut Amounts) -> Option<Range<u64>> {
+impl<N> Past for InvoicePast<'_, N> {
+    fn amounts(&self, input: &LineInput, times: Range<u64>, out: &mut Amounts) -> Option<Range<u64>> {
         let facts = self.part.wave.facts;
         let removed = Some(times.start..facts.graph().dated().removed_until_ms(facts.reactor()));
         let intake = self.intakes.iter().find(|(place, _)| self.terms.inputs[*place].hash == input.hash);
@@ -172,10 +172,10 @@ where
         self.terms.get_or_init(|| Terms::of(&self.graph, self.id)).as_ref().map_err(Error::clone)
     }
 
-    fn intakes(&self, wave: KeyedWave) -> &[(usize, Intake)] {
+    fn intakes(&self, wave: KeyedWave) -> &[(usize, KeyedIntake)] {
         self.intakes.get_or_init(|| {
             let inputs = self.terms().into_iter().flat_map(|terms| &terms.inputs).enumerate();
-            inputs.filter_map(|(place, input)| Some((place, Intake::of(wave).of_only(input.id?)))).collect()
+            inputs.filter_map(|(place, input)| Some((place, KeyedIntake::of(wave).of_only(input.id?)))).collect()
         })
     }
 
@@ -252,20 +252,21 @@ where
     fn follow_tip(
         &self,
         books: &mut Books<N>,
-        past: &KeyPast<N>,
+        past: &InvoicePast<N>,
         news: &mut [Amounts],
-        reach: Option<invoices::Reach>,
+        reach: Option<invoices::MeterReach>,
     ) -> bool {
-        let &KeyPast { part, key, terms, intakes, .. } = past;
+        let &InvoicePast { part, key, terms, intakes, .. } = past;
         let is_sound = intakes.iter().all(|(_, intake)| intake.check(part, key).is_ok());
         let Some(tip) = books.tips.get_mut(key).filter(|_| is_sound) else { return false };
         let former = cfg!(debug_assertions).then(|| tip.clone());
         let has_followed = tip.follow(terms, past, part.wave.facts.arrival().clock_ms(), news, reach);
         if let Some(former) = former.filter(|_| has_followed) {
-            let (row, past) = (books.rows.get(key).expect("a tip has a book"), KeyPast { gapless: None, ..*past });
+            let (row, past) = (books.rows.get(key).expect("a tip has a book"), InvoicePast { gapless: None, ..*past });
             let mut book = row.open(key, Some(former));
             let (value, due_ms) = self.settle(&mut book, &past, news, Lost::default(), true).expect("it is usual");
-            let is_same = Row::of(&book, due_ms) == Row::of(&row.open(key, Some(tip.clone())), row.due_ms);
+            let is_same =
+                InvoiceRow::of(&book, due_ms) == InvoiceRow::of(&row.open(key, Some(tip.clone())), row.due_ms);
             assert!(is_same && value.is_none(), "the tip of key {key} has not done what its book does");
         }
         has_followed
@@ -275,16 +276,16 @@ where
     fn follow_book(
         &self,
         books: &mut Books<N>,
-        (key, past): (u64, Result<KeyPast<N>>),
+        (key, past): (u64, Result<InvoicePast<N>>),
         (news, lost): (&mut [Amounts], Lost),
-        reach: Option<invoices::Reach>,
+        reach: Option<invoices::MeterReach>,
         out: &mut Output,
     ) -> u64 {
         let (row, is_shown) = (books.rows.entry(key), out.shown.get(key).is_some_and(|it| !it.is_error()));
         let mut book = row.open(key, books.tips.remove(key));
         let settled = past.clone().and_then(|past| self.settle(&mut book, &past, news, lost, is_shown));
         let (value, due_ms) = settled.unwrap_or_else(|error| (Some(Err(error)), u64::MAX));
-        *row = Row::of(&book, due_ms);
+        *row = InvoiceRow::of(&book, due_ms);
         if let (Ok(past), None | Some(Ok(_)), true) = (past, &value, books.counts_gaps) {
             let clock_ms = past.part.wave.facts.arrival().clock_ms();
             let retain_ms = self.graph.retain_ms(self.id).unwrap_or(u64::MAX);
@@ -300,12 +301,12 @@ where
     fn settle(
         &self,
         book: &mut KeyBook<N>,
-        past: &KeyPast<N>,
+        past: &InvoicePast<N>,
         news: &mut [Amounts],
         mut lost: Lost,
         is_shown: bool,
     ) -> Result<(Option<Result<Value>>, u64)> {
-        let &KeyPast { part, key, terms, intakes, heard, .. } = past;
+        let &InvoicePast { part, key, terms, intakes, heard, .. } = past;
         for (place, intake) in intakes.iter().take_while(|_| part.wave.facts.is_edit_wave()) {
             let mut own = KeyNews { key, amounts: &mut news[*place], lost };
             past.with_sought(&terms.inputs[*place], ALWAYS, |sought| intake.rewire(part, sought.bounds, &mut own));
@@ -334,7 +335,7 @@ where
     type State = Books<N>;
 
     fn begin(&mut self, wave: KeyedWave) -> Reach {
-        let has_news = |(_, it): &(_, Intake)| it.has_plain_amounts(wave) || it.has_plain_values(wave, true);
+        let has_news = |(_, it): &(_, KeyedIntake)| it.has_plain_amounts(wave) || it.has_plain_values(wave, true);
         if self.intakes(wave).iter().any(has_news) { Reach::All } else { Reach::None }
     }
 
@@ -343,7 +344,7 @@ where
     }
 
     fn statements(&self, books: &Books<N>, key: u64, asked: Asked, name: &str) -> Vec<SeriesRow> {
-        let rows = |(row, terms): (&Row, _)| {
+        let rows = |(row, terms): (&InvoiceRow, _)| {
             row.open(key, books.tips.get(key).cloned()).rows(terms, asked, self.settle_after_ms, 0, name)
         };
         books.rows.get(key).zip(self.terms().ok()).map(rows).unwrap_or_default()
@@ -386,12 +387,13 @@ where
                 std::mem::swap(&mut news[it.place], &mut it.amounts);
                 join(&mut lost, std::mem::take(&mut it.lost));
             }
-            let past = self.terms().map(|terms| KeyPast { part, key, terms, intakes, skew_ms, heard, gapless: None });
+            let past =
+                self.terms().map(|terms| InvoicePast { part, key, terms, intakes, skew_ms, heard, gapless: None });
             let before = meter.zip(books.tips.get(key).and_then(Tip::reach)).filter(|_| !are_all_due);
             let reach = before.and_then(|(meter, before)| heard.reach(part, meter, before, past.as_ref().ok()?));
             let followed = meter.and_then(|meter| meter.id).filter(|_| reach.is_some());
-            let gapless = followed.filter(|_| reach.is_some_and(invoices::Reach::is_of_points));
-            let past = past.map(|past| KeyPast { gapless, ..past });
+            let gapless = followed.filter(|_| reach.is_some_and(invoices::MeterReach::is_of_points));
+            let past = past.map(|past| InvoicePast { gapless, ..past });
             let is_usual = !are_all_due && lost == Lost::default() && heard.is_only_of(followed);
             if !(is_usual && past.as_ref().is_ok_and(|past| self.follow_tip(books, past, &mut news, reach))) {
                 let reach = reach.or(before.filter(|&(meter, it)| heard.keeps_newest(meter, it)).map(|(_, it)| it));

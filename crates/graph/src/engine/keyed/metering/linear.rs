@@ -3,12 +3,12 @@
 use super::doubts::doubts_of;
 use super::intake::{KeyNews, first_error, value_before, value_of};
 use super::pull::join;
-use super::{Bounds, Grain, Intake, Sought, Teller};
+use super::{Bounds, Grain, KeyedIntake, Sought, Teller};
 use crate::engine::keyed::{KeyMap, KeyedWave, Operator, Output, PartView, Reach};
 use crate::engine::metering::prices::Version;
 use crate::engine::metering::quotient::{placed, replace};
 use crate::engine::plain::pieces::{condense, join_all};
-use crate::standard::LinearParams;
+use crate::model::terms::LinearParams;
 use crate::storage::store::Lost;
 use crate::types::piece::Piece;
 use crate::{Data, ExactSum, IntSum, Number, RuleSet, SignalId, Value};
@@ -17,11 +17,11 @@ use std::ops::Range;
 
 pub(crate) struct KeyedLinear<N> {
     params: LinearParams<N>,
-    setup: Option<Setup>,
+    setup: Option<LinearSetup>,
 }
 
-struct Setup {
-    intake: Intake,
+struct LinearSetup {
+    intake: KeyedIntake,
     grain: Grain,
     is_total: bool,
     /// It divides ints, or an edit may make it do so.
@@ -50,17 +50,23 @@ impl<N: Number> Operator for KeyedLinear<N> {
     type State = KeyMap<IntSum>;
 
     fn begin(&mut self, wave: KeyedWave) -> Reach {
-        let Setup { intake, .. } = self.setup.get_or_insert_with(|| {
+        let LinearSetup { intake, .. } = self.setup.get_or_insert_with(|| {
             let (graph, id) = (wave.graph(), wave.facts.reactor());
             let (is_total, divides) = (graph.is_total(id), graph.divides(id));
             let keeps_numerators = is_total && N::IS_EXACT && graph.setup(id).kind.traits.divisor.is_some();
-            Setup { intake: Intake::of(wave), grain: Grain::of(wave, id), is_total, keeps_numerators, divides }
+            LinearSetup {
+                intake: KeyedIntake::of(wave),
+                grain: Grain::of(wave, id),
+                is_total,
+                keeps_numerators,
+                divides,
+            }
         });
         if intake.has_plain_amounts(wave) || intake.has_plain_values(wave, false) { Reach::All } else { Reach::None }
     }
 
     fn run(&mut self, numerators: &mut Self::State, part: PartView, out: &mut Output) {
-        let Setup { intake, grain, is_total, keeps_numerators, divides } =
+        let LinearSetup { intake, grain, is_total, keeps_numerators, divides } =
             self.setup.as_ref().expect("the wave has begun");
         let (wave, graph, shown) = (part.wave, part.wave.graph(), out.shown);
         let (has_values, joins) = (intake.has_plain_values(wave, false), graph.joins_paths(intake.id));
@@ -102,13 +108,13 @@ impl<N: Number> Operator for KeyedLinear<N> {
 
 /// Turns the growth of a key's numerator into that of its quotient. Each amount can change the rounding of all later ones.
 fn divide(
-    intake: &Intake,
+    intake: &KeyedIntake,
     part: PartView,
     bounds: Bounds,
     [before, after]: [IntSum; 2],
     KeyNews { key, amounts, lost }: &mut KeyNews,
 ) {
-    let (Intake { id, puller, .. }, is_edit) = (intake, part.wave.facts.is_edit_wave());
+    let (KeyedIntake { id, puller, .. }, is_edit) = (intake, part.wave.facts.is_edit_wave());
     let growth = Vec::from_iter(amounts.each().map(placed));
     let divisions = puller.divisions(part.wave, *id);
     let edited_ms = is_edit.then(|| divisions[0].differs_from(&divisions[1])).flatten();
@@ -141,7 +147,7 @@ fn divide(
 }
 
 /// All that a key had had before this wave, by the wirings that it takes over.
-fn sum_of_forebear(intake: &Intake, part: PartView, key: u64, news: &KeyNews) -> IntSum {
+fn sum_of_forebear(intake: &KeyedIntake, part: PartView, key: u64, news: &KeyNews) -> IntSum {
     let value = |input| i64::from_value(&value_before(part, input, key)).ok();
     part.wave.graph().sum_of_forebear(intake.id, value).unwrap_or_else(|| {
         let (mut amounts, mut sum) = (news.amounts.clone(), IntSum::default());

@@ -11,9 +11,9 @@ pub(crate) struct Mapping(Arc<Schedule>);
 
 /// A mapping as it stands from each key's newest reading on, which is where most amounts lie. It comes with the time from
 /// which its source is the mapping.
-pub(crate) struct Standing<'a>(Option<(NewestMappings<'a>, u64)>);
+pub(crate) struct StandingMapping<'a>(Option<(NewestMappings<'a>, u64)>);
 
-impl Standing<'_> {
+impl StandingMapping<'_> {
     /// What the mapping says from this time on, before the open wave and after it. `None` if that takes a search.
     #[inline(always)]
     pub fn of(&self, key: PlacedKey, start_ms: u64) -> Option<i64> {
@@ -24,9 +24,9 @@ impl Standing<'_> {
 }
 
 impl Mapping {
-    pub fn standing<'a>(&self, wave: KeyedWave<'a>) -> Standing<'a> {
+    pub fn standing<'a>(&self, wave: KeyedWave<'a>) -> StandingMapping<'a> {
         let last = self.0.last_source().filter(|_| self.0.is_keyed);
-        Standing(last.and_then(|(id, from_ms)| Some((wave.newest_mappings(id)?, from_ms))))
+        StandingMapping(last.and_then(|(id, from_ms)| Some((wave.newest_mappings(id)?, from_ms))))
     }
 
     pub fn of(wave: KeyedWave, reader: SignalId) -> Self {

@@ -25,7 +25,7 @@ pub(crate) use bill::KeyedBill;
 pub(crate) use close::KeyedClose;
 pub(crate) use doubts::{doubt_in, doubts_of, is_dated};
 pub(crate) use grain::{Bounds, Grain, Sums, Teller, common};
-pub(crate) use intake::{Intake, KeyNews, amounts_of, value_of};
+pub(crate) use intake::{KeyNews, KeyedIntake, amounts_of, value_of};
 pub(crate) use invoice::KeyedInvoices;
 pub(crate) use linear::KeyedLinear;
 pub(crate) use mapping::Mapping;

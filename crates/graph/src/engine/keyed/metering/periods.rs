@@ -4,7 +4,7 @@ use super::doubts::{doubts_of, is_dated};
 use super::grain::{common, period_of};
 use super::intake::KeyNews;
 use super::pull::join;
-use super::{Intake, Sought, Teller};
+use super::{KeyedIntake, Sought, Teller};
 use crate::engine::keyed::{
     Amounts, KeyMap, KeyedWave, Offer, Operator, Operators, Output, PartView, Reach, Run, SlotPlan, Slotted,
 };
@@ -30,12 +30,12 @@ pub(crate) trait PeriodKind<N: Number>: Send + 'static {
     fn sums(periods: &mut Self::Periods) -> &mut BTreeMap<u64, Booked<N::Sum>>;
 
     /// Comes after a wave's amounts.
-    fn settle(&self, periods: &mut Self::Periods, doubts: &mut Doubts, now: Now) -> Result<Settled>;
+    fn settle(&self, periods: &mut Self::Periods, doubts: &mut Doubts, now: Now) -> Result<SettledPeriod>;
 
     /// The key's value once its open period has grown to this sum. `None` if that changes nothing.
     fn grown(sum: i64) -> Option<i64>;
 
-    /// These two are for a kind that names a period as [closed last](Settled::closed). They show a statement of that, and
+    /// These two are for a kind that names a period as [closed last](SettledPeriod::closed). They show a statement of that, and
     /// keep it.
     fn stated(_end_ms: u64, _: Stated<N::Sum>) -> Result<Value> {
         unreachable!("it closes no period")
@@ -60,7 +60,7 @@ pub(crate) struct Now<'a> {
     pub last_ms: Option<u64>,
 }
 
-pub(crate) struct Settled {
+pub(crate) struct SettledPeriod {
     pub value: Result<Value>,
     /// When the key must be settled again, by the clocks.
     pub due_ms: u64,
@@ -80,7 +80,7 @@ pub(crate) struct Doubts {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Row {
+pub(super) struct PeriodRow {
     due_ms: u64,
     open: Range<u64>,
     /// That period's sum, which the packed periods lack,
@@ -96,8 +96,8 @@ fn take_packed<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Box<
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Rows {
-    pub(super) all: KeyMap<Row>,
+pub(crate) struct PeriodRows {
+    pub(super) all: KeyMap<PeriodRow>,
     pub(super) doubts: KeyMap<Doubts>,
     /// The keys that are due at once. No other is before `due_ms`.
     backlog: BTreeSet<u64>,
@@ -109,7 +109,7 @@ pub(crate) struct Rows {
 struct ByPeriods<N, K> {
     kind: K,
     /// With the calendars before and after the latest edit.
-    setup: Option<(Intake, Result<[Calendar; 2]>)>,
+    setup: Option<(KeyedIntake, Result<[Calendar; 2]>)>,
     number: PhantomData<fn(N)>,
 }
 
@@ -117,7 +117,7 @@ pub(crate) fn by_periods<N: Number, K: PeriodKind<N>>(kind: K) -> Operators {
     Operators::of(ByPeriods { kind, setup: None, number: PhantomData::<fn(N)> })
 }
 
-impl Row {
+impl PeriodRow {
     pub fn unpack<N: Number, K: PeriodKind<N>>(&self) -> K::Periods {
         let unpack = || postcard::from_bytes(&self.packed).expect("a row has what its kind has packed");
         let mut periods = if self.packed.is_empty() { K::Periods::default() } else { unpack() };
@@ -135,7 +135,7 @@ impl Row {
         Some(Stated { start_ms: self.open.start, amount: N::sum_of_tally(|| self.sum.into())?, revision })
     }
 
-    fn pack<N: Number, K: PeriodKind<N>>(mut periods: K::Periods, settled: &Settled) -> Self {
+    fn pack<N: Number, K: PeriodKind<N>>(mut periods: K::Periods, settled: &SettledPeriod) -> Self {
         let (sums, due_ms, open) = (K::sums(&mut periods), settled.due_ms, settled.open.clone());
         let sum_of = |open: &Range<u64>| match sums.get(&open.end) {
             Some(booked) => super::grain::as_int::<N>(&booked.amount).filter(|_| booked.start_ms == open.start),
@@ -241,29 +241,29 @@ impl<N: Number, K: PeriodKind<N>> Slotted for ByPeriods<N, K> {
     /// The open period's sum and times, and when the key is due.
     type Words = [i64; 4];
 
-    fn pack(rows: &Rows, key: u64) -> Option<Self::Words> {
-        let Row { due_ms, open, sum, .. } = rows.all.get(key).filter(|row| row.closings == 0)?;
+    fn pack(rows: &PeriodRows, key: u64) -> Option<Self::Words> {
+        let PeriodRow { due_ms, open, sum, .. } = rows.all.get(key).filter(|row| row.closings == 0)?;
         Some([*sum, open.start.cast_signed(), open.end.cast_signed(), due_ms.cast_signed()])
     }
 
-    fn prefetch_key(rows: &Rows, key: u64) {
+    fn prefetch_key(rows: &PeriodRows, key: u64) {
         rows.all.prefetch([key].into_iter());
     }
 
-    fn expect(rows: &mut Rows, count: usize) {
+    fn expect(rows: &mut PeriodRows, count: usize) {
         rows.all.rows_mut().expect(count);
     }
 
-    fn unpack(rows: &mut Rows, key: u64, [sum, ..]: Self::Words) {
+    fn unpack(rows: &mut PeriodRows, key: u64, [sum, ..]: Self::Words) {
         rows.all.entry(key).sum = sum;
     }
 
     /// All keys are due once the clocks have gone back.
-    fn open(&mut self, rows: &mut Rows, part: PartView) -> bool {
+    fn open(&mut self, rows: &mut PeriodRows, part: PartView) -> bool {
         rows.clock_ms <= part.wave.facts.arrival().clock_ms()
     }
 
-    fn note_skipped(rows: &mut Rows, clock_ms: u64) {
+    fn note_skipped(rows: &mut PeriodRows, clock_ms: u64) {
         rows.clock_ms = clock_ms;
     }
 
@@ -281,19 +281,19 @@ impl<N: Number, K: PeriodKind<N>> Slotted for ByPeriods<N, K> {
 }
 
 impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
-    type State = Rows;
+    type State = PeriodRows;
 
     fn begin(&mut self, wave: KeyedWave) -> Reach {
         self.setup.get_or_insert_with(|| {
             let (graph, id) = (wave.graph(), wave.facts.reactor());
             let calendar = |dated| Calendar::in_graph(graph, dated, id);
-            (Intake::of(wave), calendar(graph.dated_before()).and_then(|it| Ok([it, calendar(graph.dated())?])))
+            (KeyedIntake::of(wave), calendar(graph.dated_before()).and_then(|it| Ok([it, calendar(graph.dated())?])))
         });
         Reach::None
     }
 
-    fn statements(&self, rows: &Rows, key: u64, asked: Asked, name: &str) -> Vec<SeriesRow> {
-        let all = |row: &Row| self.kind.statements(&row.unpack::<N, K>(), rows.doubts.get(key), asked, name);
+    fn statements(&self, rows: &PeriodRows, key: u64, asked: Asked, name: &str) -> Vec<SeriesRow> {
+        let all = |row: &PeriodRow| self.kind.statements(&row.unpack::<N, K>(), rows.doubts.get(key), asked, name);
         rows.all.get(key).map(all).unwrap_or_default()
     }
 
@@ -301,7 +301,7 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
         N::IS_EXACT.then(SlotPlan::of::<Self>)
     }
 
-    fn run(&mut self, rows: &mut Rows, part: PartView, out: &mut Output) {
+    fn run(&mut self, rows: &mut PeriodRows, part: PartView, out: &mut Output) {
         let (intake, _) = self.setup.as_ref().expect("the wave has begun");
         let (facts, shown, name) = (part.wave.facts, out.shown, part.wave.graph().name(intake.id));
         let (clock_ms, mut due) = (facts.arrival().clock_ms(), Vec::from_iter(std::mem::take(&mut rows.backlog)));
@@ -336,10 +336,10 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
                 let now = Now { calendar, clock_ms, expired_ms, input: if is_dated { Ok(()) } else { input }, last_ms };
                 self.kind.settle(&mut periods, &mut doubts, now)
             });
-            let failed = |error| Settled { value: Err(error), due_ms: u64::MAX, open: None, closed: None };
+            let failed = |error| SettledPeriod { value: Err(error), due_ms: u64::MAX, open: None, closed: None };
             let settled = settled.unwrap_or_else(failed);
-            *row = Row::pack::<N, K>(periods, &settled);
-            let Settled { value, due_ms, .. } = settled;
+            *row = PeriodRow::pack::<N, K>(periods, &settled);
+            let SettledPeriod { value, due_ms, .. } = settled;
             if !doubts.periods.is_empty() || !doubts.closed.is_empty() {
                 rows.doubts.insert(key, doubts);
             }

@@ -2,7 +2,7 @@
 
 use super::Mapping;
 use super::costs::subtract;
-use super::mapping::Standing;
+use super::mapping::StandingMapping;
 use crate::engine::keyed::{KeyedWave, PlacedKey, Run, Shape};
 use crate::engine::metering::prices::{IRREGULAR, Price, Schedule, Version, is_on_a_grid};
 use crate::{RuleSet, SignalId};
@@ -147,7 +147,7 @@ impl Plans {
     pub fn of_key(
         &mut self,
         wave: &KeyedWave,
-        mapping: Option<&Standing>,
+        mapping: Option<&StandingMapping>,
         key: PlacedKey,
         start_ms: u64,
     ) -> Option<&mut Plan> {

@@ -31,11 +31,11 @@ pub(crate) struct Puller {
     /// Before and after the latest edit.
     divisions: RefCell<FxHashMap<SignalId, Arc<[Divisions; 2]>>>,
     /// While it is in a sum that [joins paths](crate::Graph::joins_paths): what those behind it have given.
-    joined: RefCell<Option<Joined>>,
+    joined: RefCell<Option<JoinedPulls>>,
 }
 
 /// By the signal and the times.
-type Joined = FxHashMap<(SignalId, Range<u64>), (Amounts, Lost)>;
+type JoinedPulls = FxHashMap<(SignalId, Range<u64>), (Amounts, Lost)>;
 
 /// What a total divides in some times.
 pub(super) struct Slice {

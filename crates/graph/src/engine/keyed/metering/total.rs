@@ -2,7 +2,7 @@
 
 use super::doubts::{DoubtSums, doubts_of};
 use super::grain::{as_int, sum_of};
-use super::{Grain, Intake, Teller};
+use super::{Grain, KeyedIntake, Teller};
 use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Offer, Operator, Output, PartView, Reach, SlotPlan, Slotted};
 use crate::types::piece::Piece;
 use crate::{Aside, Cause, Data, Error, ExactSum, Graph, Number, SetAside, SignalId};
@@ -15,7 +15,7 @@ const LISTED_MAX: usize = 100;
 
 pub(crate) struct KeyedTotal<N> {
     leaves_out_forgotten: bool,
-    setup: Option<(Intake, Grain)>,
+    setup: Option<(KeyedIntake, Grain)>,
     number: PhantomData<fn(N)>,
 }
 
@@ -79,7 +79,8 @@ impl<N: Number> Operator for KeyedTotal<N> {
     type State = Totals<N>;
 
     fn begin(&mut self, wave: KeyedWave) -> Reach {
-        let (intake, _) = self.setup.get_or_insert_with(|| (Intake::of(wave), Grain::of(wave, wave.facts.reactor())));
+        let (intake, _) =
+            self.setup.get_or_insert_with(|| (KeyedIntake::of(wave), Grain::of(wave, wave.facts.reactor())));
         if intake.has_plain_amounts(wave) || intake.has_plain_values(wave, true) { Reach::All } else { Reach::None }
     }
 

@@ -2,7 +2,7 @@
 
 use super::costs::{Charging, Costs};
 use super::grain::common;
-use super::{Intake, Sought, Teller};
+use super::{KeyedIntake, Sought, Teller};
 use crate::engine::keyed::Amounts;
 use crate::engine::metering::prices::{UnitCost, Version, parts};
 use crate::storage::store::Lost;
@@ -93,7 +93,12 @@ impl<'a> Waits<'a> {
 }
 
 /// Adds a bill's amounts that wait in the times. `None` unless each is kept with its one time.
-pub(super) fn kept_waiting<'a>(intake: &Intake, costs: &Costs, sought: &Sought, waits: Waits<'a>) -> Option<Waits<'a>> {
+pub(super) fn kept_waiting<'a>(
+    intake: &KeyedIntake,
+    costs: &Costs,
+    sought: &Sought,
+    waits: Waits<'a>,
+) -> Option<Waits<'a>> {
     let (&Sought { part, key, .. }, Waits { sums, bounds }) = (sought, waits);
     let mut sums = Some(sums);
     let take = |amounts: &mut Amounts| {

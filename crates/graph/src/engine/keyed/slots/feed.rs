@@ -9,7 +9,7 @@ use std::ops::Range;
 
 /// Of all parts. A key's runs are in their order. Pieces and doubts stay in the news of their parts.
 #[derive(Default)]
-pub(crate) struct Feed {
+pub(crate) struct SlotFeed {
     own: Runs,
     /// Of a source: what its tracks make of one write, until that is [fed](Self::take_tracked),
     pub tracked: Vec<(Tracking, Amounts)>,
@@ -19,12 +19,12 @@ pub(crate) struct Feed {
 
 #[derive(Default)]
 pub(super) struct Runs {
-    pub heads: Vec<Head>,
+    pub heads: Vec<FeedHead>,
     ints: Vec<i64>,
 }
 
 /// A run without its ints. Most readers need only its times and its total, so those are worked out once.
-pub(super) struct Head {
+pub(super) struct FeedHead {
     pub slot: KeySlot,
     pub key: u64,
     times: Range<u64>,
@@ -40,7 +40,7 @@ const HUGE: i64 = i64::MIN;
 
 #[derive(Clone, Copy)]
 pub(crate) struct FedRun<'a> {
-    pub(super) head: &'a Head,
+    pub(super) head: &'a FeedHead,
     all: &'a Runs,
 }
 
@@ -58,7 +58,7 @@ impl<'a> FedRun<'a> {
 
     #[inline(always)]
     pub fn run(self) -> Run<'a> {
-        let &Head { key, ref times, step_ms, ref ints, shape, is_taken_back, .. } = self.head;
+        let &FeedHead { key, ref times, step_ms, ref ints, shape, is_taken_back, .. } = self.head;
         let ints = &self.all.ints[ints.start as usize..ints.end as usize];
         Run { key, start_ms: times.start, step_ms, shape, is_taken_back, ints }
     }
@@ -96,7 +96,7 @@ impl Runs {
             let sum = last.total.checked_add(total).filter(|_| last.total != HUGE && total != HUGE);
             return (last.times.end, last.ints.end, last.total) = (times.end, end, sum.unwrap_or(HUGE));
         }
-        self.heads.push(Head { slot, key, times, step_ms, total, ints: start..end, shape, is_taken_back });
+        self.heads.push(FeedHead { slot, key, times, step_ms, total, ints: start..end, shape, is_taken_back });
     }
 
     #[inline(always)]
@@ -105,7 +105,7 @@ impl Runs {
     }
 }
 
-impl Feed {
+impl SlotFeed {
     pub(super) fn of_tracks(sorts: impl Iterator<Item = Tracking>) -> Self {
         let tracked = Vec::from_iter(sorts.map(|of| (of, Amounts::default())));
         Self { of_tracks: tracked.iter().map(|_| Runs::default()).collect(), tracked, ..Self::default() }

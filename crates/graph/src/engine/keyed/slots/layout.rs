@@ -2,10 +2,10 @@
 
 use super::mappings::{NEVER, put_mapping};
 use super::table::WORDS;
-use super::{Column, Feed, Given, KeySlot, RowTable, SlotPlan};
-use crate::engine::keyed::circuit::{KeyedSignal, Role};
+use super::{Given, KeySlot, RowTable, SlotColumn, SlotFeed, SlotPlan};
+use crate::engine::keyed::circuit::{KeyedRole, KeyedSignal};
 use crate::engine::keyed::metering::{Lead, leads_of};
-use crate::engine::keyed::part::Body;
+use crate::engine::keyed::part::PartBody;
 use crate::engine::plain::taps::Supply;
 use crate::types::amounts::empty_for_like_wave;
 use crate::{Graph, Part};
@@ -17,9 +17,9 @@ pub(crate) struct SignalSlots {
     /// The place of its space's rows.
     pub table: usize,
     /// Of a source that takes runs, and of a reactor with words.
-    pub(super) column: Option<Column>,
+    pub(super) column: Option<SlotColumn>,
     /// Of a mapping: from when its newest value holds, and that value.
-    pub(super) mapping: Option<Column>,
+    pub(super) mapping: Option<SlotColumn>,
     /// Of a reactor that takes its runs by slots.
     pub(super) plan: Option<SlotPlan>,
     /// All its readers take runs by slots. So its parts' news leave out those, and changes from one int to another.
@@ -31,7 +31,7 @@ pub(crate) struct SignalSlots {
     /// The part that was settled last had rows without values, so the next ones are likely to.
     pub(super) has_cold_values: bool,
     /// The rest is of the open wave.
-    pub feed: Feed,
+    pub feed: SlotFeed,
     /// The values that runs have left, until they are settled.
     pub given: Vec<Given>,
     /// The parts with news that go by slots, each with the growth of its ints. One may come again.
@@ -75,7 +75,8 @@ pub(crate) fn lay_out(signals: &mut [KeyedSignal], graph: &Graph) -> Vec<RowTabl
         }
         let is_source = graph.is_source(signal.id);
         let is_kept = !is_source && signal.parts.iter().flatten().any(|part| part.is_told || part.ledger.is_some());
-        let feed = Feed::of_tracks(is_source.then(|| graph.tracks(signal.id)).into_iter().flatten().copied().sorted());
+        let feed =
+            SlotFeed::of_tracks(is_source.then(|| graph.tracks(signal.id)).into_iter().flatten().copied().sorted());
         signal.slots = SignalSlots { table, is_quiet: !is_kept, feed, ..SignalSlots::default() };
     }
     for place in 0..signals.len() {
@@ -85,7 +86,9 @@ pub(crate) fn lay_out(signals: &mut [KeyedSignal], graph: &Graph) -> Vec<RowTabl
     for signal @ &mut KeyedSignal { space: crate::KeySpace { parts, .. }, .. } in signals {
         let slots = &mut signal.slots;
         let word_count = match &signal.role {
-            Role::Source(rules) => (rules.takes_runs() && slots.is_quiet && !slots.supplies.is_empty()).then_some(0),
+            KeyedRole::Source(rules) => {
+                (rules.takes_runs() && slots.is_quiet && !slots.supplies.is_empty()).then_some(0)
+            }
             _ => slots.plan.as_ref().map(|plan| plan.word_count).filter(|_| !signal.is_partial),
         };
         slots.column = word_count.map(|count| tables[slots.table].add_column(WORDS + count));
@@ -105,7 +108,7 @@ impl KeyedSignal {
 
     /// Tells the signals that a reactor uses what it needs of them.
     fn join_inputs(&mut self, before: &mut [Self], graph: &Graph, tables: &mut [RowTable]) {
-        let Role::Reactor(reactor) = &self.role else { return };
+        let KeyedRole::Reactor(reactor) = &self.role else { return };
         let (plan, leads) = (reactor.operator.slot_plan(graph, self.id), leads_of(graph, self.id));
         for input in reactor.aligned.iter().filter(|_| plan.is_some()) {
             let KeyedSignal { id, slots, .. } = &mut before[*input];
@@ -153,7 +156,7 @@ impl KeyedSignal {
             }
             for &supply in &*supplies {
                 let amounts = match (supply, &part.body) {
-                    (Supply::Track(of), Body::Source(source)) => source.tracked(of),
+                    (Supply::Track(of), PartBody::Source(source)) => source.tracked(of),
                     (Supply::Track(_), _) => None,
                     _ => Some(&part.news.amounts),
                 };
@@ -171,7 +174,7 @@ impl KeyedSignal {
         let SignalSlots { table, feed, mapping, news, unusual, given, .. } = &mut self.slots;
         for (&index, column) in self.touched.iter().zip(mapping.iter().cycle()) {
             let (part, table) = (self.parts[index as usize].as_deref().expect("it is touched"), &tables[*table]);
-            let Body::Source(source) = &part.body else { unreachable!("only sources are mappings") };
+            let PartBody::Source(source) = &part.body else { unreachable!("only sources are mappings") };
             for (key, slot) in part.news.changes.iter().filter_map(|it| Some((it.key, table.find(index, it.key)?))) {
                 // A key may have several changes.
                 if table.words(slot, *column)[0].get() == NEVER {

@@ -1,9 +1,9 @@
 //! Each key's newest mappings, as its row has them.
 
-use super::table::{MAPPING_WORDS, Row};
-use super::{Column, Invariant, RowTable, holds};
+use super::table::{MAPPING_WORDS, SlotRow};
+use super::{Invariant, RowTable, SlotColumn, holds};
 use crate::engine::keyed::circuit::KeyedSignal;
-use crate::engine::keyed::part::{Body, HeldPart};
+use crate::engine::keyed::part::{HeldPart, PartBody};
 use crate::engine::keyed::{KeyedWave, PartView, SourcePart};
 use crate::{SignalId, Value};
 use std::cell::Cell;
@@ -23,7 +23,7 @@ pub(super) fn put_mapping(cells: &[Cell<i64>], newest: Option<(u64, i64)>) {
 #[derive(Clone, Copy)]
 pub(crate) struct NewestMappings<'a> {
     signal: &'a KeyedSignal,
-    column: Column,
+    column: SlotColumn,
 }
 
 impl<'a> KeyedWave<'a> {
@@ -40,7 +40,7 @@ impl<'a> KeyedWave<'a> {
 pub(crate) struct PlacedKey<'a> {
     pub key: u64,
     pub part: u32,
-    pub(super) row: Option<Row<'a>>,
+    pub(super) row: Option<SlotRow<'a>>,
 }
 
 impl<'a> PartView<'a> {
@@ -67,7 +67,7 @@ impl NewestMappings<'_> {
 
     fn source(&self, part: u32) -> &SourcePart {
         match self.signal.parts[part as usize].as_deref().map(|part| &part.body) {
-            Some(Body::Source(source)) => source,
+            Some(PartBody::Source(source)) => source,
             _ => unreachable!("what a part uses is held"),
         }
     }
@@ -86,15 +86,17 @@ impl NewestMappings<'_> {
     pub(super) fn invariant(signal: &KeyedSignal, table: &RowTable) -> Invariant {
         let Some(column) = signal.slots.mapping else { return Ok(()) };
         table.slots().filter(|&(_, slot)| table.words(slot, column)[0].get() != UNKNOWN).try_for_each(|(key, slot)| {
-            let Some(HeldPart { body: Body::Source(source), values, .. }) = signal.parts[slot.part as usize].as_deref()
+            let Some(HeldPart { body: PartBody::Source(source), values, .. }) =
+                signal.parts[slot.part as usize].as_deref()
             else {
                 return Err("a row has only mappings that are held");
             };
             // A look at the series might need pages, which only a job may read.
             let (in_row, newest_ms) = (known(table.words(slot, column)), source.newest_ms(key));
             let value = values.get(key).and_then(|value| if let Value::Int(int) = *value { Some(int) } else { None });
-            let is_dated = source.last_undated().get(key).is_none();
-            holds(!is_dated || in_row.is_none_or(|(_, to)| value == Some(to)), "a row has its key's newest mapping")?;
+            // An undated update from before it was a mapping is in no series.
+            let is_kept = source.unkept().is_none() || source.last_undated().get(key).is_none();
+            holds(!is_kept || in_row.is_none_or(|(_, to)| value == Some(to)), "a row has its key's newest mapping")?;
             let is_timely = newest_ms.zip(value).is_none_or(|newest| in_row == Some(newest));
             holds(is_timely, "a row has the time of its key's newest mapping")
         })

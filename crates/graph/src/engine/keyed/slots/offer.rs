@@ -2,13 +2,14 @@
 
 use super::layout::Gate;
 use super::table::{MARK, WORDS, mark};
-use super::{Column, FedRun, Feed, Given, KeySlot, Lane, PlacedKey, RowTable, SignalSlots};
-use crate::engine::keyed::circuit::{KeyedSignal, Role};
-use crate::engine::keyed::metering::{Intake, Lead, Sums};
+use super::{FedRun, Given, KeySlot, Lane, PlacedKey, RowTable, SignalSlots, SlotColumn, SlotFeed};
+use crate::engine::keyed::circuit::{KeyedRole, KeyedSignal};
+use crate::engine::keyed::metering::{KeyedIntake, Lead, Sums};
 use crate::engine::keyed::operator::{AnyOperator, AnyState};
-use crate::engine::keyed::part::{Body, HeldPart, Running};
+use crate::engine::keyed::part::{HeldPart, PartBody, Running};
 use crate::engine::keyed::{KeyedWave, Operator, PartView, Run, Shape};
 use crate::engine::plain::taps::Supply;
+use crate::types::work;
 use crate::{RuleSet, SignalId};
 use std::any::Any;
 use std::cell::Cell;
@@ -135,7 +136,7 @@ struct Offered<'a, 'w> {
 /// What a run that is taken makes.
 pub(crate) struct SlotOutput<'a> {
     taken: FedRun<'a>,
-    feed: &'a mut Feed,
+    feed: &'a mut SlotFeed,
     given: &'a mut Vec<Given>,
     joins_sums: bool,
     has_told: bool,
@@ -187,7 +188,7 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
     #[inline]
     pub fn each(
         self,
-        intake: &Intake,
+        intake: &KeyedIntake,
         mut take: impl FnMut(FedRun, PlacedKey, &mut O::Words, &mut SlotOutput) -> Option<()>,
     ) {
         self.each_with_watched(intake, |_, run, key, words, out| take(run, key, words, out));
@@ -197,7 +198,7 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
     #[inline]
     pub fn each_with_watched(
         self,
-        intake: &Intake,
+        intake: &KeyedIntake,
         mut take: impl FnMut(bool, FedRun, PlacedKey, &mut O::Words, &mut SlotOutput) -> Option<()>,
     ) {
         let Offered { wave, parts, slots: SignalSlots { table, column, plan, lanes, feed, given, news, .. }, declined } =
@@ -213,6 +214,7 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
         for (place, lead) in watched.iter().map(|lead| (None, lead)).chain(leads) {
             let runs = wave.signal(lead.input).slots.feed.runs(lead.tap.supply);
             let (whole, heads, mut cold_until) = (lead.whole_times(), &runs.heads[..], 0);
+            let declined_before = declined.len();
             for (nth, fed) in runs.iter().enumerate() {
                 if let Some(ahead) = heads.get(nth + RUNS_AHEAD).map(|it| table.row(it.slot)) {
                     ahead.prefetch(mappings);
@@ -262,6 +264,7 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
                     declined.push(Declined { slot, lead: place, run: fed.run() });
                 }
             }
+            work::note_slotted_runs(heads.len() - (declined.len() - declined_before));
         }
         for cell in declined.iter().filter(|_| has_words).map(|it| &table.words(it.slot, column)[MARK]) {
             cell.set(cell.get() & !mark::DECLINED);
@@ -270,7 +273,7 @@ impl<'w, O: Slotted> Offer<'_, 'w, O> {
 }
 
 #[inline(never)]
-fn is_sound(intake: &Intake, wave: &KeyedWave, slot: KeySlot, key: u64) -> bool {
+fn is_sound(intake: &KeyedIntake, wave: &KeyedWave, slot: KeySlot, key: u64) -> bool {
     intake.check(wave.part(slot.part), key).is_ok()
 }
 
@@ -280,14 +283,18 @@ fn pack<O: Slotted>(parts: &[Option<Box<HeldPart>>], slot: KeySlot, key: u64) ->
 }
 
 #[inline(never)]
-fn prefetch_state<O: Slotted>(parts: &[Option<Box<HeldPart>>], (table, column): (&RowTable, Column), slot: KeySlot) {
+fn prefetch_state<O: Slotted>(
+    parts: &[Option<Box<HeldPart>>],
+    (table, column): (&RowTable, SlotColumn),
+    slot: KeySlot,
+) {
     if table.words(slot, column)[MARK].get() & mark::HAS_WORDS == 0 {
         state_of::<O>(parts, slot).into_iter().for_each(|state| O::prefetch_key(state, table.key(slot)));
     }
 }
 
 fn state_of<O: Slotted>(parts: &[Option<Box<HeldPart>>], slot: KeySlot) -> Option<&O::State> {
-    let HeldPart { body: Body::Reactor(running), .. } = parts[slot.part as usize].as_deref()? else { return None };
+    let HeldPart { body: PartBody::Reactor(running), .. } = parts[slot.part as usize].as_deref()? else { return None };
     Some(running.state.downcast_ref().expect(OWN))
 }
 
@@ -310,7 +317,7 @@ impl Lane {
 #[derive(Clone, Copy)]
 pub(crate) struct OwnWords<'a> {
     pub(super) table: &'a RowTable,
-    pub(super) column: Option<Column>,
+    pub(super) column: Option<SlotColumn>,
     pub(super) changed: &'a [KeySlot],
 }
 
@@ -376,7 +383,7 @@ impl KeyedSignal {
         has_bars: bool,
         indexes: &mut Vec<u32>,
     ) -> Option<Vec<Declined<'w>>> {
-        let (Some(plan), Role::Reactor(reactor)) = (self.slots.plan, &mut self.role) else { return None };
+        let (Some(plan), KeyedRole::Reactor(reactor)) = (self.slots.plan, &mut self.role) else { return None };
         let (clock_ms, operator): (_, &mut dyn AnyOperator) = (wave.facts.arrival().clock_ms(), &mut *reactor.operator);
         let (mut has_news, known) = (false, indexes.len());
         let quiet = reactor.aligned.iter().flat_map(|&place| &wave.signals[place].slots.news).map(|&(index, _)| index);
@@ -392,7 +399,8 @@ impl KeyedSignal {
         opened.sort_unstable();
         opened.dedup();
         for index in opened {
-            let Some(HeldPart { body: Body::Reactor(running), .. }) = self.parts[index as usize].as_deref_mut() else {
+            let Some(HeldPart { body: PartBody::Reactor(running), .. }) = self.parts[index as usize].as_deref_mut()
+            else {
                 continue;
             };
             self.slots.catch_up(index, &mut running.state);

@@ -18,12 +18,12 @@ pub(crate) struct KeySlot {
 
 /// Some words of each row.
 #[derive(Clone, Copy)]
-pub(crate) struct Column {
+pub(crate) struct SlotColumn {
     start: usize,
     len: usize,
 }
 
-impl Column {
+impl SlotColumn {
     /// Lets the compiler see a length that is known already.
     #[inline(always)]
     pub(super) fn of_len(self, len: usize) -> Self {
@@ -34,17 +34,17 @@ impl Column {
 
 /// One key's words, and then those of the rest of its chunk.
 #[derive(Clone, Copy)]
-pub(super) struct Row<'a>(&'a [Cell<i64>]);
+pub(super) struct SlotRow<'a>(&'a [Cell<i64>]);
 
-impl<'a> Row<'a> {
+impl<'a> SlotRow<'a> {
     #[inline(always)]
-    pub fn words(self, column: Column) -> &'a [Cell<i64>] {
+    pub fn words(self, column: SlotColumn) -> &'a [Cell<i64>] {
         &self.0[column.start..][..column.len]
     }
 
     /// Both ends, which is all of most columns.
     #[inline(always)]
-    pub fn prefetch(self, Column { start, len }: Column) {
+    pub fn prefetch(self, SlotColumn { start, len }: SlotColumn) {
         prefetch_index(self.0, start);
         prefetch_index(self.0, start + len - 1);
     }
@@ -57,7 +57,7 @@ pub(crate) struct RowTable {
     len: u32,
     width: usize,
     /// With the key.
-    mappings: Column,
+    mappings: SlotColumn,
 }
 
 /// A signal's column begins with these bits and the key's value. Its operator's words follow.
@@ -79,7 +79,7 @@ pub(super) const VALUE: usize = 1;
 pub(super) const WORDS: usize = 2;
 
 pub(super) const MAPPING_WORDS: usize = 2;
-const KEY: Column = Column { start: 0, len: 1 };
+const KEY: SlotColumn = SlotColumn { start: 0, len: 1 };
 
 impl RowTable {
     pub(super) fn new(parts: u32) -> Self {
@@ -88,16 +88,16 @@ impl RowTable {
     }
 
     /// They come before all other columns.
-    pub(super) fn add_mapping(&mut self) -> Column {
+    pub(super) fn add_mapping(&mut self) -> SlotColumn {
         self.mappings.len += MAPPING_WORDS;
         self.add_column(MAPPING_WORDS)
     }
 
     /// Its words begin as 0. No key has a slot yet.
-    pub(super) fn add_column(&mut self, len: usize) -> Column {
+    pub(super) fn add_column(&mut self, len: usize) -> SlotColumn {
         assert_eq!(self.len, 0, "columns come before rows");
         self.width += len;
-        Column { start: self.width - len, len }
+        SlotColumn { start: self.width - len, len }
     }
 
     #[inline]
@@ -126,13 +126,13 @@ impl RowTable {
     }
 
     #[inline(always)]
-    pub(super) fn row(&self, slot: KeySlot) -> Row<'_> {
+    pub(super) fn row(&self, slot: KeySlot) -> SlotRow<'_> {
         let number = slot.number as usize;
-        Row(&self.chunks[number / CHUNK_SLOTS][number % CHUNK_SLOTS * self.width..])
+        SlotRow(&self.chunks[number / CHUNK_SLOTS][number % CHUNK_SLOTS * self.width..])
     }
 
     #[inline(always)]
-    pub fn words(&self, slot: KeySlot, column: Column) -> &[Cell<i64>] {
+    pub fn words(&self, slot: KeySlot, column: SlotColumn) -> &[Cell<i64>] {
         self.row(slot).words(column)
     }
 
@@ -142,7 +142,7 @@ impl RowTable {
 
     #[inline]
     pub(super) fn prefetch_row(&self, slot: KeySlot) {
-        let (Row(row), mut place) = (self.row(slot), 0);
+        let (SlotRow(row), mut place) = (self.row(slot), 0);
         while place < self.width {
             prefetch_index(row, place);
             place += LINE_WORDS;
@@ -151,7 +151,7 @@ impl RowTable {
     }
 
     /// The words of all mappings, which each reader of runs may look at.
-    pub(super) fn mappings(&self) -> Column {
+    pub(super) fn mappings(&self) -> SlotColumn {
         self.mappings
     }
 

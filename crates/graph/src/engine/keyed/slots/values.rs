@@ -31,7 +31,7 @@ impl Given {
     }
 }
 
-struct Settling<'a> {
+struct SlotSettling<'a> {
     part: &'a mut HeldPart,
     lane: &'a mut Lane,
     delta: &'a mut DeltaWriter,
@@ -41,7 +41,7 @@ struct Settling<'a> {
     is_cold: bool,
 }
 
-impl Settling<'_> {
+impl SlotSettling<'_> {
     /// The usual case, in which one int follows another. Tells whether it applies.
     #[inline(always)]
     fn set_int(&mut self, Given { slot, key, int }: Given, cells: &[Cell<i64>]) -> bool {
@@ -135,7 +135,7 @@ impl KeyedSignal {
         let (table, start) = (&tables[self.slots.table], delta.bytes().len());
         let part = self.parts[index as usize].as_deref_mut().expect("it is held");
         let mut settling =
-            Settling { part, lane: &mut self.slots.lanes[index as usize], delta, growth: None, is_cold: false };
+            SlotSettling { part, lane: &mut self.slots.lanes[index as usize], delta, growth: None, is_cold: false };
         let row_of = |key| table.find(index, key).map(|slot| (slot, table.words(slot, column)));
         by_slots.sort_by_key(|it| it.key);
         keep_last(given);
@@ -151,7 +151,7 @@ impl KeyedSignal {
             }
         }
         others.for_each(|(key, value)| settling.set(key, value, row_of(key)));
-        let Settling { part, growth, delta, is_cold, .. } = settling;
+        let SlotSettling { part, growth, delta, is_cold, .. } = settling;
         self.slots.has_cold_values = is_cold;
         part.note_outputs(wave, &delta.bytes()[start..]);
         (part.is_unsaved, part.current_values) = (true, Default::default());

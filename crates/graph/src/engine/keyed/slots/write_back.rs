@@ -7,7 +7,7 @@ use crate::Value;
 use crate::engine::keyed::KeyMap;
 use crate::engine::keyed::circuit::KeyedSignal;
 use crate::engine::keyed::operator::AnyState;
-use crate::engine::keyed::part::{Body, HeldPart};
+use crate::engine::keyed::part::{HeldPart, PartBody};
 use crate::storage::key_map::saved_keys;
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -69,14 +69,14 @@ impl KeyedSignal {
             let [values, words] = own.newer();
             put_values(&values, &mut part.values);
             (part.is_unsaved, part.current_values) = (true, Default::default());
-            if let (Some(plan), Body::Reactor(running)) = (self.slots.plan, &mut part.body) {
+            if let (Some(plan), PartBody::Reactor(running)) = (self.slots.plan, &mut part.body) {
                 (plan.unpack)(&mut running.state, &words);
             }
             for (column, &slot) in own.column.iter().cycle().zip(own.changed) {
                 let marks = &own.table.words(slot, *column)[MARK];
                 marks.set(marks.get() & !(mark::LISTED | mark::NEW_VALUE | mark::NEW_WORDS));
             }
-            if let Body::Reactor(running) = &mut part.body {
+            if let PartBody::Reactor(running) = &mut part.body {
                 self.slots.catch_up(index, &mut running.state);
             }
             self.slots.lanes[index as usize].changed = Vec::new();
@@ -135,7 +135,9 @@ impl KeyedSignal {
             };
             holds(!has(mark::HAS_VALUE) || has_value(), "a row's value stands for an int in the map")?;
             let has_words = || match (self.slots.plan, part.map(|part| &part.body)) {
-                (Some(plan), Some(Body::Reactor(it))) => has(mark::NEW_WORDS) || (plan.packs_to)(&it.state, key, cells),
+                (Some(plan), Some(PartBody::Reactor(it))) => {
+                    has(mark::NEW_WORDS) || (plan.packs_to)(&it.state, key, cells)
+                }
                 _ => false,
             };
             holds(!has(mark::HAS_WORDS) || has_words(), "a row's words are those of its key's state")

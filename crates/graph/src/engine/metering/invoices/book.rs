@@ -2,13 +2,13 @@
 
 mod tip;
 
-pub(crate) use tip::{Reach, Tip, TipWords};
+pub(crate) use tip::{MeterReach, Tip, TipWords};
 
 use super::Invoice;
-use super::coverage::{News, Shortfall};
+use super::coverage::{Shortfall, SourceNews};
 use super::gaps::Gaps;
 use super::page::{Issued, OpenPage};
-use super::readings::{Doubted, Known, Reported};
+use super::readings::{DoubtedUse, Known, Reported};
 use super::spells::Spells;
 use super::{Page, Past, Source, Terms};
 use crate::engine::metering::QUARTER_HOUR_MS;
@@ -17,7 +17,7 @@ use crate::engine::metering::periods::{Stated, StatedPeriods};
 use crate::engine::plain::{Facts, widen};
 use crate::engine::rows::Asked;
 use crate::limits::DUE_LEAD_MS;
-use crate::standard::Line;
+use crate::model::terms::Line;
 use crate::types::amounts::Amounts;
 use crate::{Error, Number, Result, RuleSet, SeriesRow, SignalId};
 use itertools::Itertools;
@@ -86,6 +86,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         if has_new_rules {
             self.take_new_rules(terms, clock_ms)?;
         }
+        let is_raised = self.is_outdated(terms.rule_set);
         let regapped = self.cover(terms, past, facts, has_new_rules, &changed_ms);
         let edited_ms = terms.edited_ms.filter(|_| facts.is_edit_wave());
         let restated = edited_ms.map(|from_ms| self.restate(from_ms, terms, past, &mut touched)).transpose()?;
@@ -93,7 +94,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         for (place, source) in terms.sources.iter().enumerate() {
             let Some(id) = source.id else { continue };
             let news_ms = changed_ms(id).map(|ms| ms.min(clock_ms).min(facts.arrival().time_ms));
-            let is_unknown = is_new || is_outdated || facts.is_edit_wave();
+            let is_unknown = is_new || is_outdated || facts.is_edit_wave() || (is_raised && !source.seams.is_empty());
             let Some(changed_ms) = is_unknown.then_some(0).or(news_ms) else { continue };
             let known =
                 Known { reported: self.reported(source), doubted: self.gaps.doubted_of(source.hash), changed_ms };
@@ -166,7 +167,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         for source in meters() {
             let Some(id) = source.id.filter(|&id| has_new_terms || changed_ms(id).is_some()) else { continue };
             let (time_ms, first_ms) = (facts.arrival().time_ms, terms.calendar.first_ms);
-            let news = News { changed: &past.changed(id), time_ms, is_raised, first_ms };
+            let news = SourceNews { changed: &past.changed(id), time_ms, is_raised, first_ms };
             regapped.extend(coverage.follow(source, &past.readings(id), &news));
         }
         regapped.extend(has_new_terms.then(|| coverage.gap_times()).flatten());
@@ -330,11 +331,11 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         }
     }
 
-    fn doubt(&mut self, source: &Source, new: Vec<Doubted>) {
+    fn doubt(&mut self, source: &Source, new: Vec<DoubtedUse>) {
         let Some(all) = &mut self.gaps.doubted else { return };
         let old = if new.is_empty() { all.remove(&source.hash) } else { all.insert(source.hash, new.clone()) };
         let old = old.unwrap_or_default();
-        for Doubted { times, .. } in old.iter().chain(&new).filter(|it| old.contains(it) != new.contains(it)) {
+        for DoubtedUse { times, .. } in old.iter().chain(&new).filter(|it| old.contains(it) != new.contains(it)) {
             self.reconsider(times.start, |period| period.start < times.end);
         }
     }

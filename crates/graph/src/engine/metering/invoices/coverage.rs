@@ -3,7 +3,7 @@
 //! It follows the readings as they change, and outlasts them. So no period is read again, also when an edit gives it
 //! other bounds.
 
-use super::spells::{OPEN_MS, Spells, Times};
+use super::spells::{OPEN_MS, SpellTimes, Spells};
 use super::{Readings, Source};
 use crate::storage::store::{Datum, Direction, KnownBy, Series};
 use crate::{Change, Tracking, Value};
@@ -70,12 +70,12 @@ impl Shortfall {
 #[serde(bound = "")]
 pub(super) struct Coverage<S: Spells> {
     /// Each source that is the meter of some period. Its place numbers its sets, and so stays.
-    sources: Vec<Option<Followed>>,
+    sources: Vec<Option<FollowedSource>>,
     spells: S,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Followed {
+struct FollowedSource {
     /// See [`Source::hash`].
     hash: u64,
     /// A hash of the terms by which its readings were read.
@@ -85,7 +85,7 @@ struct Followed {
 }
 
 /// What a wave has done to a source.
-pub(super) struct News<'a> {
+pub(super) struct SourceNews<'a> {
     pub changed: &'a [Changed],
     /// The date of an undated update.
     pub time_ms: u64,
@@ -105,14 +105,14 @@ impl<S: Spells> Coverage<S> {
         for (place, followed) in self.sources.iter_mut().enumerate() {
             let is_gone = followed.take_if(|it| !is_meter(it.hash)).is_some();
             for key in Vec::from_iter(self.spells.keys().take_while(|_| is_gone)) {
-                let Meter { covered, estimated, retired } = Meter::new(place, key);
+                let CoveredMeter { covered, estimated, retired } = CoveredMeter::new(place, key);
                 [covered, estimated, retired].into_iter().for_each(|set| set.clear(&mut self.spells, 0..OPEN_MS));
             }
         }
     }
 
     /// Gives the times in which a period may have another [`Shortfall`] now.
-    pub fn follow(&mut self, source: &Source, readings: &Readings, news: &News) -> Vec<Range<u64>> {
+    pub fn follow(&mut self, source: &Source, readings: &Readings, news: &SourceNews) -> Vec<Range<u64>> {
         let (Readings { series, keys, .. }, terms) = (readings, hash_of_terms(source, news.first_ms));
         let place =
             self.place(source.hash).or_else(|| self.sources.iter().position(Option::is_none)).unwrap_or_else(|| {
@@ -120,29 +120,29 @@ impl<S: Spells> Coverage<S> {
                 self.sources.len() - 1
             });
         let is_new = self.sources[place].is_none();
-        let Followed { terms: known, unknown, .. } = self.sources[place].get_or_insert_with(|| {
+        let FollowedSource { terms: known, unknown, .. } = self.sources[place].get_or_insert_with(|| {
             let unknown = keys.iter().filter_map(|&key| unknown_times(series, key, news.is_raised));
             let unknown = unknown.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end));
-            Followed { hash: source.hash, terms: !terms, unknown: unknown.unwrap_or_default() }
+            FollowedSource { hash: source.hash, terms: !terms, unknown: unknown.unwrap_or_default() }
         });
         let since_ms = (std::mem::replace(known, terms) != terms).then(|| news.first_ms.max(unknown.end));
         let kept = |key| Some(since_ms?.max(series.dated.head(key).first_ms)..OPEN_MS);
         for (key, times) in keys.iter().filter_map(|&key| Some((key, kept(key)?))) {
-            Meter::new(place, key).go_on_from(&mut self.spells, series, times.start, is_new);
+            CoveredMeter::new(place, key).go_on_from(&mut self.spells, series, times.start, is_new);
         }
         let whole = keys.iter().filter_map(|&key| Some(Changed::added(key, kept(key)?)));
         let undated = keys.iter().filter(|&&key| series.has_undated_of(key));
         let undated = undated.map(|&key| Changed::added(key, news.time_ms..news.time_ms + 1));
         let follow =
-            |changed: Changed| Meter::new(place, changed.key).follow(&mut self.spells, series, source, changed);
+            |changed: Changed| CoveredMeter::new(place, changed.key).follow(&mut self.spells, series, source, changed);
         whole.chain(undated).chain(news.changed.iter().cloned()).filter_map(follow).collect()
     }
 
     /// Whether actual readings that follow this one, and are like it, change no spell but to [extend](Self::extend) the last.
     pub fn ends_with(&self, source: &Source, newest: &Datum) -> bool {
         let Some(place) = self.place(source.hash) else { return false };
-        let Meter { covered, estimated, retired } = Meter::new(place, newest.key);
-        let after = |set: Times| set.since(&self.spells, newest.time_ms + 1).next().map(|spell| spell.end);
+        let CoveredMeter { covered, estimated, retired } = CoveredMeter::new(place, newest.key);
+        let after = |set: SpellTimes| set.since(&self.spells, newest.time_ms + 1).next().map(|spell| spell.end);
         newest.revision().quality.is_actual()
             && newest.value.as_ref().is_some_and(|value| !source.retires(newest.time_ms, value))
             && [covered, estimated, retired].map(after) == [newest.until_ms(), None, None]
@@ -151,12 +151,12 @@ impl<S: Spells> Coverage<S> {
     /// Takes actual intervals that go on from the last.
     pub fn extend(&mut self, hash: u64, key: u64, times: Range<u64>) {
         let place = self.place(hash).expect("it has followed the earlier ones");
-        Meter::new(place, key).covered.add(&mut self.spells, times, HOLE_MS_MAX);
+        CoveredMeter::new(place, key).covered.add(&mut self.spells, times, HOLE_MS_MAX);
     }
 
     /// Whether it knows what these sources, of which each has replaced the one before, lack in a period.
     pub fn knows<'a>(&self, sources: impl Iterator<Item = &'a Source>, period: &Range<u64>) -> bool {
-        let is_known = |it: &Followed| period.end <= it.unknown.start || it.unknown.end <= period.start;
+        let is_known = |it: &FollowedSource| period.end <= it.unknown.start || it.unknown.end <= period.start;
         let mut all = sources.map(|source| self.sources[self.place(source.hash)?].as_ref().map(is_known));
         all.try_fold(true, |_, is_known| (is_known != Some(false)).then_some(is_known.is_some())) == Some(true)
     }
@@ -168,7 +168,7 @@ impl<S: Spells> Coverage<S> {
             let Some(place) = self.place(source.hash) else { continue };
             let is_dial =
                 source.trackings.iter().any(|it| matches!(it.0, Tracking::Dial { .. }) && overlap_ms(&it.1) > 0);
-            for meter in self.spells.keys().map(|key| Meter::new(place, key)) {
+            for meter in self.spells.keys().map(|key| CoveredMeter::new(place, key)) {
                 let gaps = meter.gaps(&self.spells, period);
                 let [missing, estimated, unseen]: [u64; 3] = gaps.map(|it| it.iter().map(overlap_ms).sum());
                 if unseen > 0 && !is_dial {
@@ -184,7 +184,8 @@ impl<S: Spells> Coverage<S> {
     /// The hull of the times in which some period may have a [`Shortfall`].
     pub fn gap_times(&self) -> Option<Range<u64>> {
         let meters = self.spells.keys().cartesian_product(0..self.sources.len());
-        let gaps = meters.flat_map(|(key, place)| Meter::new(place, key).gaps(&self.spells, &(0..OPEN_MS))).flatten();
+        let gaps =
+            meters.flat_map(|(key, place)| CoveredMeter::new(place, key).gaps(&self.spells, &(0..OPEN_MS))).flatten();
         gaps.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))
     }
 }
@@ -205,16 +206,16 @@ fn unknown_times(series: &Series, key: u64, is_raised: bool) -> Option<Range<u64
 
 /// One key of a source.
 #[derive(Clone, Copy)]
-struct Meter {
+struct CoveredMeter {
     /// By intervals, with the short holes between them.
-    covered: Times,
-    estimated: Times,
-    retired: Times,
+    covered: SpellTimes,
+    estimated: SpellTimes,
+    retired: SpellTimes,
 }
 
-impl Meter {
+impl CoveredMeter {
     fn new(source: usize, key: u64) -> Self {
-        let [covered, estimated, retired] = [0, 1, 2].map(|set| Times { key, number: 3 * source as u64 + set });
+        let [covered, estimated, retired] = [0, 1, 2].map(|set| SpellTimes { key, number: 3 * source as u64 + set });
         Self { covered, estimated, retired }
     }
 
@@ -250,7 +251,8 @@ impl Meter {
     /// Reads the changed times again, up to the readings beside them. Gives the hull of what its gaps differ in.
     fn follow(self, all: &mut impl Spells, series: &Series, source: &Source, changed: Changed) -> Option<Range<u64>> {
         let Changed { key, times, lost_ms, revised } = changed;
-        let has = |set: Times| set.since(all, times.start + 1).next().is_some_and(|spell| spell.start <= times.start);
+        let has =
+            |set: SpellTimes| set.since(all, times.start + 1).next().is_some_and(|spell| spell.start <= times.start);
         // No estimate takes the place of an actual reading.
         if revised.is_some_and(|value| !source.retires(times.start, &value))
             && !has(self.estimated)

@@ -1,17 +1,17 @@
 //! The times of which a book lacks something.
 
 use super::coverage::Coverage;
-use super::readings::Doubted;
+use super::readings::DoubtedUse;
 use super::spells::Spells;
 use serde::{Deserialize, Serialize, Serializer};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// By the [hash](super::Source::hash) of the meter's source. No list is empty.
-type BySource = BTreeMap<u64, Vec<Doubted>>;
+type BySource = BTreeMap<u64, Vec<DoubtedUse>>;
 
 #[derive(Default, Deserialize)]
-#[serde(bound = "", from = "Stored<BySource, Coverage<S>>")]
+#[serde(bound = "", from = "StoredGap<BySource, Coverage<S>>")]
 pub(super) struct Gaps<S: Spells> {
     /// The times whose amounts it has needed after they had expired.
     pub lost: Option<Range<u64>>,
@@ -22,14 +22,14 @@ pub(super) struct Gaps<S: Spells> {
 }
 
 impl<S: Spells> Gaps<S> {
-    pub fn doubted_of(&self, source: u64) -> &[Doubted] {
+    pub fn doubted_of(&self, source: u64) -> &[DoubtedUse] {
         self.doubted.as_ref().and_then(|all| all.get(&source)).map_or(&[], Vec::as_slice)
     }
 }
 
 /// Version 4 has the first two, and version 5 the third.
 #[derive(Serialize, Deserialize)]
-enum Stored<D, C> {
+enum StoredGap<D, C> {
     None,
     Lost(Range<u64>),
     Both(Option<Range<u64>>, D),
@@ -39,21 +39,21 @@ enum Stored<D, C> {
 impl<S: Spells> Serialize for Gaps<S> {
     fn serialize<T: Serializer>(&self, serializer: T) -> Result<T::Ok, T::Error> {
         let stored = match (self.lost.clone(), &self.doubted, &self.coverage) {
-            (lost, Some(doubted), Some(coverage)) => Stored::All(lost, doubted, coverage),
-            (lost, Some(doubted), None) => Stored::Both(lost, doubted),
-            (lost, None, _) => lost.map_or(Stored::None, Stored::Lost),
+            (lost, Some(doubted), Some(coverage)) => StoredGap::All(lost, doubted, coverage),
+            (lost, Some(doubted), None) => StoredGap::Both(lost, doubted),
+            (lost, None, _) => lost.map_or(StoredGap::None, StoredGap::Lost),
         };
         stored.serialize(serializer)
     }
 }
 
-impl<S: Spells> From<Stored<BySource, Coverage<S>>> for Gaps<S> {
-    fn from(stored: Stored<BySource, Coverage<S>>) -> Self {
+impl<S: Spells> From<StoredGap<BySource, Coverage<S>>> for Gaps<S> {
+    fn from(stored: StoredGap<BySource, Coverage<S>>) -> Self {
         match stored {
-            Stored::None => Self::default(),
-            Stored::Lost(lost) => Self { lost: Some(lost), ..Self::default() },
-            Stored::Both(lost, doubted) => Self { lost, doubted: Some(doubted), coverage: None },
-            Stored::All(lost, doubted, coverage) => Self { lost, doubted: Some(doubted), coverage: Some(coverage) },
+            StoredGap::None => Self::default(),
+            StoredGap::Lost(lost) => Self { lost: Some(lost), ..Self::default() },
+            StoredGap::Both(lost, doubted) => Self { lost, doubted: Some(doubted), coverage: None },
+            StoredGap::All(lost, doubted, coverage) => Self { lost, doubted: Some(doubted), coverage: Some(coverage) },
         }
     }
 }

@@ -1,8 +1,9 @@
 //! The quarter hours of one period, as each line sees them.
 
 use crate::engine::metering::QUARTER_HOUR_MS;
-use crate::standard::{Day, InvoiceParams, Line, Period};
+use crate::model::terms::{InvoiceParams, Line};
 use crate::types::amounts::Amounts;
+use crate::types::calendar::{Day, Period};
 use crate::types::piece::Piece;
 use crate::{ExactSum, Number, Result};
 use std::ops::Range;

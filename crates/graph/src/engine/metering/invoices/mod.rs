@@ -11,18 +11,17 @@ mod page;
 mod readings;
 mod sources;
 mod spells;
-mod statement;
 mod terms;
 
-pub(crate) use book::{Book, Reach, Tip, TipWords};
+pub(crate) use crate::model::terms::{Invoice, Item};
+pub(crate) use book::{Book, MeterReach, Tip, TipWords};
 pub(crate) use coverage::Changed;
 pub(crate) use grid::by_quarters;
 pub(crate) use page::Page;
 pub(crate) use readings::Readings;
 pub(crate) use sources::Source;
 pub(crate) use spells::{SpellList, SpellTable};
-pub use statement::{Invoice, Item};
-pub(crate) use terms::{Input, Terms};
+pub(crate) use terms::{LineInput, Terms};
 
 use crate::SignalId;
 use crate::types::amounts::Amounts;
@@ -32,7 +31,7 @@ use std::ops::Range;
 /// The facts behind one book, as they are after the open wave.
 pub(crate) trait Past {
     /// Adds the input's amounts in these times, and maybe others. Tells the times for which some are lost.
-    fn amounts(&self, input: &Input, times: Range<u64>, out: &mut Amounts) -> Option<Range<u64>>;
+    fn amounts(&self, input: &LineInput, times: Range<u64>, out: &mut Amounts) -> Option<Range<u64>>;
 
     fn readings(&self, source: SignalId) -> Readings<'_>;
 

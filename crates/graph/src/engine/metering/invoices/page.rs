@@ -2,7 +2,7 @@
 
 use super::coverage::Shortfall;
 use super::grid::{Grid, by_quarters};
-use super::readings::{Plan, Reported};
+use super::readings::{ReadingPlan, Reported};
 use super::terms::Edition;
 use super::{Invoice, Item};
 use super::{Past, Source, Terms};
@@ -20,15 +20,15 @@ use std::sync::Arc;
 const UNPLANNED: &str = "unknown, since an amount in it has no plan: send the plan of its time";
 
 /// Each from its [place](Grid) on, and the first from 0.
-type Plans = Vec<(u64, Plan)>;
+type PagePlans = Vec<(u64, ReadingPlan)>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(crate) struct Page<N: Number> {
     /// By line, and then any about missing plans, huge intervals or gaps. A period that a later calendar has done away with
     /// has none.
-    tallies: Vec<Tally<N>>,
-    plans: Plans,
+    tallies: Vec<LineTally<N>>,
+    plans: PagePlans,
     /// The sum of its [doubts](Amounts::doubts).
     doubts: IntSum,
     /// It has needed what was no longer kept.
@@ -48,7 +48,7 @@ pub(super) struct Issued<N> {
 /// Stored, so variants may only be appended.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(bound = "")]
-enum Tally<N: Number> {
+enum LineTally<N: Number> {
     Sum(N::Sum),
     /// By their first place, the intervals that rank among those up to themselves. So it has the highest of any
     /// beginning of the period, and a correction needs no amount from before its own interval.
@@ -66,7 +66,7 @@ enum Tally<N: Number> {
     Shortfall(Shortfall),
 }
 
-impl<N: Number> Tally<N> {
+impl<N: Number> LineTally<N> {
     fn records(&self) -> &[(u32, N)] {
         if let Self::Records(records) | Self::RecordsUpTo(records, ..) = self { records } else { &[] }
     }
@@ -83,12 +83,12 @@ fn saturated<N: Number>(sum: &N::Sum) -> N {
 }
 
 /// The highest intervals so far, each with its heat.
-struct Ranking<N> {
+struct HighestIntervals<N> {
     best: Vec<(usize, N)>,
     len: usize,
 }
 
-impl<N: Number> Ranking<N> {
+impl<N: Number> HighestIntervals<N> {
     /// Tells whether it ranks. One of 0 or less never does.
     fn offer(&mut self, heat: impl FnOnce() -> usize, growth: N) -> bool {
         if growth <= self.best.get(self.len - 1).map_or(N::default(), |least| least.1) {
@@ -112,18 +112,18 @@ impl<N: Number> Page<N> {
 
     /// Whether version 4 may have taken a missing plan for one that no line lists.
     pub(super) fn may_lack_a_plan(&self) -> bool {
-        self.plans.iter().any(|&(_, plan)| plan == Plan::Other)
+        self.plans.iter().any(|&(_, plan)| plan == ReadingPlan::Other)
     }
 
     pub(super) fn shortfall(&self) -> Shortfall {
-        let own = |tally: &Tally<N>| if let Tally::Shortfall(it) = *tally { Some(it) } else { None };
+        let own = |tally: &LineTally<N>| if let LineTally::Shortfall(it) = *tally { Some(it) } else { None };
         self.tallies.iter().find_map(own).unwrap_or_default()
     }
 
     /// It must not be void.
     pub(super) fn set_shortfall(&mut self, shortfall: Shortfall) {
-        self.tallies.retain(|tally| !matches!(tally, Tally::Shortfall(_)));
-        self.tallies.extend((shortfall != Shortfall::default()).then_some(Tally::Shortfall(shortfall)));
+        self.tallies.retain(|tally| !matches!(tally, LineTally::Shortfall(_)));
+        self.tallies.extend((shortfall != Shortfall::default()).then_some(LineTally::Shortfall(shortfall)));
     }
 
     /// Fetches what lies behind its pointers.
@@ -136,7 +136,7 @@ impl<N: Number> Page<N> {
     pub(super) fn grow(&mut self, is_meant: impl Fn(usize) -> bool, int: i64) {
         for (line, tally) in self.tallies.iter_mut().enumerate() {
             match tally {
-                Tally::Sum(sum) if is_meant(line) => sum.add(N::from_int(int)),
+                LineTally::Sum(sum) if is_meant(line) => sum.add(N::from_int(int)),
                 _ => {}
             }
         }
@@ -161,48 +161,49 @@ impl<'a, N: Number> OpenPage<'a, N> {
         let edition = terms.edition(period.start);
         if page.is_void() {
             let blank = |ranks| match ranks {
-                true if terms.rule_set >= RuleSet::Five => Tally::RecordsUpTo(Vec::new(), 0, N::Sum::default()),
-                true => Tally::Records(Vec::new()),
-                false => Tally::Sum(N::Sum::default()),
+                true if terms.rule_set >= RuleSet::Five => LineTally::RecordsUpTo(Vec::new(), 0, N::Sum::default()),
+                true => LineTally::Records(Vec::new()),
+                false => LineTally::Sum(N::Sum::default()),
             };
             page.tallies = edition.params.lines.iter().map(|line| blank(line.highest.is_some())).collect();
         }
         Ok(Self { page, grid: terms.grid(&period)?, period, terms, edition })
     }
 
-    fn counts(&self, line: usize, place: u32, plans: &Plans) -> bool {
-        let has_plan =
-            |wanted: &Vec<u32>| matches!(step_at(plans, place.into()).0, Plan::Numbered(it) if wanted.contains(it));
+    fn counts(&self, line: usize, place: u32, plans: &PagePlans) -> bool {
+        let has_plan = |wanted: &Vec<u32>| matches!(step_at(plans, place.into()).0, ReadingPlan::Numbered(it) if wanted.contains(it));
         self.grid.lines[line].holds_at(place) && self.edition.params.lines[line].plans.as_ref().is_none_or(has_plan)
     }
 
-    fn lacks_a_plan(&self, input: usize, place: u32, plans: &Plans) -> bool {
+    fn lacks_a_plan(&self, input: usize, place: u32, plans: &PagePlans) -> bool {
         let needs_one =
             |line: usize| self.edition.params.lines[line].plans.is_some() && self.grid.lines[line].holds_at(place);
-        *step_at(plans, place.into()).0 == Plan::Missing && self.lines_of(input).any(needs_one)
+        *step_at(plans, place.into()).0 == ReadingPlan::Missing && self.lines_of(input).any(needs_one)
     }
 
     fn add_unplanned(&mut self, input: usize, mut growth: N::Sum) {
         let Some(line) = self.lines_of(input).next().filter(|_| growth != N::Sum::default()) else { return };
         self.page.tallies.retain(|tally| match tally {
-            Tally::Unplanned(own, earlier) if *own as usize == line => {
+            LineTally::Unplanned(own, earlier) if *own as usize == line => {
                 growth.add_sum(earlier);
                 false
             }
             _ => true,
         });
-        self.page.tallies.extend((growth != N::Sum::default()).then_some(Tally::Unplanned(line as u32, growth)));
+        self.page.tallies.extend((growth != N::Sum::default()).then_some(LineTally::Unplanned(line as u32, growth)));
     }
 
     /// Finds the use without a plan that version 4 has left free, if a plan can still be applied to it.
     pub fn review(&mut self, past: &impl Past) {
         let plans = self.read_plans(past);
-        let as_before = |&(place, plan): &(u64, Plan)| (place, if plan == Plan::Missing { Plan::Other } else { plan });
+        let as_before = |&(place, plan): &(u64, ReadingPlan)| {
+            (place, if plan == ReadingPlan::Missing { ReadingPlan::Other } else { plan })
+        };
         if first_difference(&Vec::from_iter(plans.iter().map(as_before)), &self.page.plans).is_some() {
             return;
         }
         let mut found = Vec::new();
-        for &(place, _) in plans.iter().filter(|(_, plan)| *plan == Plan::Missing) {
+        for &(place, _) in plans.iter().filter(|(_, plan)| *plan == ReadingPlan::Missing) {
             let end = step_at(&plans, place).1.end.min(self.grid.len() as u64);
             let [start_ms, end_ms] =
                 [place, end].map(|it| self.grid.time_ms(it as u32).clamp(self.period.start, self.period.end));
@@ -211,7 +212,7 @@ impl<'a, N: Number> OpenPage<'a, N> {
                 let lost = past.amounts(&self.terms.inputs[input], start_ms..end_ms, &mut amounts);
                 let has_plans = self.lines_of(input).any(|line| self.edition.params.lines[line].plans.is_some());
                 if has_plans && lost.is_some_and(|lost| lost.start < end_ms && start_ms < lost.end) {
-                    return self.page.tallies.push(Tally::Waived);
+                    return self.page.tallies.push(LineTally::Waived);
                 }
                 by_quarters::<N>(&amounts, start_ms..end_ms, |quarter, growth| {
                     if self.lacks_a_plan(input, self.grid.place(quarter), &plans) {
@@ -259,7 +260,7 @@ impl<'a, N: Number> OpenPage<'a, N> {
         self.page.plans = present;
     }
 
-    fn read_plans(&mut self, past: &impl Past) -> Plans {
+    fn read_plans(&mut self, past: &impl Past) -> PagePlans {
         let source = self.edition.plan.as_ref().and_then(|all| self.terms.sources_before(all, self.period.end).last());
         let (steps, known) = match source.map(|source| source.id) {
             Some(Some(source)) => past.readings(source).plans(&self.period),
@@ -269,22 +270,26 @@ impl<'a, N: Number> OpenPage<'a, N> {
         let (known, mut plans) = (u64::from(self.grid.place(known)), self.page.plans.clone());
         if plans.is_empty() {
             self.page.is_lost |= known > 0;
-            plans.push((0, Plan::Other));
+            plans.push((0, ReadingPlan::Other));
         }
         let place = |quarter| known.max(self.grid.place(quarter).into());
-        let hold = |plans: &mut Plans, place: u64, plan| {
+        let hold = |plans: &mut PagePlans, place: u64, plan| {
             plans.truncate(plans.partition_point(|&(earlier, _)| earlier < place));
             plans.extend((place < self.grid.len() as u64).then_some((place, plan)));
         };
-        let is_waived = self.page.tallies.iter().any(|it| matches!(it, Tally::Waived));
+        let is_waived = self.page.tallies.iter().any(|it| matches!(it, LineTally::Waived));
         for &(quarter, plan) in &self.edition.first_plans {
-            hold(&mut plans, place(quarter), if is_waived && plan == Plan::Missing { Plan::Other } else { plan });
+            hold(
+                &mut plans,
+                place(quarter),
+                if is_waived && plan == ReadingPlan::Missing { ReadingPlan::Other } else { plan },
+            );
         }
         for (time_ms, plan) in steps {
             // The quarter hour in which the first plan begins does not have it yet, but waits for no other.
             let within = place(time_ms / QUARTER_HOUR_MS);
-            if *step_at(&plans, within).0 == Plan::Missing {
-                hold(&mut plans, within, Plan::Other);
+            if *step_at(&plans, within).0 == ReadingPlan::Missing {
+                hold(&mut plans, within, ReadingPlan::Other);
             }
             hold(&mut plans, place(time_ms.div_ceil(QUARTER_HOUR_MS)), plan);
         }
@@ -302,11 +307,11 @@ impl<'a, N: Number> OpenPage<'a, N> {
     }
 
     /// Adds what lies in these times to the sums. Gives the first place that has changed, if any line asks.
-    fn add(&mut self, input: usize, amounts: &Amounts, times: Range<u64>, plans: &Plans) -> Option<u32> {
+    fn add(&mut self, input: usize, amounts: &Amounts, times: Range<u64>, plans: &PagePlans) -> Option<u32> {
         let (mut tallies, lines, mut first) = (std::mem::take(&mut self.page.tallies), self.lines_of(input), None);
         let mut unplanned = N::Sum::default();
         let mut add = |line: usize, growth: &N::Sum| {
-            if let Tally::Sum(sum) = &mut tallies[line] {
+            if let LineTally::Sum(sum) = &mut tallies[line] {
                 sum.add_sum(growth);
             }
         };
@@ -359,9 +364,9 @@ impl<'a, N: Number> OpenPage<'a, N> {
         self.grid.lines[line].heats.partition_point(|&start| start <= place)
     }
 
-    fn ranking(&self, line: usize, records: &[(u32, N)]) -> Ranking<N> {
+    fn ranking(&self, line: usize, records: &[(u32, N)]) -> HighestIntervals<N> {
         let mut ranking =
-            Ranking { best: Vec::new(), len: self.edition.params.lines[line].highest.unwrap_or(1).into() };
+            HighestIntervals { best: Vec::new(), len: self.edition.params.lines[line].highest.unwrap_or(1).into() };
         // The last are the highest, so few of the others need their heat.
         records.iter().rev().for_each(|&(place, growth)| _ = ranking.offer(|| self.heat(line, place), growth));
         ranking
@@ -373,7 +378,7 @@ impl<'a, N: Number> OpenPage<'a, N> {
         line: usize,
         (input, place): (usize, u32),
         news: Option<&Amounts>,
-        plans: &Plans,
+        plans: &PagePlans,
         past: &impl Past,
     ) {
         let grid = self.grid.clone();
@@ -382,9 +387,9 @@ impl<'a, N: Number> OpenPage<'a, N> {
         let (first, mut sums) =
             (*earlier.last().unwrap_or(&0), Vec::<N::Sum>::with_capacity(news.map_or(0, Amounts::len)));
         let mut grown = match &self.page.tallies[line] {
-            Tally::RecordsUpTo(_, start, sum) if *start <= first => Some((*start, sum.clone())),
+            LineTally::RecordsUpTo(_, start, sum) if *start <= first => Some((*start, sum.clone())),
             // Version 4 tells the growth of a period's last interval only if that ranks.
-            Tally::Records(records) if later.is_empty() && self.terms.rule_set >= RuleSet::Five => {
+            LineTally::Records(records) if later.is_empty() && self.terms.rule_set >= RuleSet::Five => {
                 let last = records.last().filter(|it| it.0 == first && N::IS_EXACT && it.1 != N::GREATEST);
                 last.map(|&(start, growth)| {
                     let mut sum = N::Sum::default();
@@ -416,7 +421,7 @@ impl<'a, N: Number> OpenPage<'a, N> {
         records.truncate(records.partition_point(|&(start, _)| start < first));
         self.page
             .tallies
-            .retain(|it| !matches!(it, Tally::Huge(own, start, _) if *own as usize == line && *start >= first));
+            .retain(|it| !matches!(it, LineTally::Huge(own, start, _) if *own as usize == line && *start >= first));
         let (mut ranking, mut start, last) = (self.ranking(line, &records), first, first + sums.len() as u32);
         for end in later.iter().copied().take_while(|&end| end < last).chain([last]) {
             let mut sum = std::mem::take(&mut sum);
@@ -425,7 +430,7 @@ impl<'a, N: Number> OpenPage<'a, N> {
             let growth = saturated::<N>(&sum);
             records.extend(ranking.offer(|| self.heat(line, start), growth).then_some((start, growth)));
             if growth == N::GREATEST && self.is_exact() {
-                self.page.tallies.push(Tally::Huge(line as u32, start, sum.clone()));
+                self.page.tallies.push(LineTally::Huge(line as u32, start, sum.clone()));
             }
             if sum != N::Sum::default() {
                 grown = Some((start, sum));
@@ -434,8 +439,8 @@ impl<'a, N: Number> OpenPage<'a, N> {
         }
         let (start, sum) = grown.unwrap_or((first, sum));
         self.page.tallies[line] = match self.terms.rule_set >= RuleSet::Five {
-            true => Tally::RecordsUpTo(records, start, sum),
-            false => Tally::Records(records),
+            true => LineTally::RecordsUpTo(records, start, sum),
+            false => LineTally::Records(records),
         };
     }
 
@@ -452,10 +457,11 @@ impl<'a, N: Number> OpenPage<'a, N> {
     fn measure(&self, line: usize, reported: Reported) -> Result<N> {
         match &self.page.tallies[line] {
             _ if self.edition.inputs[line].is_none() => Ok(self.count(line, reported)),
-            Tally::Sum(sum) => sum.get(),
+            LineTally::Sum(sum) => sum.get(),
             tally if tally.records().iter().any(|record| record.1 == N::GREATEST) => Err(Error::overflow()),
             tally => {
-                let (Ranking { best, len }, mut sum) = (self.ranking(line, tally.records()), N::Sum::default());
+                let (HighestIntervals { best, len }, mut sum) =
+                    (self.ranking(line, tally.records()), N::Sum::default());
                 best.into_iter().for_each(|(_, growth)| sum.add(growth));
                 sum.divided_by(N::from_int(len as i64))
             }
@@ -470,11 +476,11 @@ impl<'a, N: Number> OpenPage<'a, N> {
     /// A measure that has overflowed, as a sum and what to divide it by. Version 4 kept no huge intervals.
     fn huge_measure(&self, line: usize) -> Option<(N::Sum, N)> {
         let records = match self.is_exact().then(|| &self.page.tallies[line])? {
-            Tally::Sum(sum) => return Some((sum.clone(), 1.into())),
+            LineTally::Sum(sum) => return Some((sum.clone(), 1.into())),
             tally => tally.records(),
         };
         let mut huge = Vec::from_iter(self.page.tallies.iter().filter_map(|tally| match tally {
-            Tally::Huge(own, start, sum) if *own as usize == line => Some((*start, sum)),
+            LineTally::Huge(own, start, sum) if *own as usize == line => Some((*start, sum)),
             _ => None,
         }));
         let is_kept = |&(place, growth): &(u32, N)| growth != N::GREATEST || huge.iter().any(|it| it.0 == place);
@@ -484,7 +490,7 @@ impl<'a, N: Number> OpenPage<'a, N> {
             more.remove_sum(one);
             saturated::<N>(&more).compare(N::default())
         });
-        let (Ranking { best, len }, mut sum) = (self.ranking(line, records), N::Sum::default());
+        let (HighestIntervals { best, len }, mut sum) = (self.ranking(line, records), N::Sum::default());
         let highest = huge.into_iter().unique_by(|&(start, _)| self.heat(line, start)).take(len);
         highest.for_each(|(_, growth)| sum.add_sum(growth));
         best.into_iter().filter(|&(_, growth)| growth != N::GREATEST).for_each(|(_, growth)| sum.add(growth));
@@ -501,7 +507,7 @@ impl<'a, N: Number> OpenPage<'a, N> {
             return Err(Error::in_doubt());
         }
         let (Edition { params, meter, .. }, mut sum) = (self.edition, N::Sum::default());
-        if self.page.tallies.iter().any(|it| matches!(it, Tally::Unplanned(..))) {
+        if self.page.tallies.iter().any(|it| matches!(it, LineTally::Unplanned(..))) {
             return Err(Error::new(UNPLANNED));
         }
         let (counted, end_ms) = (self.edition.counted().unwrap_or_default(), self.period.end);

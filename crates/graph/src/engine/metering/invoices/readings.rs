@@ -3,7 +3,7 @@
 use super::sources::Source;
 use crate::engine::metering::QUARTER_HOUR_MS;
 use crate::engine::metering::tracks::{Doubt, Tracks};
-use crate::storage::store::{Sample, Series};
+use crate::storage::store::{Datum, Direction, Sample, Series};
 use crate::{RuleSet, Value};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -44,9 +44,10 @@ impl Reported {
     }
 }
 
-/// Times in which a meter's use is not known, since its `register` has not believed a reading.
+/// Times in which a meter's use is not known, since its `register` has not believed a reading, or a rise crosses a
+/// [seam](super::sources::seams).
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Doubted {
+pub(super) struct DoubtedUse {
     key: u64,
     /// No reading after this time bears on it.
     settled_ms: u64,
@@ -55,7 +56,7 @@ pub(super) struct Doubted {
 
 /// Stored, so variants may only be appended.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) enum Plan {
+pub(super) enum ReadingPlan {
     /// No line can list it.
     Other,
     Numbered(u32),
@@ -63,7 +64,7 @@ pub(super) enum Plan {
     Missing,
 }
 
-impl Plan {
+impl ReadingPlan {
     pub fn of(value: &Value) -> Self {
         if let Value::Int(plan) = *value { plan.try_into().map_or(Self::Other, Self::Numbered) } else { Self::Other }
     }
@@ -72,13 +73,13 @@ impl Plan {
 /// What was known of a source before the open wave. It stands for the readings that have expired since.
 pub(super) struct Known<'a> {
     pub reported: Reported,
-    pub doubted: &'a [Doubted],
+    pub doubted: &'a [DoubtedUse],
     /// No reading before this time has changed.
     pub changed_ms: u64,
 }
 
 impl Readings<'_> {
-    pub(super) fn survey(&self, source: &Source, known: &Known, rule_set: RuleSet) -> (Reported, Vec<Doubted>) {
+    pub(super) fn survey(&self, source: &Source, known: &Known, rule_set: RuleSet) -> (Reported, Vec<DoubtedUse>) {
         let mut doubted = Vec::new();
         let of_key = |newest: Sample| match rule_set >= RuleSet::Five {
             true => {
@@ -137,20 +138,31 @@ impl Readings<'_> {
         !doubted.is_empty()
     }
 
-    fn add_doubted(&self, source: &Source, known: &Known, newest: &Sample, out: &mut Vec<Doubted>) {
+    fn add_doubted(&self, source: &Source, known: &Known, newest: &Sample, out: &mut Vec<DoubtedUse>) {
         let (key, from_ms) = (newest.key, known.changed_ms.max(self.series.whole_from_ms(newest.key)));
         out.extend(known.doubted.iter().filter(|it| it.key == key && it.settled_ms < from_ms).cloned());
+        for &seam_ms in source.seams.iter().filter(|&&seam_ms| from_ms <= seam_ms) {
+            let last = self.series.counted(key, 0..seam_ms + 1, Direction::Falling).next();
+            let is_served = |it: &Datum| it.value.as_ref().is_some_and(|value| !source.retires(it.time_ms, value));
+            // A later reading in between brings the invoice nothing either.
+            let earlier =
+                known.doubted.iter().filter(|it| (it.key, it.settled_ms, it.times.end) == (key, seam_ms, seam_ms));
+            let starts =
+                last.filter(is_served).map(|it| it.time_ms).into_iter().chain(earlier.map(|it| it.times.start));
+            let times = starts.min().map(|start_ms| start_ms..seam_ms).filter(|times| !times.is_empty());
+            out.extend(times.map(|times| DoubtedUse { key, settled_ms: seam_ms, times }));
+        }
         let Some(tracks) = self.tracks else { return };
         for (of, wired) in &source.needed {
             for Doubt { times, settled_ms } in tracks.doubted(*of, self.series, newest, from_ms) {
                 let times = times.start.max(wired.start)..times.end.min(wired.end);
-                out.extend((!times.is_empty()).then_some(Doubted { key, settled_ms, times }));
+                out.extend((!times.is_empty()).then_some(DoubtedUse { key, settled_ms, times }));
             }
         }
     }
 
     /// The plans that bear on these times, each from its time on, and the quarter hour from which they are known.
-    pub(super) fn plans(&self, times: &Range<u64>) -> (Vec<(u64, Plan)>, u64) {
+    pub(super) fn plans(&self, times: &Range<u64>) -> (Vec<(u64, ReadingPlan)>, u64) {
         let of_key = |&key: &u64| {
             let later = self.series.since(key, times.start).take_while(|sample| sample.time_ms < times.end);
             self.series.before(key, times.start).next().into_iter().chain(later)
@@ -158,7 +170,7 @@ impl Readings<'_> {
         let mut samples = Vec::from_iter(self.keys.iter().flat_map(of_key));
         samples.sort_by_key(|it| (it.time_ms, it.arrival.map(|arrival| (arrival.wave, it.number)), it.key));
         let known_ms = self.keys.iter().map(|&key| self.series.whole_from_ms(key)).fold(self.series.gap_ms(), u64::max);
-        let step = |sample: &Sample| (sample.time_ms, Plan::of(&sample.value));
+        let step = |sample: &Sample| (sample.time_ms, ReadingPlan::of(&sample.value));
         (samples.iter().map(step).collect(), known_ms.saturating_sub(1).div_ceil(QUARTER_HOUR_MS))
     }
 }

@@ -20,6 +20,8 @@ pub(crate) struct Source {
     pub(super) trackings: Vec<(Tracking, Range<u64>)>,
     /// The same, only for the times in which their amounts reach the invoice.
     pub(super) needed: Vec<(Tracking, Range<u64>)>,
+    /// See [`seams`].
+    pub(super) seams: Vec<u64>,
 }
 
 impl Source {
@@ -68,4 +70,19 @@ pub(super) fn trackings(
     let removed_ms = found.iter().map(|(_, times)| times.start).fold(removed_ms, u64::min);
     found.extend(graph.tracks(meter).iter().take_while(|_| removed_ms > 0).map(|&of| (of, 0..removed_ms)));
     found
+}
+
+/// The dates at which a total that brings a meter's `needed` rises took the place of another whose past it lacks. It sets
+/// aside the start of the rise across that date.
+pub(super) fn seams(graph: &Graph, invoice: SignalId, needed: &[(Tracking, Range<u64>)]) -> Vec<u64> {
+    if graph.rule_set() < RuleSet::Six || graph.unwired().next().is_none() {
+        return Vec::new();
+    }
+    let (mut found, mut seen, mut unvisited) = (BTreeSet::new(), BTreeSet::new(), vec![(invoice, 0)]);
+    while let Some((id, from_ms)) = unvisited.pop() {
+        found.extend(graph.lapse(id).map(|lapse| lapse.until_ms).filter(|&seam_ms| from_ms <= seam_ms));
+        let inputs = graph.dated().wires(id).into_iter().map(|wire| (wire.input, wire.from_ms.max(from_ms)));
+        unvisited.extend(inputs.filter(|&next| graph.has_dated_wiring(next.0) && seen.insert(next)));
+    }
+    found.into_iter().filter(|&seam_ms| needed.iter().any(|(_, times)| times.start == seam_ms)).collect()
 }

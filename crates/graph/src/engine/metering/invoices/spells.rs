@@ -10,15 +10,15 @@ const TIME_BITS: u32 = 43;
 pub(super) const OPEN_MS: u64 = (1 << TIME_BITS) - 1;
 
 /// The meter's key, and then the number of the set above the spell's end.
-type Place = (u64, u64);
+type SpellPlace = (u64, u64);
 
 /// The start of each spell, by its place: in a table, or in a list for each of many keys.
 pub(crate) trait Spells: Default + Serialize + DeserializeOwned {
-    fn at_or_before(&self, place: Place) -> Option<(Place, u64)>;
-    fn at_or_after(&self, place: Place) -> Option<(Place, u64)>;
+    fn at_or_before(&self, place: SpellPlace) -> Option<(SpellPlace, u64)>;
+    fn at_or_after(&self, place: SpellPlace) -> Option<(SpellPlace, u64)>;
     /// The place is free.
-    fn insert(&mut self, place: Place, start_ms: u64);
-    fn remove(&mut self, place: Place);
+    fn insert(&mut self, place: SpellPlace, start_ms: u64);
+    fn remove(&mut self, place: SpellPlace);
 
     /// Those that have a spell.
     fn keys(&self) -> impl Iterator<Item = u64> {
@@ -27,60 +27,60 @@ pub(crate) trait Spells: Default + Serialize + DeserializeOwned {
     }
 }
 
-pub(crate) type SpellTable = Table<Place, u64>;
+pub(crate) type SpellTable = Table<SpellPlace, u64>;
 
 impl Spells for SpellTable {
-    fn at_or_before(&self, place: Place) -> Option<(Place, u64)> {
+    fn at_or_before(&self, place: SpellPlace) -> Option<(SpellPlace, u64)> {
         Table::at_or_before(self, place)
     }
 
-    fn at_or_after(&self, place: Place) -> Option<(Place, u64)> {
+    fn at_or_after(&self, place: SpellPlace) -> Option<(SpellPlace, u64)> {
         Table::at_or_after(self, place)
     }
 
-    fn insert(&mut self, place: Place, start_ms: u64) {
+    fn insert(&mut self, place: SpellPlace, start_ms: u64) {
         Table::insert(self, place, start_ms);
     }
 
-    fn remove(&mut self, place: Place) {
+    fn remove(&mut self, place: SpellPlace) {
         Table::remove(self, place);
     }
 }
 
 /// Rising.
-pub(crate) type SpellList = Vec<(Place, u64)>;
+pub(crate) type SpellList = Vec<(SpellPlace, u64)>;
 
 impl Spells for SpellList {
-    fn at_or_before(&self, place: Place) -> Option<(Place, u64)> {
+    fn at_or_before(&self, place: SpellPlace) -> Option<(SpellPlace, u64)> {
         self[..self.partition_point(|it| it.0 <= place)].last().copied()
     }
 
-    fn at_or_after(&self, place: Place) -> Option<(Place, u64)> {
+    fn at_or_after(&self, place: SpellPlace) -> Option<(SpellPlace, u64)> {
         self.get(self.partition_point(|it| it.0 < place)).copied()
     }
 
-    fn insert(&mut self, place: Place, start_ms: u64) {
+    fn insert(&mut self, place: SpellPlace, start_ms: u64) {
         Vec::insert(self, self.partition_point(|it| it.0 < place), (place, start_ms));
     }
 
-    fn remove(&mut self, place: Place) {
+    fn remove(&mut self, place: SpellPlace) {
         Vec::remove(self, self.partition_point(|it| it.0 < place));
     }
 }
 
 /// One set of times among [`Spells`].
 #[derive(Clone, Copy)]
-pub(super) struct Times {
+pub(super) struct SpellTimes {
     pub key: u64,
     pub number: u64,
 }
 
-impl Times {
-    fn place(self, end_ms: u64) -> Place {
+impl SpellTimes {
+    fn place(self, end_ms: u64) -> SpellPlace {
         (self.key, self.number << TIME_BITS | end_ms.min(OPEN_MS))
     }
 
-    fn spell(self, found: Option<(Place, u64)>) -> Option<Range<u64>> {
+    fn spell(self, found: Option<(SpellPlace, u64)>) -> Option<Range<u64>> {
         found.filter(|&(it, _)| it == self.place(it.1 & OPEN_MS)).map(|(it, start_ms)| start_ms..it.1 & OPEN_MS)
     }
 

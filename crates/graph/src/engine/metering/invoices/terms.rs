@@ -1,11 +1,11 @@
 //! What an `invoice` charges in each period, over all its edits.
 
 use super::grid::Grid;
-use super::readings::Plan;
-use super::sources::{Source, trackings};
+use super::readings::ReadingPlan;
+use super::sources::{Source, seams, trackings};
 use crate::engine::metering::periods::Calendar;
 use crate::engine::metering::{QUARTER_HOUR_MS, first_difference, step_at};
-use crate::standard::{InvoiceParams, PeriodParams};
+use crate::model::terms::{InvoiceParams, PeriodParams};
 use crate::types::traits::Purpose;
 use crate::{Dated, Graph, Number, PriceForm, Result, RuleSet, SignalId, Term};
 use std::cell::RefCell;
@@ -20,7 +20,7 @@ const GRID_BYTES_MAX: [usize; 2] = [1 << 20, 64 << 20];
 pub(crate) struct Terms<N> {
     pub calendar: Calendar,
     /// The running totals that it has ever had.
-    pub inputs: Vec<Input>,
+    pub inputs: Vec<LineInput>,
     /// Those that have ever been its meter or its plan.
     pub sources: Vec<Source>,
     /// The start of the first period that the latest edit has changed.
@@ -38,7 +38,7 @@ type Grids = (BTreeMap<(u64, u64), Arc<Grid>>, usize);
 
 type Places<'a> = BTreeMap<&'a str, Range<usize>>;
 
-pub(crate) struct Input {
+pub(crate) struct LineInput {
     /// Of its name, which outlasts an edit.
     pub hash: u64,
     /// `None` once it is removed.
@@ -58,7 +58,7 @@ pub(super) struct Edition<N> {
     pub meter: Option<Range<usize>>,
     pub plan: Option<Range<usize>>,
     /// What holds before the plan's first reading, each from its quarter hour on.
-    pub first_plans: Vec<(u64, Plan)>,
+    pub first_plans: Vec<(u64, ReadingPlan)>,
 }
 
 impl<N> Edition<N> {
@@ -68,11 +68,11 @@ impl<N> Edition<N> {
     }
 }
 
-fn first_plans(dated: Dated, source: SignalId, rule_set: RuleSet) -> Vec<(u64, Plan)> {
+fn first_plans(dated: Dated, source: SignalId, rule_set: RuleSet) -> Vec<(u64, ReadingPlan)> {
     let unwritten = |form: &PriceForm| match form.terms() {
-        [Term::Source { unwritten, .. }] if unwritten.is_error() && rule_set >= RuleSet::Five => Plan::Missing,
-        [Term::Source { unwritten, .. }] => Plan::of(unwritten),
-        _ => Plan::Other,
+        [Term::Source { unwritten, .. }] if unwritten.is_error() && rule_set >= RuleSet::Five => ReadingPlan::Missing,
+        [Term::Source { unwritten, .. }] => ReadingPlan::of(unwritten),
+        _ => ReadingPlan::Other,
     };
     dated
         .price_forms(source)
@@ -105,7 +105,7 @@ impl<N: Number> Terms<N> {
             // Version 4 wired the namesake of a replaced total for all times.
             let replaced_ms = input.and_then(|input| dated.unwired_until_ms(input)).unwrap_or(0);
             let starts = wires.map(|it| it.from_ms.max(replaced_ms));
-            Input {
+            LineInput {
                 hash: xxh3_64(name.as_bytes()),
                 id: input,
                 is_fine: named.iter().any(|it| it.input == name && it.purpose == Purpose::EachAmount),
@@ -160,7 +160,8 @@ impl<N: Number> Terms<N> {
                 let (id, times) = (bearer.id.filter(|it| held.contains(it)), bearer.from_ms..until_ms);
                 let [trackings, needed] =
                     [false, true].map(|if_needed| id.map_or(Vec::new(), |id| trackings(graph, invoice, id, if_needed)));
-                sources.push(Source { hash: bearer.hash, id, times, no_meter, trackings, needed });
+                let seams = seams(graph, invoice, &needed);
+                sources.push(Source { hash: bearer.hash, id, times, no_meter, trackings, needed, seams });
             }
             places.insert(name, first..sources.len());
         }

@@ -1,18 +1,17 @@
 //! Cuts a running total's amounts into the periods of a local calendar. One [`Calendar`] serves any number of keys, each
 //! of which keeps only its periods' sums.
 
-mod calendar;
 mod recent;
 mod stated;
 mod statements;
 
-pub(crate) use calendar::Calendar;
+pub(crate) use crate::model::calendar::Calendar;
 pub(crate) use recent::RecentPeriods;
 pub(crate) use stated::{PackedStatements, StatedPeriods};
 pub(crate) use statements::{Stated, Statements};
 
 use crate::types::piece::{Phase, Piece};
-use crate::{Number, Result};
+use crate::{ExactSum, Number, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -61,4 +60,17 @@ pub(crate) fn book<N: Number>(
         from_ms = period.end;
     }
     Ok(())
+}
+
+impl Calendar {
+    /// Gives the periods that end after this time the bounds that they have by the zone's new rules.
+    fn move_bounds<N: Number>(&self, after_ms: u64, periods: &mut BTreeMap<u64, Booked<N::Sum>>) -> Result<()> {
+        for (end_ms, Booked { start_ms, amount }) in periods.split_off(&(after_ms + 1)) {
+            let period = self.around(start_ms.midpoint(end_ms))?;
+            let booked = periods.entry(period.end).or_default();
+            booked.start_ms = period.start;
+            booked.amount.add_sum(&amount);
+        }
+        Ok(())
+    }
 }

@@ -71,12 +71,12 @@ impl<S: Clone + Serialize + DeserializeOwned> StatedPeriods<S> for Table<u64, St
 pub(crate) struct PackedStatements {
     /// The entries as they were read, and then those that have been inserted since.
     bytes: Vec<u8>,
-    index: RefCell<Index>,
+    index: RefCell<PeriodIndex>,
 }
 
 /// It grows only as far back as a period is sought.
 #[derive(Default)]
-struct Index {
+struct PeriodIndex {
     /// The bytes of each period, by its end.
     places: BTreeMap<u64, Range<usize>>,
     /// Those of all periods that are older.
@@ -85,7 +85,7 @@ struct Index {
 
 impl Serialize for PackedStatements {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (Index { places, rest }, mut bytes) = (&*self.index.borrow(), Vec::with_capacity(self.bytes.len()));
+        let (PeriodIndex { places, rest }, mut bytes) = (&*self.index.borrow(), Vec::with_capacity(self.bytes.len()));
         places.values().rev().chain([rest]).for_each(|place| bytes.extend_from_slice(&self.bytes[place.clone()]));
         put_bytes(&bytes, serializer)
     }
@@ -94,7 +94,7 @@ impl Serialize for PackedStatements {
 impl<'de> Deserialize<'de> for PackedStatements {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes: Vec<u8> = take_bytes(deserializer)?;
-        Ok(Self { index: Index { rest: 0..bytes.len(), ..Index::default() }.into(), bytes })
+        Ok(Self { index: PeriodIndex { rest: 0..bytes.len(), ..PeriodIndex::default() }.into(), bytes })
     }
 }
 
@@ -119,7 +119,7 @@ impl PackedStatements {
 
     /// Makes sure that the index has all periods that end after this time, and the one before those.
     fn index_back_to<S: DeserializeOwned>(&self, time_ms: u64) {
-        let Index { places, rest } = &mut *self.index.borrow_mut();
+        let PeriodIndex { places, rest } = &mut *self.index.borrow_mut();
         while rest.start < rest.end && places.first_key_value().is_none_or(|(&end_ms, _)| end_ms > time_ms) {
             let ((end_ms, _), end) = self.entry::<S>(rest.start);
             places.insert(end_ms, std::mem::replace(&mut rest.start, end)..end);

@@ -22,12 +22,12 @@ pub(crate) struct Account<N: Number> {
     pub dated_until_ms: u64,
     /// Nor does one that lay ahead of the clocks when an edit removed its meter.
     stranded_until_ms: u64,
-    unpriced: Option<Box<Unpriced<N>>>,
+    unpriced: Option<Box<UnpricedAmounts<N>>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-struct Unpriced<N: Number> {
+struct UnpricedAmounts<N: Number> {
     /// The undated amounts that wait for a good price. No series need have them.
     waiting: Pile<N>,
     /// The dated ones that wait lie in these times.
@@ -43,7 +43,7 @@ struct Unpriced<N: Number> {
     error: Option<Error>,
 }
 
-impl<N: Number> Unpriced<N> {
+impl<N: Number> UnpricedAmounts<N> {
     fn first_unknown_ms(&self) -> Option<u64> {
         self.unknown_ms.or(self.priceless.first_ms())
     }
@@ -107,9 +107,9 @@ impl Account<i64> {
     pub fn widened(self) -> Account<f64> {
         let Self { owed, dated_until_ms, stranded_until_ms, unpriced } = self;
         let unpriced = unpriced.map(|ints| {
-            let Unpriced { waiting, waiting_dates, priceless, unknown_ms, holding, error } = *ints;
+            let UnpricedAmounts { waiting, waiting_dates, priceless, unknown_ms, holding, error } = *ints;
             let (waiting, priceless) = (waiting.widened(), priceless.widened());
-            Box::new(Unpriced { waiting, waiting_dates, priceless, unknown_ms, holding, error })
+            Box::new(UnpricedAmounts { waiting, waiting_dates, priceless, unknown_ms, holding, error })
         });
         Account { owed: crate::types::exact::widened::<f64>(&owed), dated_until_ms, stranded_until_ms, unpriced }
     }
@@ -134,7 +134,7 @@ impl<N: Number> Account<N> {
 
     /// Comes first in a wave. What has waited for a price that is now barred was never billed, and so is held.
     pub fn begin(&mut self, price: Price) {
-        let Some(Unpriced { waiting, holding, .. }) = self.unpriced.as_deref_mut() else { return };
+        let Some(UnpricedAmounts { waiting, holding, .. }) = self.unpriced.as_deref_mut() else { return };
         let is_barred = |piece: &Piece| parts(piece, price, [Version::Former]).any(|(_, [it])| it == UnitCost::Barred);
         if price.has_bars() && waiting.first().as_ref().is_some_and(is_barred) {
             for piece in std::mem::take(waiting).since(0) {
@@ -350,7 +350,7 @@ impl<N: Number> Account<N> {
 
     #[cold]
     pub fn keep_waiting(&mut self, part: Piece) {
-        let Unpriced { waiting, waiting_dates, .. } = &mut **self.unpriced.get_or_insert_default();
+        let UnpricedAmounts { waiting, waiting_dates, .. } = &mut **self.unpriced.get_or_insert_default();
         if part.arrival.is_some() {
             waiting.add_within(part, UNPRICED_MAX);
         } else {
@@ -387,7 +387,7 @@ impl<N: Number> Account<N> {
     }
 
     fn settle_held(&mut self, pricing: &mut Pricing<N>) {
-        let (price, Unpriced { priceless, holding, .. }) =
+        let (price, UnpricedAmounts { priceless, holding, .. }) =
             (pricing.price, &mut **self.unpriced.get_or_insert_default());
         // An edit of the price takes back all amounts from its date on.
         let [dated_ms, undated_ms] = [false, true].map(|is_undated| price.edited_ms(is_undated).unwrap_or(u64::MAX));

@@ -1,33 +1,28 @@
 //! What is known of a price that its reader has given up.
 
-use super::formula::{Formula, barred, has_bars};
+use super::formula::{PriceFormula, barred, has_bars};
 use super::price::{Reruns, Way};
 use super::{BarMark, Price, Stamp, UnitCost, Version, When};
 use crate::engine::metering::pile::{Pile, quarter_hour_of};
-use crate::types::failure::UNKNOWN;
 use crate::types::piece::Piece;
+use crate::types::reason::{Diagnosis, Reason};
 use crate::{Error, Number, RuleSet, Value};
 use itertools::Itertools;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// Follows the price's name. No name has a comma, and every true error begins with a name and a colon.
-const BARRED: &str = ", which is barred";
-
-pub(super) const QUARANTINED: &str = "it is quarantined";
-
 /// Stands in a quote for what the price of this name would give. It is no error, and takes no later price.
 pub(super) fn barred_value(price: &str) -> Value {
-    Value::Error(format!("\"{price}\"{BARRED}").into())
+    Value::Error(format!("\"{price}\"{}", Reason::Barred).into())
 }
 
 pub(super) fn is_barred(value: &Value) -> bool {
-    matches!(value, Value::Error(text) if text.starts_with('"') && text.ends_with(BARRED))
+    Diagnosis::of(value).is(Reason::Barred)
 }
 
 fn unknown_since(at_ms: u64, cause: &str) -> Error {
     let time = jiff::Timestamp::from_millisecond(at_ms as i64).unwrap_or_default();
-    Error::new(format!("unknown, since something dated {time} {cause} {UNKNOWN}"))
+    Error::new(format!("unknown, since something dated {time} {cause} {}", Reason::NeedsFallback))
 }
 
 impl Price<'_> {
@@ -42,7 +37,7 @@ impl Price<'_> {
     }
 
     /// When a part of the formula was quarantined, or ran again.
-    pub(super) fn marks(&self, formula: &Formula) -> Vec<Stamp> {
+    pub(super) fn marks(&self, formula: &PriceFormula) -> Vec<Stamp> {
         if has_bars() {
             formula.marks(self.key.map(|(_, key)| key)).filter_map(BarMark::stamp).collect()
         } else {
@@ -101,8 +96,7 @@ impl Price<'_> {
         self.way.is_literal = true;
         let now = self.has_bars().then(|| self.quote(When::undated(self.arrival), Version::Present).value);
         let Some(Some(Value::Error(text))) = now else { return Error::unpriced() };
-        let price = text.strip_suffix(QUARANTINED).and_then(|it| it.strip_suffix(": "));
-        price.map_or_else(Error::unpriced, Error::unpriced_by)
+        Diagnosis(&text).quarantined_price().map_or_else(Error::unpriced, Error::unpriced_by)
     }
 
     /// The error of a bill that has needed forgotten amounts of this time, or keeps these amounts without a price.
@@ -130,5 +124,14 @@ impl Price<'_> {
         }
         let names = bars.iter().map(|bar| bar.price.as_ref().unwrap_or(&bar.kind)).unique().join("\" or \"");
         unknown_since(at_ms, &format!("came after it had forgotten that time, or given up the price \"{names}\";"))
+    }
+}
+
+impl BarMark {
+    pub(super) fn stamp(self) -> Option<Stamp> {
+        match self {
+            Self::Stops(time_ms, wave) | Self::Resumes(time_ms, wave) => Some(Stamp { time_ms, wave }),
+            Self::None | Self::Unconfirmed | Self::Final => None,
+        }
     }
 }

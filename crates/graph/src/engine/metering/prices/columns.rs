@@ -2,7 +2,7 @@
 //!
 //! Each entry is what [`parts`] gives for its step, so a column only skips work.
 
-use super::formula::{Barred, Formula, barred};
+use super::formula::{Barred, PriceFormula, barred};
 use super::{Price, UnitCost, Version, parts};
 use crate::types::amounts::{Run, Shape};
 use crate::types::piece::{Piece, Scalar};
@@ -32,7 +32,7 @@ pub(super) struct Columns(FxHashMap<usize, Blocks>);
 
 #[derive(Default)]
 struct Blocks {
-    all: FxHashMap<Place, Box<[i64; BLOCK_STEPS as usize]>>,
+    all: FxHashMap<ColumnPlace, Box<[i64; BLOCK_STEPS as usize]>>,
     /// The last wave that it has been brought up to.
     wave: Option<u64>,
     /// That wave has changed the price, so the former one has blocks of its own.
@@ -47,7 +47,7 @@ struct Blocks {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Place {
+struct ColumnPlace {
     step_ms: u64,
     number: u64,
     is_point: bool,
@@ -56,7 +56,7 @@ struct Place {
 
 impl Blocks {
     fn forget(&mut self, times: &Range<u64>) {
-        for (&Place { step_ms, number, .. }, block) in &mut self.all {
+        for (&ColumnPlace { step_ms, number, .. }, block) in &mut self.all {
             let place = |step: u64| step.saturating_sub(number * BLOCK_STEPS).min(BLOCK_STEPS) as usize;
             block[place(times.start / step_ms)..place(times.end.div_ceil(step_ms))].fill(UNWORKED);
         }
@@ -81,12 +81,13 @@ impl Blocks {
             self.borrowing.clear();
         }
         // What was the present price is the former one now.
-        let is_moved = |&Place { step_ms, number, .. }: &Place| {
+        let is_moved = |&ColumnPlace { step_ms, number, .. }: &ColumnPlace| {
             let [start_ms, end_ms] = [number, number + 1].map(|it| (it * BLOCK_STEPS).saturating_mul(step_ms));
             moved.iter().any(|times| times.start < end_ms && start_ms < times.end)
         };
         let former = self.all.iter().take_while(|_| !moved.is_empty()).filter(|(place, _)| is_moved(place));
-        let former = Vec::from_iter(former.map(|(&place, block)| (Place { is_former: true, ..place }, block.clone())));
+        let former =
+            Vec::from_iter(former.map(|(&place, block)| (ColumnPlace { is_former: true, ..place }, block.clone())));
         moved.iter().for_each(|times| self.forget(times));
         self.all.extend(former);
         self.has_moved = !moved.is_empty();
@@ -97,7 +98,7 @@ impl Price<'_> {
     /// No fact that tells it from this time on has expired.
     fn kept_from_ms(&self) -> u64 {
         let of_basis = self.schedule.stretches().flat_map(|(basis, _)| {
-            let series = basis.formula.iter().flat_map(Formula::sources).map(|source| self.series(source.id));
+            let series = basis.formula.iter().flat_map(PriceFormula::sources).map(|source| self.series(source.id));
             let record = basis.recorded.and_then(|price| self.facts.record(price));
             series
                 .map(|it| it.kept_from_ms().max(it.gap_ms()))
@@ -163,7 +164,7 @@ impl Price<'_> {
         let mut step = run.start_ms / step_ms;
         let end = step + run.ints.len() as u64;
         while step < end {
-            let place = Place { step_ms, number: step / BLOCK_STEPS, is_point, is_former };
+            let place = ColumnPlace { step_ms, number: step / BLOCK_STEPS, is_point, is_former };
             let block = blocks.all.entry(place).or_insert_with(|| Box::new([UNWORKED; _]));
             let (first, len) = (step % BLOCK_STEPS, (end - step).min(BLOCK_STEPS - step % BLOCK_STEPS));
             let entries = &mut block[first as usize..][..len as usize];

@@ -1,14 +1,15 @@
 //! A price as a function of time and of sources, so that it can be worked out as of any time.
 
-use super::barred::{QUARANTINED, barred_value, is_barred};
+use super::barred::{barred_value, is_barred};
 use super::keyed::is_unmapped;
 use super::source::SourceTerm;
 use super::{BarMark, BarredKeys, PriceBar, Stamp};
-use crate::model::author::reactor::Moment;
+use crate::engine::author::reactor::Moment;
+use crate::engine::live::{Board, Live, Role, SlotNames, Wires};
+use crate::engine::runner::{Call, Outcome, Runner};
 use crate::model::graph::Setup;
-use crate::model::live::{Board, Live, Role, SlotNames, Wires};
-use crate::model::runner::{Call, Outcome, Runner};
 use crate::types::guard::as_a_price;
+use crate::types::reason::Reason;
 use crate::types::time::BY_CLOCKS;
 use crate::{Error, Graph, KeySpace, RuleSet, SignalId, Term, Value};
 use std::cell::RefCell;
@@ -17,7 +18,7 @@ use std::sync::{Arc, LazyLock};
 /// A user's kind could ask to run at every millisecond of a month.
 const STEP_MS_MIN: u64 = 1000;
 
-/// Stands in a quote for a [final error](Formula::is_final_error). It takes no later price.
+/// Stands in a quote for a [final error](PriceFormula::is_final_error). It takes no later price.
 pub(super) static FAILED: LazyLock<Value> = LazyLock::new(|| Value::Error("a formula that fails".into()));
 
 pub(super) fn is_failed(value: &Value) -> bool {
@@ -26,7 +27,7 @@ pub(super) fn is_failed(value: &Value) -> bool {
 
 /// A signal and all upstream of it, each after its inputs. The last field has a bit for each that is a `formula`, or rests
 /// on one.
-pub(super) struct Formula(Vec<(String, Operand)>, RuleSet, u64);
+pub(super) struct PriceFormula(Vec<(String, Operand)>, RuleSet, u64);
 
 const _: () = assert!(crate::limits::FORMULA_SIGNALS_MAX <= u64::BITS as usize);
 
@@ -103,7 +104,7 @@ pub(super) struct Occasion {
     pub timed_until_ms: u64,
 }
 
-impl Formula {
+impl PriceFormula {
     /// `None` if a term is gone, or the program no longer has one of its kinds.
     pub fn new(graph: &Graph, terms: &[Term]) -> Option<Self> {
         let (mut operands, mut spaces) = (Vec::new(), Vec::<Option<&KeySpace>>::new());
@@ -193,7 +194,7 @@ impl Formula {
             board.has_read_time.set(false);
             let (value, own_ms) = match marks.iter().rfind(|it| it.stamp().is_some_and(|it| it <= occasion.stamp)) {
                 _ if self.1 < RuleSet::Five => run_afresh(setup, inputs, &board, self, key, clock_ms)?,
-                Some(BarMark::Stops(..)) => (Error::new(QUARANTINED).into_value(name), u64::MAX),
+                Some(BarMark::Stops(..)) => (Error::new(Reason::Quarantined).into_value(name), u64::MAX),
                 _ if marks.is_empty() => run(setup, inputs, &board, self, key, clock_ms, BarMark::None)?,
                 _ => match occasion.rerun.filter(|mark| !marks.contains(mark) && !marks.contains(&BarMark::Final)) {
                     Some(mark) => run(setup, inputs, &board, self, key, clock_ms, mark)?,
@@ -273,7 +274,7 @@ fn run(
     Ok((value, wake_ms.and_then(|it| it.checked_next_multiple_of(STEP_MS_MIN)).unwrap_or(u64::MAX)))
 }
 
-impl SlotNames for Formula {
+impl SlotNames for PriceFormula {
     fn name(&self, slot: u32) -> &str {
         &self.0[slot as usize].0
     }

@@ -4,7 +4,6 @@
 //! its values. So all readers in an engine share one history, and none saves a part of it.
 
 mod account;
-mod bar;
 mod barred;
 mod columns;
 mod formula;
@@ -18,7 +17,6 @@ mod schedule;
 mod source;
 
 pub(crate) use account::{Account, Pricing, Pull, is_nothing, parts, priced};
-pub use bar::{BarMark, BarredKeys, PriceBar};
 pub(crate) use columns::{IRREGULAR, is_on_a_grid};
 pub(crate) use formula::{Barred, Unworked, add_bar, barred, barring, run_afresh};
 pub(crate) use held::Holding;
@@ -29,6 +27,7 @@ pub(crate) use schedule::Schedule;
 pub(crate) use source::{bits_of, unwritten_spell};
 
 use crate::types::piece::Arrival;
+use crate::types::price_bar::{BarMark, BarredKeys, PriceBar};
 use crate::{Error, Graph, SignalId, Spell, Value};
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;

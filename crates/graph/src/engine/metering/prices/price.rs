@@ -1,14 +1,14 @@
 //! One reader's price in one wave.
 
 use super::barred::is_barred;
-use super::formula::{Barred, FAILED, Formula, Occasion, Operand, Unworked, barred, is_failed};
+use super::formula::{Barred, FAILED, Occasion, Operand, PriceFormula, Unworked, barred, is_failed};
 use super::keyed::{KeyedFacts, is_unmapped};
-use super::remains::Leaf;
+use super::remains::RemainsLeaf;
 use super::schedule::{Basis, Schedule};
 use super::source::{KeyTerms, LastKeyTerms, SourceTerm, Undone, with_next};
 use super::{BarMark, Quote, Record, Stamp, When};
 use crate::engine::plain::Facts;
-use crate::past::history::InheritedPrice;
+use crate::past::seam::InheritedPrice;
 use crate::storage::store::Series;
 use crate::types::calendar::MINUTE_MS;
 use crate::types::piece::{Arrival, Scalar};
@@ -22,7 +22,7 @@ use std::sync::Arc;
 const OWN: usize = usize::MAX;
 
 /// The number of a schedule or a basis, and how it is asked.
-type Asked = (usize, Way);
+type PriceQuestion = (usize, Way);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Way {
@@ -72,7 +72,7 @@ impl UnitCost {
 }
 
 /// From each time on, a value and until when it holds.
-type Steps = BTreeMap<u64, (Value, u64)>;
+type PriceSteps = BTreeMap<u64, (Value, u64)>;
 
 /// Each result is the same for every reader, so only the first works it out.
 #[derive(Default)]
@@ -85,14 +85,14 @@ pub(super) struct Worked {
     terms: BTreeMap<(SignalId, bool), KeyTerms>,
     key_terms: BTreeMap<(SignalId, bool), LastKeyTerms>,
     /// By basis, by whether it is before the wave, by whether it is for one moment only, and by the time asked.
-    quotes: BTreeMap<(Asked, bool, bool, u64), Quote>,
+    quotes: BTreeMap<(PriceQuestion, bool, bool, u64), Quote>,
     /// By schedule: the last run of errors that was gone through, and what follows it.
-    errors: BTreeMap<(Asked, Version, bool), (Range<Stamp>, UnitCost)>,
+    errors: BTreeMap<(PriceQuestion, Version, bool), (Range<Stamp>, UnitCost)>,
     /// By keyed basis and the values of its sources: what it is within spans.
-    spans: BTreeMap<(usize, Vec<u8>), Steps>,
+    spans: BTreeMap<(usize, Vec<u8>), PriceSteps>,
     span_count: usize,
-    shifts: BTreeMap<Asked, Arc<[Range<Stamp>]>>,
-    moves: BTreeMap<Asked, Arc<[Range<u64>]>>,
+    shifts: BTreeMap<PriceQuestion, Arc<[Range<Stamp>]>>,
+    moves: BTreeMap<PriceQuestion, Arc<[Range<u64>]>>,
 }
 
 #[derive(Clone, Copy)]
@@ -122,7 +122,7 @@ impl<'a> Price<'a> {
         Self { inherited, ..self }
     }
 
-    fn number(&self) -> Asked {
+    fn number(&self) -> PriceQuestion {
         (if self.inherited.is_some() { OWN } else { self.schedule.number }, self.way)
     }
 
@@ -210,7 +210,7 @@ impl<'a> Price<'a> {
         if basis.is_keyed || when.clock_ms.is_some_and(|clock_ms| clock_ms != time_ms) {
             return self.work_out(basis, when, version);
         }
-        let is_momentary = when.is_point && basis.formula.as_ref().is_some_and(Formula::has_authors);
+        let is_momentary = when.is_point && basis.formula.as_ref().is_some_and(PriceFormula::has_authors);
         let place = |time_ms| ((basis.number, self.way), is_before, is_momentary, time_ms);
         let places = place(if is_momentary { time_ms } else { 0 })..=place(time_ms);
         if let Some((_, quote)) = self.worked().quotes.range(places).next_back()
@@ -292,7 +292,7 @@ impl<'a> Price<'a> {
     fn shared_value_at(
         &self,
         basis: &Basis,
-        formula: &Formula,
+        formula: &PriceFormula,
         sources: Vec<Value>,
         occasion: Occasion,
         since: Stamp,
@@ -345,7 +345,7 @@ impl<'a> Price<'a> {
             self.key_of(source.id).map_or_else(|| series.keys().any(is_ahead), |(_, key)| is_ahead(key))
         };
         // A lookup shows an error where its plan has a later price.
-        let differs = |formula: &Formula| formula.lookups().next().is_some() || formula.sources().any(is_ahead);
+        let differs = |formula: &PriceFormula| formula.lookups().next().is_some() || formula.sources().any(is_ahead);
         times.end == u64::MAX && !basis.formula.as_ref().is_some_and(differs)
     }
 
@@ -444,7 +444,7 @@ impl<'a> Price<'a> {
 
     /// Whether every moment of a [step](Self::cost) has its cost. A user's kind may read the time without saying so.
     pub fn holds_between_changes(&self) -> bool {
-        let has_authors = |basis: &Basis| basis.formula.as_ref().is_some_and(Formula::has_authors);
+        let has_authors = |basis: &Basis| basis.formula.as_ref().is_some_and(PriceFormula::has_authors);
         let is_plain = self.inherited.is_none() && self.key.is_none() && !self.facts.is_edit_wave();
         is_plain && !self.schedule.stretches().any(|(basis, _)| has_authors(basis))
     }
@@ -545,10 +545,10 @@ impl<'a> Price<'a> {
         doubted
     }
 
-    fn value_of(&self, leaf: &Leaf, stamp: Stamp) -> Option<Value> {
+    fn value_of(&self, leaf: &RemainsLeaf, stamp: Stamp) -> Option<Value> {
         match leaf {
-            Leaf::Source(source) => self.source_as_of(source, stamp, false).value,
-            Leaf::Lookup(lookup) => self.looked_up(*lookup, When::at(stamp), Version::Present).value,
+            RemainsLeaf::Source(source) => self.source_as_of(source, stamp, false).value,
+            RemainsLeaf::Lookup(lookup) => self.looked_up(*lookup, When::at(stamp), Version::Present).value,
         }
     }
 
@@ -598,7 +598,7 @@ impl<'a> Price<'a> {
 
 /// With the time until which it holds, if no source changes. The sources have had these values `since` then.
 fn value_at(
-    formula: &Formula,
+    formula: &PriceFormula,
     sources: Vec<Value>,
     occasion: Occasion,
     since: Stamp,

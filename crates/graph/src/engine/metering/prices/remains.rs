@@ -9,17 +9,17 @@ use serde_json::Value as Json;
 /// Each part comes after its inputs, and the last is the price.
 #[derive(Default)]
 pub(super) struct Remains {
-    parts: Vec<Part>,
+    parts: Vec<RemainsPart>,
     /// When it surely was an error.
     pub spells: Vec<Spell>,
 }
 
-enum Part {
+enum RemainsPart {
     Gone {
         size: f64,
         may_lack: bool,
     },
-    Kept(Leaf),
+    Kept(RemainsLeaf),
     /// Its result is no larger than `constant` plus each input's size times its gain.
     Standard {
         gains: Vec<(usize, f64)>,
@@ -30,7 +30,7 @@ enum Part {
     Unknown,
 }
 
-pub(super) enum Leaf {
+pub(super) enum RemainsLeaf {
     Source(SourceTerm),
     Lookup(SignalId),
 }
@@ -43,10 +43,10 @@ impl Remains {
     pub fn new(graph: &Graph, terms: &[Term]) -> Self {
         let (mut parts, mut spells) = (Vec::new(), Vec::<Vec<Spell>>::new());
         for term in terms {
-            let part = Part::new(graph, term);
+            let part = RemainsPart::new(graph, term);
             spells.push(match (term, &part) {
                 (Term::Gone(errors), _) => errors.spells.clone(),
-                (_, Part::Standard { gains, skips_missing: false, .. }) => {
+                (_, RemainsPart::Standard { gains, skips_missing: false, .. }) => {
                     let mut all = Vec::from_iter(gains.iter().flat_map(|&(input, _)| spells[input].clone()));
                     all.sort_unstable_by_key(|spell| (spell.start, spell.end));
                     all.dedup();
@@ -64,20 +64,20 @@ impl Remains {
     }
 
     /// Whether it may have been an error outside its spells, at a time at which the kept parts had these values.
-    pub fn may_have_failed(&self, value_of: impl Fn(&Leaf) -> Option<Value>) -> bool {
+    pub fn may_have_failed(&self, value_of: impl Fn(&RemainsLeaf) -> Option<Value>) -> bool {
         let (limit, mut known) = (size_of(Errors::SAFE_BITS), Vec::<(f64, bool)>::new());
         for part in &self.parts {
             let bound = match part {
-                &Part::Gone { size, may_lack } => (size <= limit).then_some((size, may_lack)),
-                Part::Kept(leaf) => value_of(leaf).and_then(|value| match Scalar::of_value(&value) {
+                &RemainsPart::Gone { size, may_lack } => (size <= limit).then_some((size, may_lack)),
+                RemainsPart::Kept(leaf) => value_of(leaf).and_then(|value| match Scalar::of_value(&value) {
                     Some(number) => Some((number.to_float().abs(), false)),
-                    None => matches!(leaf, Leaf::Source(it) if it.unwritten == value).then_some((0.0, true)),
+                    None => matches!(leaf, RemainsLeaf::Source(it) if it.unwritten == value).then_some((0.0, true)),
                 }),
-                Part::Standard { gains, constant, skips_missing } => {
+                RemainsPart::Standard { gains, constant, skips_missing } => {
                     let size = gains.iter().fold(*constant, |size, &(input, gain)| size + gain * known[input].0);
                     (size < limit).then(|| (size, !skips_missing && gains.iter().any(|&(input, _)| known[input].1)))
                 }
-                Part::Unknown => None,
+                RemainsPart::Unknown => None,
             };
             let Some(bound) = bound else { return true };
             known.push(bound);
@@ -86,14 +86,14 @@ impl Remains {
     }
 }
 
-impl Part {
+impl RemainsPart {
     fn new(graph: &Graph, term: &Term) -> Self {
         match term.clone() {
             Term::Gone(errors) => Self::Gone { size: size_of(errors.bits), may_lack: errors.may_be_more },
             Term::Source { id, initial, unwritten } => {
-                Self::Kept(Leaf::Source(SourceTerm { id, merge: graph.merge(id), initial, unwritten }))
+                Self::Kept(RemainsLeaf::Source(SourceTerm { id, merge: graph.merge(id), initial, unwritten }))
             }
-            Term::Lookup(id) => Self::Kept(Leaf::Lookup(id)),
+            Term::Lookup(id) => Self::Kept(RemainsLeaf::Lookup(id)),
             Term::Reactor { kind, kind_hash, params, inputs, .. } => {
                 let is_linear = |setup: &Setup| !setup.kind.codec.is_authors() && !setup.kind.traits.is_formula;
                 let setup = graph.reopen(&kind, kind_hash, &params).filter(is_linear);

@@ -1,6 +1,6 @@
 //! What a reader's price rests on at each time.
 
-use super::formula::{Formula, Occasion, Operand};
+use super::formula::{Occasion, Operand, PriceFormula};
 use super::remains::Remains;
 use crate::engine::metering::{first_difference, step_at};
 use crate::model::graph::dates::UNLISTED;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 pub(super) struct Basis {
     /// Its number in this engine.
     pub number: usize,
-    pub formula: Option<Formula>,
+    pub formula: Option<PriceFormula>,
     /// The price, if its recorded values may be needed.
     pub recorded: Option<SignalId>,
     /// Whether it differs from key to key.
@@ -116,7 +116,7 @@ impl Graph {
     pub(crate) fn unedited_value(&self, id: SignalId, arrival: Arrival) -> Option<Value> {
         let (_, form) = self.dated_before().price_forms(id).pop()?;
         let occasion = Occasion { key: None, stamp: arrival.into(), rerun: None, timed_until_ms: u64::MAX };
-        Some(Formula::new(self, form.terms())?.at(Vec::new(), occasion, arrival.clock_ms()).ok()?.0)
+        Some(PriceFormula::new(self, form.terms())?.at(Vec::new(), occasion, arrival.clock_ms()).ok()?.0)
     }
 }
 
@@ -192,8 +192,8 @@ impl Schedules {
         if let Some((_, basis)) = known.iter().find(|(other, _)| other == form) {
             return basis.clone();
         }
-        let formula = if let PriceForm::Formula(terms) = form { Formula::new(graph, terms) } else { None };
-        let is_recorded = *form == PriceForm::ByWaves || formula.as_ref().is_some_and(Formula::has_authors);
+        let formula = if let PriceForm::Formula(terms) = form { PriceFormula::new(graph, terms) } else { None };
+        let is_recorded = *form == PriceForm::ByWaves || formula.as_ref().is_some_and(PriceFormula::has_authors);
         let recorded = Some(price).filter(|price| is_recorded && price.index() < graph.len());
         let is_keyed = form.sources().chain(form.lookups()).chain(recorded).any(|id| graph.space(id).is_some());
         let remains = if formula.is_none() { Remains::new(graph, form.terms()) } else { Remains::default() };

@@ -19,17 +19,17 @@ pub(super) struct SourceTerm {
 }
 
 /// An update that holds, with what orders it among those of other keys.
-type Standing = ((Stamp, u64), Value);
+type StandingPrice = ((Stamp, u64), Value);
 
 /// For each key and stamp that this wave has changed, what held then before the wave.
 #[derive(Default)]
-pub(super) struct Undone(BTreeMap<(u64, Stamp), Option<Standing>>);
+pub(super) struct Undone(BTreeMap<(u64, Stamp), Option<StandingPrice>>);
 
 fn stamp_of(sample: &Sample) -> Stamp {
     sample.arrival.map_or(Stamp::start_of(sample.time_ms), Stamp::from)
 }
 
-fn standing_of(key: u64, sample: Sample) -> Standing {
+fn standing_of(key: u64, sample: Sample) -> StandingPrice {
     ((stamp_of(&sample), if sample.arrival.is_some() { sample.number } else { key }), sample.value)
 }
 
@@ -99,7 +99,7 @@ impl Undone {
         self.0.range((key, Stamp::default())..=(key, Stamp::NEVER)).map(|(&(_, stamp), _)| stamp)
     }
 
-    fn standing(&self, series: &Series, key: u64, stamp: Stamp) -> Option<Standing> {
+    fn standing(&self, series: &Series, key: u64, stamp: Stamp) -> Option<StandingPrice> {
         // No search goes beyond a change, where it could meet a long row of withdrawals again and again.
         let change = self.0.range((key, Stamp::default())..=(key, stamp)).next_back();
         let times = change.map_or(0, |((_, changed), _)| changed.time_ms)..=stamp.time_ms;
@@ -119,7 +119,7 @@ impl Undone {
 /// What one key has from one stamp until another.
 #[derive(Clone)]
 pub(super) struct KeyTerm {
-    own: Option<Standing>,
+    own: Option<StandingPrice>,
     since: Stamp,
     next: Option<Stamp>,
 }
@@ -215,7 +215,7 @@ impl SourceTerm {
         Quote { value: Some(value), ..quote }
     }
 
-    fn sum_of<N: Number>(&self, standing: &[Standing]) -> Value {
+    fn sum_of<N: Number>(&self, standing: &[StandingPrice]) -> Value {
         let (mut sum, values) = (N::Sum::default(), standing.iter().map(|(_, value)| value));
         values.chain([&self.initial]).flat_map(N::from_value).for_each(|term| sum.add(term));
         sum.get().and_then(N::into_value).unwrap_or_else(|error| error.into_value("a price"))

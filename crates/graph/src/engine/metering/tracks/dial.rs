@@ -1,6 +1,6 @@
 //! Which of a cumulative meter's readings to believe.
 
-use super::rule::{Made, Rule, Steady, Tip, is_no_meter};
+use super::rule::{Made, Rule, Steady, TrackTip, is_no_meter};
 use super::size::Size;
 use super::walk::stamp;
 use crate::storage::store::Sample;
@@ -74,11 +74,11 @@ impl NoMeter {
 pub(super) struct Dial<N: Number> {
     verdict: Verdict,
     /// The last reading that was believed.
-    high: Option<Shown<N>>,
+    high: Option<ShownReading<N>>,
     pace: Pace,
     /// A value that waits for the next to go on from it, as it was shown first and last. Without a `high`, the dial is
     /// [unproven](Self::unproven), and these are the two readings from which it may go on.
-    doubt: Option<Box<[Shown<N>; 2]>>,
+    doubt: Option<Box<[ShownReading<N>; 2]>>,
     former: Option<Box<FormerMeter<N>>>,
 }
 
@@ -94,7 +94,7 @@ enum Verdict {
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Shown<N> {
+struct ShownReading<N> {
     value: N,
     at_ms: u64,
     arrival: Option<Arrival>,
@@ -112,12 +112,12 @@ struct Pace {
 /// What a change of meter has left behind, in case it was none.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct FormerMeter<N> {
-    high: Shown<N>,
+    high: ShownReading<N>,
     pace: Pace,
     /// The new meter's first reading.
-    start: Shown<N>,
+    start: ShownReading<N>,
     /// What that has added, unless it is too much to list.
-    added: Option<Vec<Rise<N>>>,
+    added: Option<Vec<DialRise<N>>>,
 }
 
 /// A difference that need not fit a value.
@@ -128,7 +128,7 @@ struct Turn<N> {
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Rise<N> {
+struct DialRise<N> {
     turn: Turn<N>,
     /// Before `at_ms`.
     span_ms: u64,
@@ -136,7 +136,7 @@ struct Rise<N> {
     arrival: Option<Arrival>,
 }
 
-impl<N: Number> Shown<N> {
+impl<N: Number> ShownReading<N> {
     fn of(sample: &Sample) -> Option<Self> {
         Some(Self { value: N::from_value(&sample.value).ok()?, at_ms: sample.at_ms(), arrival: sample.arrival })
     }
@@ -168,7 +168,7 @@ impl Pace {
     }
 
     /// How far the dial may get from a reading within so many quarter hours.
-    fn reach<N: Number>(self, from: Shown<N>, quarters: u64) -> Size {
+    fn reach<N: Number>(self, from: ShownReading<N>, quarters: u64) -> Size {
         if self.fastest > 0.0 {
             return self.rises(REACH_RISES).max(self.over(REACH_PACES * quarters));
         }
@@ -182,9 +182,9 @@ impl<N: Number> Turn<N> {
         Size::between(self.from, self.to)
     }
 
-    fn between(self, earlier: Shown<N>, Shown { at_ms, arrival, .. }: Shown<N>) -> Rise<N> {
+    fn between(self, earlier: ShownReading<N>, ShownReading { at_ms, arrival, .. }: ShownReading<N>) -> DialRise<N> {
         let is_dated = earlier.arrival.or(arrival).is_none();
-        Rise { turn: self, span_ms: if is_dated { at_ms.saturating_sub(earlier.at_ms) } else { 0 }, at_ms, arrival }
+        DialRise { turn: self, span_ms: if is_dated { at_ms.saturating_sub(earlier.at_ms) } else { 0 }, at_ms, arrival }
     }
 
     /// The fewest values that add up to it.
@@ -202,7 +202,7 @@ impl<N: Number> Turn<N> {
     }
 }
 
-impl<N: Number> Rise<N> {
+impl<N: Number> DialRise<N> {
     fn pieces(self, key: u64) -> impl Iterator<Item = Piece> {
         let Self { turn, span_ms, at_ms, arrival } = self;
         let parts = turn.parts().filter_map(|part| Scalar::of_value(&part.into_value().ok()?));
@@ -229,7 +229,7 @@ impl Face {
     }
 
     /// How far the dial turns forward from one reading to another, through 0 if it has a rollover.
-    fn forward<N: Number>(&self, from: Shown<N>, to: Shown<N>) -> Option<Turn<N>> {
+    fn forward<N: Number>(&self, from: ShownReading<N>, to: ShownReading<N>) -> Option<Turn<N>> {
         match to.value >= from.value {
             true => Some(from.up_to(to)),
             false => Some(Turn { from: N::from_int(-self.rollover?), to: to.value.minus(from.value)? }),
@@ -237,7 +237,7 @@ impl Face {
     }
 
     /// The same either way, whichever is shorter.
-    fn shortest<N: Number>(&self, from: Shown<N>, to: Shown<N>) -> Turn<N> {
+    fn shortest<N: Number>(&self, from: ShownReading<N>, to: ShownReading<N>) -> Turn<N> {
         let back = self.forward(to, from).map(|Turn { from, to }| Turn { from: to, to: from });
         let ways = self.forward(from, to).into_iter().chain(back);
         ways.reduce(|on, back| if back.size().abs() < on.size() { back } else { on }).unwrap_or(from.up_to(to))
@@ -251,14 +251,14 @@ impl<N: Number> Dial<N> {
     }
 
     /// The reading from which its next rise may count.
-    fn anchor(&self) -> Option<Shown<N>> {
+    fn anchor(&self) -> Option<ShownReading<N>> {
         self.high.or(self.doubt.as_ref().map(|doubt| doubt[0]))
     }
 
     /// Its state after the `last` reading that has expired, if none of those was judged. That may be a glitch, so it counts
     /// only once a later reading goes on from it.
     pub fn unproven(face: &Face, last: &Sample) -> Self {
-        match Shown::of(last).filter(|shown| face.takes_for_a_reading(shown.value)) {
+        match ShownReading::of(last).filter(|shown| face.takes_for_a_reading(shown.value)) {
             Some(shown) => Self { verdict: Verdict::Doubted, doubt: Some(Box::new([shown; 2])), ..Self::default() },
             None => Self { verdict: Verdict::Ignored, ..Self::default() },
         }
@@ -287,7 +287,7 @@ impl<N: Number> Dial<N> {
 
     /// What a removal with this [stamp] would confirm, if it came next.
     pub fn doubt_before(&self, key: u64, removal_stamp: u64) -> Option<Confirmed> {
-        let Shown { value, at_ms, .. } = self.doubt.as_ref()?[0];
+        let ShownReading { value, at_ms, .. } = self.doubt.as_ref()?[0];
         let value_bits = match value.into() {
             Scalar::Int(int) => int as u64,
             Scalar::Float(float) => float.to_bits(),
@@ -297,13 +297,13 @@ impl<N: Number> Dial<N> {
 
     /// Given its last reading: from when its rise is not known, if that reading is doubted or off the dial.
     pub fn doubted_from_ms(&self, face: &Face, last: &Sample) -> Option<u64> {
-        let is_off = Shown::<N>::of(last).is_none_or(|shown| !face.can_show(shown.value));
+        let is_off = ShownReading::<N>::of(last).is_none_or(|shown| !face.can_show(shown.value));
         let is_doubted = self.doubt.as_ref().is_some_and(|doubt| self.high.is_some() || doubt[0] != doubt[1]);
         self.anchor().filter(|_| is_off || is_doubted).map(|anchor| anchor.at_ms)
     }
 
     /// What a removal that [confirms](NoMeter::confirms) adds: the doubted reading, if the dial can have got there.
-    fn last_rise(&self, face: &Face) -> Option<Rise<N>> {
+    fn last_rise(&self, face: &Face) -> Option<DialRise<N>> {
         let (high, [last, _]) = (self.high?, **self.doubt.as_ref()?);
         let is_possible = |turn: &Turn<N>| last.value > high.value || turn.size() <= face.capped::<N>(turn.size(), 2);
         let turn =
@@ -355,7 +355,7 @@ impl<N: Number> Rule for Dial<N> {
             let rise = removed.last_rise(face).filter(|_| face.no_meter.confirms(doubt));
             return made.pieces.extend(rise.into_iter().flat_map(|rise| rise.pieces(sample.key)));
         }
-        self.verdict = match (Shown::of(sample).filter(|shown| face.can_show(shown.value)), self.anchor()) {
+        self.verdict = match (ShownReading::of(sample).filter(|shown| face.can_show(shown.value)), self.anchor()) {
             (None, _) => Verdict::Ignored,
             (_, None) => Verdict::Believed,
             (Some(shown), Some(high)) => {
@@ -369,7 +369,7 @@ impl<N: Number> Rule for Dial<N> {
     }
 
     fn coast(&mut self, last: &Sample) {
-        match (self.verdict, Shown::of(last), &mut self.doubt) {
+        match (self.verdict, ShownReading::of(last), &mut self.doubt) {
             (Verdict::Believed, shown @ Some(_), _) => self.high = shown,
             (Verdict::Doubted, Some(shown), Some(doubt)) => doubt[1] = shown,
             _ => {}
@@ -416,7 +416,7 @@ impl<N: Number> Rule for Dial<N> {
     }
 
     #[inline]
-    fn to_tip(&self) -> Option<Tip> {
+    fn to_tip(&self) -> Option<TrackTip> {
         let Self { verdict: Verdict::Believed, high: Some(high), pace, doubt: None, former: None } = self else {
             return None;
         };
@@ -425,8 +425,8 @@ impl<N: Number> Rule for Dial<N> {
     }
 
     #[inline(always)]
-    fn of_tip([int, at_ms, fastest, interval]: Tip) -> Option<Self> {
-        let high = Some(Shown { value: N::from_int(int as i64), at_ms, arrival: None });
+    fn of_tip([int, at_ms, fastest, interval]: TrackTip) -> Option<Self> {
+        let high = Some(ShownReading { value: N::from_int(int as i64), at_ms, arrival: None });
         Some(Self {
             high,
             pace: Pace { fastest: f64::from_bits(fastest), interval: Some(interval) },
@@ -448,11 +448,11 @@ impl<N: Number> Rule for Dial<N> {
 struct Judge<'a, N: Number> {
     dial: &'a mut Dial<N>,
     face: &'a Face,
-    high: Shown<N>,
+    high: ShownReading<N>,
     /// Whether that has been believed.
     is_proven: bool,
-    doubt: Option<[Shown<N>; 2]>,
-    shown: Shown<N>,
+    doubt: Option<[ShownReading<N>; 2]>,
+    shown: ShownReading<N>,
     key: u64,
     made: &'a mut Made,
 }
@@ -481,7 +481,7 @@ impl<N: Number> Judge<'_, N> {
     }
 
     /// Of the two readings before this one, it goes on from the later. Nobody knows what the dial rose by up to that.
-    fn restart(&mut self, from: Shown<N>, turn: Turn<N>) -> Verdict {
+    fn restart(&mut self, from: ShownReading<N>, turn: Turn<N>) -> Verdict {
         self.advance(from, turn);
         Verdict::Restarted
     }
@@ -499,7 +499,7 @@ impl<N: Number> Judge<'_, N> {
             self.bring_former_back();
             return self.one_way();
         }
-        let goes_on = |&[doubted, _]: &[Shown<N>; 2]| match doubted.value > high.value {
+        let goes_on = |&[doubted, _]: &[ShownReading<N>; 2]| match doubted.value > high.value {
             true => doubted.up_to(shown).size() <= high.up_to(doubted).size().times(REACH_RISES as u8),
             false => shown.value < high.value,
         };
@@ -525,7 +525,7 @@ impl<N: Number> Judge<'_, N> {
         if turn.size().abs() <= self.reach(shown) && !is_blank {
             return self.advance(high, turn);
         }
-        let is_nearer = |&[it, _]: &[Shown<N>; 2]| face.shortest(it, shown).size().abs() < turn.size().abs();
+        let is_nearer = |&[it, _]: &[ShownReading<N>; 2]| face.shortest(it, shown).size().abs() < turn.size().abs();
         let Some([first, last]) = self.doubt.filter(is_nearer) else { return Verdict::Doubted };
         if !self.is_proven {
             return self.restart(last, face.shortest(last, shown));
@@ -538,11 +538,11 @@ impl<N: Number> Judge<'_, N> {
         self.advance(last, face.shortest(last, shown))
     }
 
-    fn reach(&self, to: Shown<N>) -> Size {
+    fn reach(&self, to: ShownReading<N>) -> Size {
         self.dial.pace.reach(self.high, self.high.quarters_to(to))
     }
 
-    fn rise_to(&self, to: Shown<N>) -> Option<Turn<N>> {
+    fn rise_to(&self, to: ShownReading<N>) -> Option<Turn<N>> {
         self.face.forward(self.high, to).filter(|rise| rise.size() <= self.face.capped::<N>(self.reach(to), 2))
     }
 
@@ -583,7 +583,7 @@ impl<N: Number> Judge<'_, N> {
         (self.high, self.doubt, self.dial.high, self.dial.pace) = (high, None, Some(high), pace);
     }
 
-    fn count(&mut self, rise: Rise<N>) {
+    fn count(&mut self, rise: DialRise<N>) {
         if let Some(former) = self.dial.former.as_mut().filter(|_| rise.turn.from != rise.turn.to) {
             former.added.take_if(|added| added.len() == LISTED_MAX);
             former.added.iter_mut().for_each(|added| added.push(rise));
@@ -591,7 +591,7 @@ impl<N: Number> Judge<'_, N> {
         self.made.pieces.extend(rise.pieces(self.key));
     }
 
-    fn advance(&mut self, from: Shown<N>, turn: Turn<N>) -> Verdict {
+    fn advance(&mut self, from: ShownReading<N>, turn: Turn<N>) -> Verdict {
         let (quarters, Pace { fastest, interval }) = (from.quarters_to(self.shown), &mut self.dial.pace);
         *fastest = fastest.max(turn.size().abs().rounded().min(f64::MAX) / quarters as f64);
         *interval = Some(interval.map_or(quarters, |interval| interval.min(quarters)));

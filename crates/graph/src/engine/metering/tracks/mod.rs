@@ -28,7 +28,7 @@ pub(crate) use rule::{Gain, is_no_meter};
 use serde::{Deserialize, Serialize};
 pub(crate) use size::Size;
 use std::collections::BTreeMap;
-use walk::{Entry, Landmarks};
+use walk::{Landmarks, SampleEntry};
 
 /// All tracks of one signal.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ pub(crate) struct Tracks(Vec<Track>);
 #[derive(Clone, Serialize, Deserialize)]
 struct Track {
     of: Tracking,
-    notes: Notes,
+    notes: TrackNotes,
     /// These three are of the open wave.
     #[serde(skip)]
     pieces: Vec<Piece>,
@@ -49,7 +49,7 @@ struct Track {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-enum Notes {
+enum TrackNotes {
     None,
     IntDial(Landmarks<Dial<i64>>),
     FloatDial(Landmarks<Dial<f64>>),
@@ -61,10 +61,10 @@ enum Notes {
 macro_rules! if_ordered {
     ($notes:expr, |$marks:ident| $body:expr) => {
         match $notes {
-            Notes::IntDial($marks) => $body,
-            Notes::FloatDial($marks) => $body,
-            Notes::Hold($marks) => $body,
-            Notes::None | Notes::Newest(_) => Default::default(),
+            TrackNotes::IntDial($marks) => $body,
+            TrackNotes::FloatDial($marks) => $body,
+            TrackNotes::Hold($marks) => $body,
+            TrackNotes::None | TrackNotes::Newest(_) => Default::default(),
         }
     };
 }
@@ -81,8 +81,8 @@ impl Tracks {
         let (count, confirms) = (self.0.len(), rule_set < RuleSet::Five);
         for track in self.0.iter_mut().filter(|_| !confirms) {
             match &mut track.notes {
-                Notes::IntDial(marks) => marks.stop_confirming(series),
-                Notes::FloatDial(marks) => marks.stop_confirming(series),
+                TrackNotes::IntDial(marks) => marks.stop_confirming(series),
+                TrackNotes::FloatDial(marks) => marks.stop_confirming(series),
                 _ => {}
             }
         }
@@ -95,25 +95,25 @@ impl Tracks {
                     };
                     let no_meter = no_meter.map_or(NoMeter::None, form);
                     match (Face { rollover, is_net, no_meter }) {
-                        face if is_float => Notes::FloatDial(Landmarks::new(face)),
-                        face => Notes::IntDial(Landmarks::new(face)),
+                        face if is_float => TrackNotes::FloatDial(Landmarks::new(face)),
+                        face => TrackNotes::IntDial(Landmarks::new(face)),
                     }
                 }
-                Tracking::Held { gap_ms, no_meter } => Notes::Hold(Landmarks::new((gap_ms, no_meter))),
-                Tracking::Mean { .. } => Notes::None,
+                Tracking::Held { gap_ms, no_meter } => TrackNotes::Hold(Landmarks::new((gap_ms, no_meter))),
+                Tracking::Mean { .. } => TrackNotes::None,
                 Tracking::Newest => {
-                    Notes::Newest(Newest::of(series, standing(), edit.filter(|_| rule_set >= RuleSet::Five)))
+                    TrackNotes::Newest(Newest::of(series, standing(), edit.filter(|_| rule_set >= RuleSet::Five)))
                 }
             };
             let others = || self.0.iter().rev().map(|track| &track.notes);
             match &mut notes {
                 _ if rule_set < RuleSet::Six => {}
-                Notes::IntDial(new) => new.take_over(
-                    others().find_map(|it| if let Notes::IntDial(it) = it { Some(it) } else { None }),
+                TrackNotes::IntDial(new) => new.take_over(
+                    others().find_map(|it| if let TrackNotes::IntDial(it) = it { Some(it) } else { None }),
                     series,
                 ),
-                Notes::FloatDial(new) => new.take_over(
-                    others().find_map(|it| if let Notes::FloatDial(it) = it { Some(it) } else { None }),
+                TrackNotes::FloatDial(new) => new.take_over(
+                    others().find_map(|it| if let TrackNotes::FloatDial(it) = it { Some(it) } else { None }),
                     series,
                 ),
                 _ => {}
@@ -129,7 +129,7 @@ impl Tracks {
 
     /// Takes all of a wave's changes, after the series has and before any of it expires.
     pub fn follow(&mut self, series: &Series, changes: &[Change<Value>], arrival: Arrival) {
-        let entries = Entry::all_of(changes, arrival);
+        let entries = SampleEntry::all_of(changes, arrival);
         self.0.iter_mut().for_each(|track| track.follow(series, changes, &entries, arrival));
         self.note_added(series, entries.iter().map(|entry| entry.sample.key).dedup(), |_, _, _| true);
     }
@@ -149,7 +149,7 @@ impl Tracks {
     ) -> bool {
         let (mut is_sure, mut has_others) = (true, false);
         for (track, (_, out)) in self.0.iter_mut().zip(out) {
-            if let Notes::IntDial(marks) = &mut track.notes {
+            if let TrackNotes::IntDial(marks) = &mut track.notes {
                 is_sure &= marks.add_run(series, run, is_newest, out);
                 let has_left_out = !marks.left_out.is_empty();
                 if marks.params.no_meter.code().is_some_and(|code| !is_newest || run.ints.contains(&code)) {
@@ -158,7 +158,7 @@ impl Tracks {
                 has_left_out.then(|| track.note_restarts());
                 continue;
             }
-            is_sure &= !matches!(track.notes, Notes::FloatDial(_));
+            is_sure &= !matches!(track.notes, TrackNotes::FloatDial(_));
             has_others = true;
             track.follow_run(series, run, arrival);
         }
@@ -221,8 +221,8 @@ impl Tracks {
     /// The times in which a dial's rise is in doubt, given its newest sample. It leaves out those that end before `from_ms`.
     pub fn doubted(&self, of: Tracking, series: &Series, newest: &Sample, from_ms: u64) -> Vec<Doubt> {
         match self.notes(of) {
-            Notes::IntDial(marks) => marks.doubted(series, newest, from_ms),
-            Notes::FloatDial(marks) => marks.doubted(series, newest, from_ms),
+            TrackNotes::IntDial(marks) => marks.doubted(series, newest, from_ms),
+            TrackNotes::FloatDial(marks) => marks.doubted(series, newest, from_ms),
             _ => Vec::new(),
         }
     }
@@ -240,8 +240,8 @@ impl Tracks {
         self.0.iter().find(|track| track.of == of)
     }
 
-    fn notes(&self, of: Tracking) -> &Notes {
-        self.track(of).map_or(&Notes::None, |track| &track.notes)
+    fn notes(&self, of: Tracking) -> &TrackNotes {
+        self.track(of).map_or(&TrackNotes::None, |track| &track.notes)
     }
 
     /// What the open wave has added and taken back.
@@ -270,8 +270,8 @@ impl Tracks {
         let mut found = Vec::new();
         for (key, from_ms) in track.ended.iter().map(|(&key, &from_ms)| (key, from_ms)).chain(recounted) {
             match &track.notes {
-                Notes::IntDial(marks) => marks.unconfirmed(series, key, from_ms, &mut |last| found.push(last)),
-                Notes::FloatDial(marks) => marks.unconfirmed(series, key, from_ms, &mut |last| found.push(last)),
+                TrackNotes::IntDial(marks) => marks.unconfirmed(series, key, from_ms, &mut |last| found.push(last)),
+                TrackNotes::FloatDial(marks) => marks.unconfirmed(series, key, from_ms, &mut |last| found.push(last)),
                 _ => {}
             }
         }
@@ -311,13 +311,13 @@ impl Tracks {
     }
 
     pub fn newest(&self) -> Option<&Newest> {
-        if let Notes::Newest(newest) = self.notes(Tracking::Newest) { Some(newest) } else { None }
+        if let TrackNotes::Newest(newest) = self.notes(Tracking::Newest) { Some(newest) } else { None }
     }
 
     pub fn newest_mut(&mut self) -> Option<&mut Newest> {
         self.0
             .iter_mut()
-            .find_map(|track| if let Notes::Newest(newest) = &mut track.notes { Some(newest) } else { None })
+            .find_map(|track| if let TrackNotes::Newest(newest) = &mut track.notes { Some(newest) } else { None })
     }
 
     /// What the key's last sample has added, unless that is forgotten.
@@ -342,7 +342,7 @@ impl Track {
     #[inline(never)]
     fn follow_run(&mut self, series: &Series, run: Run, arrival: Arrival) {
         let changes = Vec::from_iter(run.changes());
-        self.follow(series, &changes, &Entry::all_of(&changes, arrival), arrival);
+        self.follow(series, &changes, &SampleEntry::all_of(&changes, arrival), arrival);
     }
 
     #[inline]
@@ -351,15 +351,15 @@ impl Track {
         places.into_iter().for_each(|(key, stamp)| self.note_ended(key, stamp >> 1));
     }
 
-    fn follow(&mut self, series: &Series, changes: &[Change<Value>], entries: &[Entry], arrival: Arrival) {
+    fn follow(&mut self, series: &Series, changes: &[Change<Value>], entries: &[SampleEntry], arrival: Arrival) {
         if let Tracking::Dial { no_meter: Some(_), .. } = self.of {
-            entries.iter().for_each(|Entry { sample, .. }| self.note_ended(sample.key, sample.time_ms));
+            entries.iter().for_each(|SampleEntry { sample, .. }| self.note_ended(sample.key, sample.time_ms));
         }
         let Self { of, notes, pieces, left_out, .. } = self;
-        for Entry { sample, is_removed } in entries {
+        for SampleEntry { sample, is_removed } in entries {
             pieces.extend(power::mean(*of, sample).map(|piece| if *is_removed { piece.undone() } else { piece }));
         }
-        if let Notes::Newest(newest) = notes {
+        if let TrackNotes::Newest(newest) = notes {
             changes.iter().for_each(|change| newest.take(change, series, arrival));
         }
         if_ordered!(notes, |marks| {

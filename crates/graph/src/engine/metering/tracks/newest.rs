@@ -10,13 +10,13 @@ use serde::{Deserialize, Serialize};
 /// What a series does not tell of that. Times are wave times.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Newest {
-    by_key: Table<u64, Heard>,
+    by_key: Table<u64, HeardReading>,
     /// The last report from before the track began whose key is not known.
     pub unkeyed_ms: Option<u64>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Heard {
+struct HeardReading {
     /// When its latest reading was taken. One that was dated ahead counts from its arrival.
     dated_ms: Option<u64>,
     undated: Option<(u64, Value)>,
@@ -56,7 +56,7 @@ impl Newest {
             Some(edit) => found_ms(series, key, edit),
             None => taken_ms(series, key),
         };
-        let dated = |key| (key, Heard { dated_ms: dated_ms(key), ..Heard::default() });
+        let dated = |key| (key, HeardReading { dated_ms: dated_ms(key), ..HeardReading::default() });
         let mut newest = Self { by_key: series.keys().map(dated).collect(), unkeyed_ms: None };
         let kept = series.keys().filter_map(|key| series.newest(key));
         let kept = kept.filter(|last| last.arrival.is_some() && !last.value.is_error());
@@ -112,7 +112,7 @@ impl Newest {
     }
 
     pub fn heard_ms(&self, key: u64) -> Option<u64> {
-        let Heard { dated_ms, undated, .. } = self.by_key.get(key)?;
+        let HeardReading { dated_ms, undated, .. } = self.by_key.get(key)?;
         dated_ms.max(undated.map(|(time_ms, _)| time_ms))
     }
 

@@ -41,11 +41,11 @@ pub(crate) trait Rule: Clone + Default + PartialEq + Serialize + DeserializeOwne
     }
 
     /// A short form of a state that has nothing unusual in it.
-    fn to_tip(&self) -> Option<Tip> {
+    fn to_tip(&self) -> Option<TrackTip> {
         None
     }
 
-    fn of_tip(_: Tip) -> Option<Self> {
+    fn of_tip(_: TrackTip) -> Option<Self> {
         None
     }
 
@@ -59,7 +59,7 @@ pub(crate) trait Rule: Clone + Default + PartialEq + Serialize + DeserializeOwne
 }
 
 /// The last reading and its time, and two words that coasting leaves alone.
-pub(crate) type Tip = [u64; 4];
+pub(crate) type TrackTip = [u64; 4];
 
 #[derive(Default)]
 pub(crate) struct Steady {

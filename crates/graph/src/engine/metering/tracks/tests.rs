@@ -193,7 +193,7 @@ fn a_late_reading_costs_a_few_steps_and_a_calm_meter_a_few_marks() {
         let (sources, mut marks) = (&mut source(Merge::Last, 4000), Landmarks::<CountedDial>::new(PLAIN));
         let mut steps_for = |facts: &[Fact]| {
             wave(sources, facts, |series, changes, at| {
-                marks.follow(series, &Entry::all_of(changes, at), &mut Vec::new())
+                marks.follow(series, &SampleEntry::all_of(changes, at), &mut Vec::new())
             });
             STEPS.take()
         };

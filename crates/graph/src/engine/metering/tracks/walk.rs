@@ -4,7 +4,7 @@
 //! mark and the sample before it. A change is followed from there, with the old and the new state side by side, until
 //! the two are equal.
 
-use super::rule::{Gain, Made, Rule, Steady, Tip};
+use super::rule::{Gain, Made, Rule, Steady, TrackTip};
 use crate::engine::metering::batches::Batches;
 use crate::storage::row_map::RowMap;
 use crate::storage::store::{KnownBy, Sample, Series, Stretch, samples};
@@ -57,12 +57,12 @@ fn push_rises(readings: Run, steady: &Steady, out: &mut Amounts) {
 }
 
 /// A sample that the open wave has added or removed.
-pub(super) struct Entry {
+pub(super) struct SampleEntry {
     pub sample: Sample,
     pub is_removed: bool,
 }
 
-impl Entry {
+impl SampleEntry {
     /// By key and stamp, and then as they came.
     pub fn all_of(changes: &[Change<Value>], arrival: Arrival) -> Vec<Self> {
         let mut entries = Vec::with_capacity(changes.len());
@@ -100,7 +100,7 @@ pub(super) struct Landmarks<R: Rule> {
     lag_ms: u64,
     /// For some keys, the state after the last sample, and a stamp after which they have no mark. It only spares searches.
     #[serde(skip)]
-    tips: RowMap<(Tip, u64)>,
+    tips: RowMap<(TrackTip, u64)>,
     /// The keys and stamps that have been marked with a state that [has left something out](Rule::has_left_out).
     #[serde(skip)]
     pub left_out: Vec<(u64, u64)>,
@@ -184,9 +184,9 @@ impl<R: Rule> Landmarks<R> {
     }
 
     /// Gives what one key's entries add and take back.
-    pub fn follow(&mut self, series: &Series, entries: &[Entry], out: &mut Vec<Piece>) {
+    pub fn follow(&mut self, series: &Series, entries: &[SampleEntry], out: &mut Vec<Piece>) {
         let (key, start) = (entries[0].sample.key, out.len());
-        let lags = entries.iter().map(|Entry { sample, .. }| sample.time_ms.saturating_sub(sample.at_ms()));
+        let lags = entries.iter().map(|SampleEntry { sample, .. }| sample.time_ms.saturating_sub(sample.at_ms()));
         self.lag_ms = lags.fold(self.lag_ms, u64::max);
         let (floor, whole_from_ms) = (series.floor(key), series.whole_from_ms(key));
         let first = floor.as_ref().map_or(whole_from_ms << 1, |floor| stamp(floor) + 1);
@@ -330,8 +330,9 @@ impl<R: Rule> Landmarks<R> {
 
     /// The usual correction, which the first two entries are: one int takes another's place between two readings, and
     /// the rule is steady over either. It gives what [`follow_stretch`](Self::follow_stretch) would.
-    fn follow_steady(&self, series: &Series, entries: &[Entry], out: &mut Vec<Piece>) -> Option<()> {
-        let [Entry { sample: old, is_removed: true }, Entry { sample: new, is_removed: false }, later @ ..] = entries
+    fn follow_steady(&self, series: &Series, entries: &[SampleEntry], out: &mut Vec<Piece>) -> Option<()> {
+        let [SampleEntry { sample: old, is_removed: true }, SampleEntry { sample: new, is_removed: false }, later @ ..] =
+            entries
         else {
             return None;
         };
@@ -369,7 +370,7 @@ impl<R: Rule> Landmarks<R> {
 
     /// Goes on from the first entry until the entries make no more difference, and takes those that it passes.
     /// False if they may have changed the state after the last sample.
-    fn follow_stretch(&mut self, series: &Series, entries: &mut &[Entry], out: &mut Vec<Piece>) -> bool {
+    fn follow_stretch(&mut self, series: &Series, entries: &mut &[SampleEntry], out: &mut Vec<Piece>) -> bool {
         let (key, from) = (entries[0].sample.key, stamp(&entries[0].sample));
         let Some((before, read_ms, samples)) = series.around(key, from >> 1).filter(|_| from & 1 == 0) else {
             let state = self.state_before(series, key, from);
@@ -389,7 +390,7 @@ impl<R: Rule> Landmarks<R> {
         (mut new, unmarked_until): (R, u64),
         samples: impl Iterator<Item = Sample>,
         series: &Series,
-        entries: &mut &[Entry],
+        entries: &mut &[SampleEntry],
         out: &mut Vec<Piece>,
     ) -> bool {
         let (key, mut old, mut group) = (entries[0].sample.key, new.clone(), Vec::new());

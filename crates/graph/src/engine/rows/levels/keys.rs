@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// By signal of the [upstream](super::Upstream), those that it may have and that are needed, rising.
 /// A plain source has its meters, and a plain reactor the key 0.
-pub(super) struct Keys(Vec<Vec<u64>>);
+pub(super) struct WantedKeys(Vec<Vec<u64>>);
 
 /// How a reactor's keys come from those of its inputs.
-enum Link<'a> {
+enum KeyLink<'a> {
     /// From the same key of each keyed one, and from all plain ones.
     Aligned(&'a [SignalId]),
     LooksUp {
@@ -28,7 +28,7 @@ enum Link<'a> {
     },
 }
 
-impl<'a> Link<'a> {
+impl<'a> KeyLink<'a> {
     fn of(graph: &'a Graph, id: SignalId) -> Self {
         match *graph.inputs(id) {
             [mapping, ..] if graph.looks_up(id) => Self::LooksUp { mapping, choices: &graph.inputs(id)[1..] },
@@ -42,17 +42,17 @@ impl<'a> Link<'a> {
 }
 
 /// `None` stands for all keys.
-type Needed = Option<BTreeSet<u64>>;
+type NeededKeys = Option<BTreeSet<u64>>;
 
 /// Each key of each of these sources, with the source of the real graph that lacks its updates.
-type Unknown = BTreeMap<u64, SignalId>;
+type UnknownKeys = BTreeMap<u64, SignalId>;
 
 /// What a mapping shows for a key that has had no update.
 fn unmapped(graph: &Graph, mapping: SignalId) -> Option<&Value> {
     Some(graph.initial(mapping)).filter(|_| !graph.options(mapping).starts_empty)
 }
 
-impl Keys {
+impl WantedKeys {
     pub fn new(
         graph: &Graph,
         level: SignalId,
@@ -71,12 +71,12 @@ impl Keys {
             let mut keys = match () {
                 () if graph.is_source(id) => pasts[&id].keys(),
                 () if graph.space(id).is_none() => vec![0],
-                () => match Link::of(graph, id) {
-                    Link::Groups { mapping, members } => {
+                () => match KeyLink::of(graph, id) {
+                    KeyLink::Groups { mapping, members } => {
                         let groups = all[members.index()].iter().flat_map(|&key| named(mapping, key));
                         BTreeSet::from_iter(groups.chain(needed.iter().flatten().copied())).into_iter().collect()
                     }
-                    Link::LooksUp { mapping, .. } => all[mapping.index()].clone(),
+                    KeyLink::LooksUp { mapping, .. } => all[mapping.index()].clone(),
                     _ => {
                         let keyed = graph.inputs(id).iter().filter(|&&input| graph.space(input).is_some());
                         keyed.map(|input| all[input.index()].iter().copied()).kmerge().dedup().collect()
@@ -96,12 +96,12 @@ impl Keys {
     }
 
     /// The level's keys that depend on these keys of sources, in the wave that the engine has run.
-    pub fn unknown(&self, engine: &Engine, level: SignalId, sources: Vec<(SignalId, u64, SignalId)>) -> Unknown {
+    pub fn unknown(&self, engine: &Engine, level: SignalId, sources: Vec<(SignalId, u64, SignalId)>) -> UnknownKeys {
         if sources.is_empty() {
-            return Unknown::new();
+            return UnknownKeys::new();
         }
         let graph = engine.graph();
-        let mut all = vec![Unknown::new(); graph.len()];
+        let mut all = vec![UnknownKeys::new(); graph.len()];
         for (id, key, cause) in sources {
             all[id.index()].insert(if graph.space(id).is_some() { key } else { 0 }, cause);
         }
@@ -114,14 +114,14 @@ impl Keys {
             let each = |cause: &dyn Fn(u64) -> Option<SignalId>| {
                 self.of(id).iter().filter_map(|&key| Some((key, cause(key)?))).collect()
             };
-            all[id.index()] = match Link::of(graph, id) {
-                Link::Aligned(inputs) => each(&|key| inputs.iter().find_map(|&input| of(input, key))),
-                Link::Gathers { members, picked } => each(&|_| picked.map_or(any(members), |key| of(members, key))),
-                Link::Groups { mapping, .. } if any(mapping).is_some() => each(&|_| any(mapping)),
-                Link::Groups { mapping, members } => {
+            all[id.index()] = match KeyLink::of(graph, id) {
+                KeyLink::Aligned(inputs) => each(&|key| inputs.iter().find_map(|&input| of(input, key))),
+                KeyLink::Gathers { members, picked } => each(&|_| picked.map_or(any(members), |key| of(members, key))),
+                KeyLink::Groups { mapping, .. } if any(mapping).is_some() => each(&|_| any(mapping)),
+                KeyLink::Groups { mapping, members } => {
                     all[members.index()].iter().rev().map(|(&key, &cause)| (named(mapping, key), cause)).collect()
                 }
-                Link::LooksUp { mapping, choices } => each(&|key| {
+                KeyLink::LooksUp { mapping, choices } => each(&|key| {
                     let to = || Some(group_of(Some(&engine.key_value(mapping, key)?)));
                     of(mapping, key).or_else(|| match graph.space(choices[0]) {
                         Some(_) => of(choices[0], to()?),
@@ -142,23 +142,23 @@ fn needed(
     pasts: &BTreeMap<SignalId, SourcePast>,
     from_ms: u64,
     named: &dyn Fn(SignalId, u64) -> Vec<u64>,
-) -> Vec<Needed> {
+) -> Vec<NeededKeys> {
     let mut all = vec![Some(BTreeSet::new()); graph.len()];
     all[level.index()] = key.map(|key| [key].into());
     for id in graph.ids().skip(graph.source_count()).rev() {
         let own = all[id.index()].clone();
-        let mut add = |input: SignalId, more: &Needed| match (&mut all[input.index()], more) {
+        let mut add = |input: SignalId, more: &NeededKeys| match (&mut all[input.index()], more) {
             (Some(known), Some(more)) => known.extend(more),
             (known, _) => *known = None,
         };
-        match Link::of(graph, id) {
-            Link::Aligned(inputs) => inputs.iter().for_each(|&input| add(input, &own)),
-            Link::Gathers { members, picked } => add(members, &picked.map(|key| [key].into())),
-            Link::LooksUp { mapping, choices } => {
+        match KeyLink::of(graph, id) {
+            KeyLink::Aligned(inputs) => inputs.iter().for_each(|&input| add(input, &own)),
+            KeyLink::Gathers { members, picked } => add(members, &picked.map(|key| [key].into())),
+            KeyLink::LooksUp { mapping, choices } => {
                 add(mapping, &own);
                 add(choices[0], &own.map(|keys| keys.into_iter().flat_map(|key| named(mapping, key)).collect()));
             }
-            Link::Groups { mapping, members } => {
+            KeyLink::Groups { mapping, members } => {
                 // The keys that the mapping lacks have a group too.
                 let groups = own.filter(|groups| !groups.contains(&group_of(unmapped(graph, mapping))));
                 let keys = groups.map(|groups| {

@@ -13,11 +13,11 @@ use super::sheet::{PAGE_ROWS, RowPage, SeriesRow};
 use super::{SeriesQuery, extract::past_rules};
 use crate::engine::plain::ByRules;
 use crate::{Engine, Error, Graph, Merge, Result, SignalId, Value};
-use keys::Keys;
-use past::{Order, Report};
+use keys::WantedKeys;
+use past::{KeyReport, UpdateOrder};
 use std::collections::BTreeMap;
 use std::ops::Range;
-use upstream::{Inlet, Upstream};
+use upstream::{Upstream, UpstreamInlet};
 
 /// Of steps times the keys of the sources.
 const WORK_MAX: u64 = 50_000_000;
@@ -33,8 +33,8 @@ pub struct LevelRows {
     /// How many steps it has run.
     wave: u64,
     /// By inlet: that of a plain `last` source's value, which the newest of all its keys gives.
-    orders: Vec<Option<Order>>,
-    keys: Keys,
+    orders: Vec<Option<UpdateOrder>>,
+    keys: WantedKeys,
     /// The only one that is asked for.
     key: Option<u64>,
     /// The times that are left.
@@ -46,10 +46,10 @@ pub struct LevelRows {
 }
 
 /// What one stretch tells the scratch engine of a source's key.
-struct News {
+struct StretchNews {
     inlet: usize,
     key: u64,
-    report: Report,
+    report: KeyReport,
 }
 
 impl Engine {
@@ -68,7 +68,7 @@ impl LevelRows {
         let pasts = upstream.inlets.iter().filter_map(|it| Some((it.shown?, it.source)));
         let pasts = pasts.chain(upstream.inlets.iter().filter_map(|it| Some((it.heard?, it.source))));
         let pasts = BTreeMap::from_iter(pasts.map(|(id, source)| (id, circuit.source_past(source))));
-        let keys = Keys::new(&upstream.graph, upstream.level, query.key, &pasts, times.start);
+        let keys = WantedKeys::new(&upstream.graph, upstream.level, query.key, &pasts, times.start);
         let key_count = upstream.inlets.iter().map(|inlet| inlet.keys(&keys).len().max(1) as u64).sum();
         let step_count = times.end.saturating_sub(times.start).div_ceil(step_ms);
         if step_count.saturating_mul(key_count) > WORK_MAX {
@@ -98,7 +98,7 @@ impl LevelRows {
             for &key in own.keys(&self.keys).iter() {
                 let past = source.of_key(key);
                 unkept.extend(past.unkept().map(|times| (inlet, key, times)));
-                past.follow(&steps, |step, report| news[step].push(News { inlet, key, report }));
+                past.follow(&steps, |step, report| news[step].push(StretchNews { inlet, key, report }));
             }
         }
         unkept.retain(|(.., times)| steps.first().is_some_and(|&first| first < times.end));
@@ -113,9 +113,9 @@ impl LevelRows {
         Ok(WORK_NS * self.key_count * steps.len() as u64)
     }
 
-    fn write(&mut self, News { inlet, key, report }: News) {
+    fn write(&mut self, StretchNews { inlet, key, report }: StretchNews) {
         let Self { scratch, orders, .. } = self;
-        let (graph, Inlet { shown, heard, .. }) = (&self.upstream.graph, self.upstream.inlets[inlet]);
+        let (graph, UpstreamInlet { shown, heard, .. }) = (&self.upstream.graph, self.upstream.inlets[inlet]);
         let slot = |id| scratch.slot(id).expect("it holds all");
         let [shown_slot, heard_slot] = [shown, heard].map(|id| id.map(slot));
         if let Some(slot) = heard_slot {
@@ -135,7 +135,7 @@ impl LevelRows {
     fn add_rows(&mut self, at_ms: u64, unkept: impl Iterator<Item = (usize, u64)>, real: &Graph) {
         let (Upstream { graph, level, inlets }, scratch) = (&self.upstream, &self.scratch);
         let errors = Vec::from_iter(unkept.flat_map(|(inlet, key)| {
-            let Inlet { source, shown, heard } = inlets[inlet];
+            let UpstreamInlet { source, shown, heard } = inlets[inlet];
             shown.into_iter().chain(heard).map(move |id| (id, key, source))
         }));
         let unknown = self.keys.unknown(scratch, *level, errors);

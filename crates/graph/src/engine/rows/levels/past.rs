@@ -36,12 +36,12 @@ pub(crate) struct KeyPast<'a> {
 }
 
 /// Of two updates, the later in this order stands: by time, the undated last, then by arrival and by key.
-pub(super) type Order = (u64, Option<(u64, u64)>, u64);
+pub(super) type UpdateOrder = (u64, Option<(u64, u64)>, u64);
 
 /// A key at one time.
 #[derive(Clone, PartialEq)]
-pub(super) struct Report {
-    pub order: Order,
+pub(super) struct KeyReport {
+    pub order: UpdateOrder,
     pub value: Value,
     /// When the latest of its updates was due.
     pub heard_ms: u64,
@@ -91,12 +91,12 @@ impl KeyPast<'_> {
     }
 
     /// Reports each of these rising times at which the key differs from the time before.
-    pub(super) fn follow(&self, times_ms: &[u64], mut each: impl FnMut(usize, Report)) {
+    pub(super) fn follow(&self, times_ms: &[u64], mut each: impl FnMut(usize, KeyReport)) {
         let Some(&first_ms) = times_ms.first() else { return };
         let mut samples = self.since(self.start_ms(first_ms)).peekable();
         // They have begun, and are not yet due.
         let mut waiting = Vec::from_iter(self.last_undated.clone());
-        let mut standing = None::<Report>;
+        let mut standing = None::<KeyReport>;
         for (step, &now_ms) in times_ms.iter().enumerate() {
             let (before, mut count) = (standing.clone(), 0);
             while let Some(sample) = samples.next_if(|it| it.time_ms <= now_ms) {
@@ -116,13 +116,13 @@ impl KeyPast<'_> {
         }
     }
 
-    fn take(&self, standing: &mut Option<Report>, sample: Sample) {
+    fn take(&self, standing: &mut Option<KeyReport>, sample: Sample) {
         // A floor's wave is not known, and it came before all that are kept.
         let arrival = sample.arrival.map(|it| (it.wave.wrapping_add(1), sample.number));
         let (order, heard_ms) = ((sample.time_ms, arrival, sample.key), self.due_ms(&sample));
         let heard_ms = standing.as_ref().map_or(heard_ms, |known| known.heard_ms.max(heard_ms));
         let newer = standing.take().filter(|known| known.order > order);
-        *standing = Some(Report { heard_ms, ..newer.unwrap_or(Report { order, value: sample.value, heard_ms }) });
+        *standing = Some(KeyReport { heard_ms, ..newer.unwrap_or(KeyReport { order, value: sample.value, heard_ms }) });
     }
 
     fn due_ms(&self, sample: &Sample) -> u64 {

@@ -1,6 +1,6 @@
 //! All that a level depends on, as a graph of its own.
 
-use super::keys::Keys;
+use super::keys::WantedKeys;
 use crate::types::limits::RETAIN_DAYS_MAX;
 use crate::{Graph, GraphSpec, KeySpaceSpec, Merge, Result, SignalId, SourceSpec};
 use std::borrow::Cow;
@@ -16,12 +16,12 @@ const OF_METERS: [&str; 2] = ["fresh_sum", "stale_count"];
 pub(super) struct Upstream {
     pub graph: Arc<Graph>,
     pub level: SignalId,
-    pub inlets: Vec<Inlet>,
+    pub inlets: Vec<UpstreamInlet>,
 }
 
 /// A source of the real graph, and those that stand for it here.
 #[derive(Clone, Copy)]
-pub(super) struct Inlet {
+pub(super) struct UpstreamInlet {
     pub source: SignalId,
     /// It has the source's name, and gets its values undated, so that it keeps none.
     pub shown: Option<SignalId>,
@@ -29,9 +29,9 @@ pub(super) struct Inlet {
     pub heard: Option<SignalId>,
 }
 
-impl Inlet {
+impl UpstreamInlet {
     /// Rising.
-    pub fn keys<'a>(&self, keys: &'a Keys) -> Cow<'a, [u64]> {
+    pub fn keys<'a>(&self, keys: &'a WantedKeys) -> Cow<'a, [u64]> {
         match Vec::from_iter(self.shown.into_iter().chain(self.heard))[..] {
             [only] => keys.of(only).into(),
             ref both => BTreeSet::from_iter(both.iter().flat_map(|&id| keys.of(id))).into_iter().copied().collect(),
@@ -97,7 +97,7 @@ impl Upstream {
         let one_part = |expected| KeySpaceSpec { expected, retain_days: RETAIN_DAYS_MAX, parts: Some(1) };
         spec.keys = real.spaces().iter().map(|space| (space.name.clone(), one_part(space.expected))).collect();
         let graph = Arc::new(Graph::new(&spec, real.kinds())?);
-        let inlets = BTreeSet::from_iter(shown.iter().chain(heard.keys())).into_iter().map(|&source| Inlet {
+        let inlets = BTreeSet::from_iter(shown.iter().chain(heard.keys())).into_iter().map(|&source| UpstreamInlet {
             source,
             shown: graph.find(real.name(source)),
             heard: heard.get(&source).and_then(|name| graph.find(name)),

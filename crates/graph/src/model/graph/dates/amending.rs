@@ -12,17 +12,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// What an edit's `rewire` and `retune` say of one reactor. With a date, that holds from then even if it is in force.
 #[derive(Default)]
-pub(crate) struct Naming {
+pub(crate) struct Mentions {
     pub inputs: BTreeSet<SignalId>,
     pub params: BTreeSet<String>,
 }
 
-pub(crate) type Namings = BTreeMap<SignalId, Naming>;
+pub(crate) type Namings = BTreeMap<SignalId, Mentions>;
 
 /// Stands for a price that nothing tells, among the old graph's ids. Once retired, it has no name.
 const UNKNOWN: SignalId = SignalId(u32::MAX);
 
-struct Amending<'a> {
+struct DateAmending<'a> {
     old: &'a Graph,
     new: &'a Graph,
     /// By new signal, the old one whose state it takes, and the other way round.
@@ -51,7 +51,7 @@ impl Graph {
         from_ms: Option<u64>,
         namings: &Namings,
     ) -> Self {
-        let (mut amending, unnamed) = (Amending::new(old, &self, namesakes, from_ms), Naming::default());
+        let (mut amending, unnamed) = (DateAmending::new(old, &self, namesakes, from_ms), Mentions::default());
         amending.note_losses();
         amending.carry_inherited_prices();
         amending.note_successors();
@@ -74,7 +74,7 @@ impl Graph {
     }
 }
 
-impl<'a> Amending<'a> {
+impl<'a> DateAmending<'a> {
     fn new(old: &'a Graph, new: &'a Graph, namesakes: &'a [Option<SignalId>], from_ms: Option<u64>) -> Self {
         let predecessor = |id: SignalId| namesakes[id.index()].filter(|&was| new.inherits(id, old, was));
         let (predecessors, mut heirs) = (Vec::from_iter(new.ids().map(predecessor)), vec![None; old.len()]);
@@ -203,7 +203,7 @@ impl<'a> Amending<'a> {
         self.annals.left_tracks = tracks.into_iter().filter_map(|(was, it)| Some((self.heir(was)?, it))).collect();
     }
 
-    fn amend(&mut self, id: SignalId, naming: &Naming) {
+    fn amend(&mut self, id: SignalId, naming: &Mentions) {
         let (mut before, mut amendment) = (Chronicle::default(), Amendment::default());
         let was = self.predecessors[id.index()];
         if self.new.has_dated_wiring(id) {
@@ -261,7 +261,7 @@ impl<'a> Amending<'a> {
         }
     }
 
-    fn amend_seats(&self, id: SignalId, naming: &Naming, before: &mut Chronicle, amendment: &mut Amendment) {
+    fn amend_seats(&self, id: SignalId, naming: &Mentions, before: &mut Chronicle, amendment: &mut Amendment) {
         let (old, was, from_ms) = (self.old.dated(), self.wired_as(id), self.annals.from_ms);
         let mut now = self.new.present_seats(id);
         let mut past = BTreeMap::from_iter(now.keys().map(|&input| (input, Succession::always(Vec::new()))));
@@ -312,7 +312,7 @@ impl<'a> Amending<'a> {
         }
     }
 
-    fn reprice(&mut self, id: SignalId, naming: &Naming) -> Pair<Vec<SignalId>> {
+    fn reprice(&mut self, id: SignalId, naming: &Mentions) -> Pair<Vec<SignalId>> {
         let now = Vec::from_iter(self.new.read_over_time(id));
         let Some(was) = self.wired_as(id) else {
             let vouched_ms = self.annals.upgrade.and_then(|upgrade| upgrade.mended_from_ms).unwrap_or(u64::MAX);
@@ -341,7 +341,7 @@ impl<'a> Amending<'a> {
         self.if_changed(before, self.renewed_prices(id, vouched))
     }
 
-    fn redefine(&mut self, id: SignalId, was: SignalId, naming: &Naming) -> Pair<PricePart> {
+    fn redefine(&mut self, id: SignalId, was: SignalId, naming: &Mentions) -> Pair<PricePart> {
         let before = self.carried_parts(was);
         let convert = |value: &Value| self.new.carry_value(id, self.old, was, value.clone()).ok();
         let before = before.map(|part| match part {
@@ -364,7 +364,7 @@ impl<'a> Amending<'a> {
     }
 
     /// An earlier definition, with the change from the last to the new one. `None` if that leaves nothing of its own.
-    fn merged(&self, id: SignalId, parts: [&PricePart; 3], naming: &Naming) -> Option<PricePart> {
+    fn merged(&self, id: SignalId, parts: [&PricePart; 3], naming: &Mentions) -> Option<PricePart> {
         let setup = (parts[0] != parts[1] && !self.new.is_source(id)).then(|| self.new.setup(id))?;
         let [own, then, now] = parts.map(|part| match part {
             PricePart::Reactor { kind, kind_hash, params, inputs } if *kind == setup.kind.name => {
@@ -491,7 +491,7 @@ impl<'a> Amending<'a> {
 type Pair<T> = (Option<Succession<T>>, Option<Succession<T>>);
 
 /// An earlier list with the places that differ from `then` to `now`, unless their places do not correspond.
-fn by_place(own: &[SignalId], then: &[SignalId], now: &[SignalId], naming: &Naming) -> Option<Vec<SignalId>> {
+fn by_place(own: &[SignalId], then: &[SignalId], now: &[SignalId], naming: &Mentions) -> Option<Vec<SignalId>> {
     if then == now && naming.inputs.is_empty() {
         return Some(own.to_vec());
     }

@@ -2,7 +2,7 @@
 
 use super::Dated;
 use super::chronicle::PricePart;
-use super::steps::{Steps, Succession};
+use super::steps::{DatedSteps, Succession};
 use crate::model::graph::Setup;
 use crate::types::limits::FORMULA_SIGNALS_MAX;
 use crate::types::zones::Atlas;
@@ -64,7 +64,7 @@ pub enum Term {
 }
 
 /// Gathers a formula as of one time.
-struct Gathering<'a> {
+struct FormGathering<'a> {
     dated: Dated<'a>,
     at_ms: u64,
     /// When the first of the parts that it has met changes.
@@ -100,11 +100,11 @@ impl<'a> Dated<'a> {
         self.forms(price).into_vec()
     }
 
-    pub(crate) fn forms(self, price: SignalId) -> Steps<PriceForm> {
+    pub(crate) fn forms(self, price: SignalId) -> DatedSteps<PriceForm> {
         let (mut forms, mut at_ms) = (Vec::new(), 0);
         while at_ms < u64::MAX {
             let ((terms, places, is_by_waves), until_ms) = (Default::default(), u64::MAX);
-            let mut gathering = Gathering { dated: self, at_ms, until_ms, terms, places, is_by_waves };
+            let mut gathering = FormGathering { dated: self, at_ms, until_ms, terms, places, is_by_waves };
             let form = match gathering.add(price) {
                 None if price.index() < self.graph.len() => PriceForm::ByWaves,
                 None => PriceForm::Forgotten(vec![Term::Gone(self.errors(price))]),
@@ -115,7 +115,7 @@ impl<'a> Dated<'a> {
             };
             forms.push((std::mem::replace(&mut at_ms, gathering.until_ms), form));
         }
-        Steps::of(forms)
+        DatedSteps::of(forms)
     }
 
     pub(super) fn errors(self, id: SignalId) -> Errors {
@@ -143,7 +143,7 @@ impl<'a> Dated<'a> {
     }
 }
 
-impl Gathering<'_> {
+impl FormGathering<'_> {
     /// Gives the signal's place, unless it goes by the waves.
     fn add(&mut self, id: SignalId) -> Option<u32> {
         if let Some(&place) = self.places.get(&id) {

@@ -32,7 +32,7 @@ pub(super) use former_levels::FormerLevels;
 pub use forms::{Errors, PriceForm, Spell, Term};
 pub use needs::Kept;
 pub use shown::EditDate;
-pub(super) use untraced::Marks;
+pub(super) use untraced::UntracedMarks;
 pub(crate) use unwired::{Lapse, Unwired};
 pub use wires::Wire;
 
@@ -121,7 +121,7 @@ pub(crate) struct Annals {
     pub(super) newly_watched: BTreeSet<SignalId>,
     /// These two are new in version 6.
     #[serde(skip)]
-    pub(super) untraced: Marks,
+    pub(super) untraced: UntracedMarks,
     #[serde(skip)]
     pub(super) former_levels: FormerLevels,
 }

@@ -2,10 +2,10 @@
 
 use super::chronicle::Amendment;
 use super::set_back::{Hindering, advice};
-use super::steps::{Steps, Succession};
+use super::steps::{DatedSteps, Succession};
 use super::{Dated, Era, Judgement, PriceForm, Spell, UNLISTED, Wire};
 use crate::types::error::excerpt;
-use crate::{Feed, Graph, GraphError, RuleSet, SignalId, SignalState, Sort, WaveTime};
+use crate::{Feed, Graph, GraphError, RuleSet, SignalId, Sort, WaveTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -299,24 +299,6 @@ impl Graph {
         found.into_iter().filter(|&id| self.is_source(id) && self.rests_on_keys(id)).collect()
     }
 
-    /// Does what a leader does between the `old` graph's last wave and this one's first. `saved` gives the old states.
-    #[doc(hidden)]
-    pub fn settle_by(
-        &self,
-        wave: u64,
-        time: impl Into<WaveTime>,
-        old: &Graph,
-        mut saved: impl FnMut(SignalId) -> Option<SignalState>,
-    ) -> Result<(), GraphError> {
-        let mut of_unit = |id| saved(id).map(|state| old.kept(id, &state)).unwrap_or_default();
-        let ask = |was| (was, old.holders_of(was).map(&mut of_unit).reduce(Kept::and).unwrap_or_default());
-        let kept = BTreeMap::from_iter(self.asked(old).into_iter().map(ask));
-        let time = time.into();
-        let judgement = self.judge(old, time, |was| kept[&was].clone())?;
-        self.settle(self.settlement_in(wave, time, judgement));
-        Ok(())
-    }
-
     /// A plain total with its first divisor gets all its amounts again, in version 4 from the keys themselves. Gives each
     /// with the `old` keyed sources of those.
     fn newly_divided(&self, old: &Graph) -> impl Iterator<Item = (SignalId, SignalId)> {
@@ -446,7 +428,7 @@ impl Dated<'_> {
         self,
         reactor: SignalId,
         first_ms: u64,
-        known: &mut BTreeMap<SignalId, Steps<PriceForm>>,
+        known: &mut BTreeMap<SignalId, DatedSteps<PriceForm>>,
         need: &mut impl FnMut(u64, Needed),
     ) {
         for (begin_ms, end_ms, prices) in self.all_prices(reactor).by(self.axis).stretches() {

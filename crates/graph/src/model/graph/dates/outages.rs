@@ -4,7 +4,7 @@
 //! fields of both messages, so an outage travels as a spell of errors: of no wave in the one, and of no signal in the other.
 
 use super::{Kept, Spell};
-use crate::standard::fresh::outages::Outages;
+use crate::types::outages::Outages;
 use crate::{Graph, RuleSet, SignalId, Tracking};
 
 const NO_WAVE: u64 = u64::MAX;

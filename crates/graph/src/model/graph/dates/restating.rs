@@ -3,7 +3,7 @@
 //! A reader whose wires or price differ gets its inputs' amounts from that time on, and counts them anew. Every cell
 //! works that out from the graph, so none has to ask another.
 
-use super::steps::Steps;
+use super::steps::DatedSteps;
 use super::{Dated, Era, Wire};
 use crate::{Feed, Graph, RuleSet, SignalId, Sort};
 use std::collections::{BTreeMap, BTreeSet};
@@ -175,9 +175,9 @@ fn lower(times: &mut BTreeMap<SignalId, u64>, (id, from_ms): (SignalId, u64)) {
 }
 
 /// How one input's wires count it over time.
-fn counting(wires: &[Wire]) -> Steps<Vec<Wire>> {
+fn counting(wires: &[Wire]) -> DatedSteps<Vec<Wire>> {
     let timeless = |wire: &Wire| Wire { from_ms: 0, until_ms: 0, undated: 0..0, ..wire.clone() };
     let stretches = wires.chunk_by(|one, next| one.from_ms == next.from_ms);
     let steps = stretches.flat_map(|it| [(it[0].from_ms, it.iter().map(timeless).collect()), (it[0].until_ms, vec![])]);
-    Steps::of([(0, Vec::new())].into_iter().chain(steps))
+    DatedSteps::of([(0, Vec::new())].into_iter().chain(steps))
 }

@@ -4,7 +4,7 @@
 //! refused. A date after wave time needs nothing of the past.
 
 use super::needs::{Kept, Need, Needed, date};
-use super::steps::Steps;
+use super::steps::DatedSteps;
 use super::{Era, Judgement, PriceForm, Settlement, UNLISTED};
 use crate::limits::DUE_LEAD_MS;
 use crate::types::calendar::QUARTER_HOUR_MS;
@@ -99,7 +99,7 @@ impl Graph {
         &self,
         reactor: SignalId,
         clock_ms: u64,
-        forms: &mut BTreeMap<SignalId, Steps<PriceForm>>,
+        forms: &mut BTreeMap<SignalId, DatedSteps<PriceForm>>,
         each: &mut impl FnMut(Need),
     ) {
         self.dated_in(Era::Always).each_price_need(reactor, clock_ms, forms, &mut |from_ms, of| {
@@ -149,6 +149,11 @@ impl Graph {
             // A mapping has one date for all amounts, so another would also take the undated ones of earlier waves.
             if self.gathers(reactor) && repriced.contains_key(&reactor) {
                 need_no_undated(self.ever_metered(reactor).collect());
+            }
+            // A group has one sum for the readings between those amounts, and nothing tells how each of them rounds.
+            if self.divides(reactor) && self.feeding(self.ever_metered(reactor)).into_iter().any(|id| self.gathers(id))
+            {
+                need_no_undated(inputs.clone());
             }
             // An input that was lost for readings before that time is not asked again, though its undated amounts went on.
             if cuts_periods_anew {

@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A kind that relays amounts, as a function of its inputs. An input without a weight counts once.
 #[derive(Default, Deserialize)]
 #[serde(default)]
-pub(crate) struct Line {
+pub(crate) struct RelayLine {
     weights: Vec<i64>,
     offset: i64,
     divisor: Option<i64>,
 }
 
-impl Line {
+impl RelayLine {
     pub fn of(graph: &Graph, reactor: SignalId) -> Self {
         graph.read_params(graph.params(reactor)).unwrap_or_default()
     }
@@ -88,7 +88,7 @@ impl Graph {
             let (id, kind) = (ids.next().expect("each has an id"), &self.setups[setup].kind);
             let relays = kind.traits.sort == Sort::Relaying && kind.output == <i64 as crate::Data>::TYPE;
             if relays && self.is_total(id) && (!self.gathers(id) || self.picks(id)) {
-                let line = lines.entry(setup).or_insert_with(|| Line::of(self, id));
+                let line = lines.entry(setup).or_insert_with(|| RelayLine::of(self, id));
                 let mut sum = line.weighed(inputs.iter().map(|input| own.get(input).copied().unwrap_or(0)));
                 let entry = |start: crate::Result<i64>| start.ok().filter(|&it| it != 0).map(|it| (id, it));
                 of_inputs.extend(entry(sum.get()).filter(|_| kind.traits.divisor.is_some()));

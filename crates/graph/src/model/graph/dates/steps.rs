@@ -4,14 +4,14 @@ use serde::{Deserialize, Serialize};
 
 /// Each value with the time from which it holds, rising. The first holds from 0, and neighbours differ.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Steps<T>(Vec<(u64, T)>);
+pub(crate) struct DatedSteps<T>(Vec<(u64, T)>);
 
 /// Steps for dated amounts, which go by the clocks, and for undated ones, which go by wave time.
 /// They differ only after an edit that was made while those two were apart.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Succession<T> {
-    dated: Steps<T>,
-    undated: Option<Steps<T>>,
+    dated: DatedSteps<T>,
+    undated: Option<DatedSteps<T>>,
 }
 
 #[derive(Clone, Copy)]
@@ -20,7 +20,7 @@ pub(crate) enum Axis {
     WaveTime,
 }
 
-impl<T: Clone + PartialEq> Steps<T> {
+impl<T: Clone + PartialEq> DatedSteps<T> {
     /// The times do not fall, and the first is 0. Of two at one time the later counts.
     pub fn of(steps: impl IntoIterator<Item = (u64, T)>) -> Self {
         let mut joined = Vec::<(u64, T)>::new();
@@ -49,8 +49,8 @@ impl<T: Clone + PartialEq> Steps<T> {
         self.0.iter().map(|step| &step.1)
     }
 
-    pub fn map<U: Clone + PartialEq>(&self, mut convert: impl FnMut(&T) -> U) -> Steps<U> {
-        Steps::of(self.0.iter().map(|(from_ms, value)| (*from_ms, convert(value))))
+    pub fn map<U: Clone + PartialEq>(&self, mut convert: impl FnMut(&T) -> U) -> DatedSteps<U> {
+        DatedSteps::of(self.0.iter().map(|(from_ms, value)| (*from_ms, convert(value))))
     }
 
     /// These before that time, and the `later` ones from then on.
@@ -71,28 +71,28 @@ impl<T: Clone + PartialEq> Steps<T> {
 
 impl<T: Clone + PartialEq> Succession<T> {
     pub fn always(value: T) -> Self {
-        Self { dated: Steps(vec![(0, value)]), undated: None }
+        Self { dated: DatedSteps(vec![(0, value)]), undated: None }
     }
 
-    /// As [`Steps::of`].
+    /// As [`DatedSteps::of`].
     pub fn of(steps: impl IntoIterator<Item = (u64, T)>) -> Self {
-        Self { dated: Steps::of(steps), undated: None }
+        Self { dated: DatedSteps::of(steps), undated: None }
     }
 
-    fn new(dated: Steps<T>, undated: Option<Steps<T>>) -> Self {
+    fn new(dated: DatedSteps<T>, undated: Option<DatedSteps<T>>) -> Self {
         Self { undated: undated.filter(|undated| *undated != dated), dated }
     }
 
-    pub fn by(&self, axis: Axis) -> &Steps<T> {
+    pub fn by(&self, axis: Axis) -> &DatedSteps<T> {
         self.undated.as_ref().filter(|_| matches!(axis, Axis::WaveTime)).unwrap_or(&self.dated)
     }
 
-    fn both(&self) -> impl Iterator<Item = &Steps<T>> {
+    fn both(&self) -> impl Iterator<Item = &DatedSteps<T>> {
         [&self.dated].into_iter().chain(&self.undated)
     }
 
     pub fn values(&self) -> impl Iterator<Item = &T> {
-        self.both().flat_map(Steps::values)
+        self.both().flat_map(DatedSteps::values)
     }
 
     /// When it changes.
@@ -107,7 +107,7 @@ impl<T: Clone + PartialEq> Succession<T> {
     /// The end of the last stretch with such a value.
     pub fn end_of(&self, is_such: impl Fn(&T) -> bool) -> Option<u64> {
         self.both()
-            .flat_map(Steps::stretches)
+            .flat_map(DatedSteps::stretches)
             .filter(|(.., value)| is_such(value))
             .map(|(_, until_ms, _)| until_ms)
             .max()
@@ -129,7 +129,7 @@ impl<T: Clone + PartialEq> Succession<T> {
 
     /// For one that was decoded.
     pub fn is_in_order(&self) -> bool {
-        let rises = |Steps(steps): &Steps<T>| steps.is_sorted_by(|one, next| one.0 < next.0);
+        let rises = |DatedSteps(steps): &DatedSteps<T>| steps.is_sorted_by(|one, next| one.0 < next.0);
         self.both().all(|steps| steps.0.first().is_some_and(|first| first.0 == 0) && rises(steps))
     }
 }

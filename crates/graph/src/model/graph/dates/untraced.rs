@@ -10,7 +10,7 @@ use super::{Annals, Dates, Era};
 use crate::{ChangePlan, Feed, Graph, GraphError, RuleSet, SignalId, Sort};
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(crate) type Marks = BTreeMap<SignalId, u64>;
+pub(crate) type UntracedMarks = BTreeMap<SignalId, u64>;
 
 const UNTIL_THE_RAISE: u64 = u64::MAX;
 
@@ -90,6 +90,8 @@ impl Graph {
         for id in edited.into_iter().filter(|&id| id.index() < self.len() && !before.is_past()) {
             let Some(until_ms) = self.last_replaced_ms(id).filter(|&it| self.is_held_until(id, it)) else { continue };
             let heard = BTreeSet::from_iter(self.lapse(id).into_iter().flat_map(|it| &it.wires).map(|it| it.input));
+            // Only version 4 wired a successor to such a reader for all times, unless an edit asked for that.
+            let was_edited_by_four = was_edited_by_four || self.has_a_holder(id, until_ms);
             // Version 5 leaves like traces of sound edits, but keeps the wires of a `sum` or `linear`.
             let is_by_four = |end_ms| was_edited_by_four || unwired.get(&id) == Some(&Some(end_ms));
             let may_have_had = |input: &SignalId| {

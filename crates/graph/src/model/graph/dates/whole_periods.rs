@@ -5,7 +5,7 @@ use super::Settlement;
 use super::chronicle::Chronicle;
 use super::needs::date;
 use super::steps::{Axis, Succession};
-use crate::engine::metering::periods::Calendar;
+use crate::model::calendar::Calendar;
 use crate::types::error::excerpt;
 use crate::{Error, Graph, GraphError, Result, SignalId, Sort};
 use std::collections::BTreeSet;

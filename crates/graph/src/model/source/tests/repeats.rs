@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::Provenance;
-use crate::past::memory::{self, Dated, Memory, Taken};
+use crate::past::memory::{self, DatedUpdate, Memory, Taken};
 use itertools::{Itertools, iproduct};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -61,12 +61,12 @@ fn no_repeat_of_a_reading_changes_anything_and_a_new_value_is_no_conflict() {
 
 #[test]
 fn by_the_past_rules_a_repeat_of_a_reading_could_undo_a_correction() {
-    let rules = memory::Rules { remember: 100, has_identity: true, ahead_ms: 0, rule_set: crate::RuleSet::Three };
+    let rules = memory::OldRules { remember: 100, has_identity: true, ahead_ms: 0, rule_set: crate::RuleSet::Three };
     assert!(histories(&deliveries(&[9], &[None], &[Some(5), Some(7)]), 3).any(|history| {
         let mut memory = Memory::default();
         a_repeat_changes_something(&history, |(Fact { key, at_ms, value, revision, .. }, sender)| {
             let provenance = Provenance { file: sender.origin, ..Provenance::default() };
-            let reading = Dated { key, at_ms, value: value.unwrap(), revision };
+            let reading = DatedUpdate { key, at_ms, value: value.unwrap(), revision };
             Some(matches!(memory.take(reading, provenance, rules, 1, NOON_MS), Taken::Changed(_)))
         })
     }));

@@ -1,7 +1,7 @@
 //! States that the past engine saved.
 
 use super::*;
-use crate::past::engine::Engine;
+use crate::past::engine::OldEngine;
 use crate::past::upgrade::sources::upgrade;
 use crate::{Graph, GraphSpec, Kinds, RuleSet, SignalId};
 use rand::seq::IndexedRandom;
@@ -10,19 +10,19 @@ use rand_xoshiro::Xoshiro256PlusPlus as Random;
 
 const ID: SignalId = SignalId(0);
 
-fn past_engine(source: &str, rule_set: RuleSet, edited_ms: Option<u64>) -> Engine {
+fn past_engine(source: &str, rule_set: RuleSet, edited_ms: Option<u64>) -> OldEngine {
     let spec = GraphSpec::from_toml(&format!("sources = [{{ name = 's', {source} }}]")).unwrap();
     let graph = Graph::new(&spec, &Kinds::standard()).unwrap().under(rule_set).last_edited_by(edited_ms);
-    Engine::new(graph.into(), &[ID], &mut |_| None).unwrap()
+    OldEngine::new(graph.into(), &[ID], &mut |_| None).unwrap()
 }
 
-fn write(engine: &mut Engine, time_ms: u64, key: u64, value: Value, at_ms: Option<u64>) {
+fn write(engine: &mut OldEngine, time_ms: u64, key: u64, value: Value, at_ms: Option<u64>) {
     engine.begin(time_ms, time_ms);
     engine.write(engine.slot(ID).unwrap(), key, value, at_ms, 0);
     engine.run(&mut |_, _| {});
 }
 
-fn upgraded(engine: &Engine, time_ms: u64) -> Driven {
+fn upgraded(engine: &OldEngine, time_ms: u64) -> Driven {
     let (graph, mut state) = (engine.graph(), None);
     engine.save_each(|_, saved| state = Some(saved.into()));
     let rules = Rules { remember: graph.remember(ID), ahead_ms: graph.options(ID).ahead_ms, ..RULES };

@@ -2,8 +2,8 @@
 //!
 //! Its total stays, and from then on moves as the present rules' result does. So the opening balance is never worked out.
 
-use super::old_amounts::{Kept, Meters, OldAmounts};
-use super::{Bill, Entry, Ledger};
+use super::old_amounts::{KeptAmounts, MeterAmounts, OldAmounts};
+use super::{OldBill, OldBillEntry, OldLedger};
 use crate::engine::metering::prices::{Account, Price, Version, When};
 use crate::past::history::InheritedPrice;
 use crate::types::piece::{Arrival, Piece};
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 #[serde(bound = "")]
 pub(crate) struct Legacy<N: Number> {
     /// Until its first wave by the present rules.
-    old: Option<Box<Bill<N>>>,
+    old: Option<Box<OldBill<N>>>,
     prices: History,
     until_ms: u64,
     amounts: OldAmounts,
@@ -31,7 +31,7 @@ impl Legacy<i64> {
 
 impl<N: Number> Legacy<N> {
     pub fn read(version: u32, state: &[u8]) -> Option<Result<Box<Self>>> {
-        let old = crate::past::standard::read::<Bill<N>>(version, state)?;
+        let old = crate::past::standard::read::<OldBill<N>>(version, state)?;
         Some(old.map(|old| Box::new(Self { old: Some(old.into()), until_ms: u64::MAX, ..Self::default() })))
     }
 
@@ -48,7 +48,7 @@ impl<N: Number> Legacy<N> {
     pub fn follow<'a>(
         &'a mut self,
         price: Price<'a>,
-        meters: Meters,
+        meters: MeterAmounts,
         account: &mut Account<N>,
     ) -> (Option<InheritedPrice<'a>>, &'a OldAmounts) {
         if let Some(old) = self.old.take() {
@@ -66,9 +66,9 @@ impl<N: Number> Legacy<N> {
         (inherited, &self.amounts)
     }
 
-    fn open(&mut self, old: Bill<N>, price: Price, meters: Meters, account: &mut Account<N>) {
-        let Bill { owed, unpriced, prices, ledger, pools, .. } = old;
-        let Ledger { entries, forgotten, unknown_ms, priceless, .. } = *ledger.unwrap_or_default();
+    fn open(&mut self, old: OldBill<N>, price: Price, meters: MeterAmounts, account: &mut Account<N>) {
+        let OldBill { owed, unpriced, prices, ledger, pools, .. } = old;
+        let OldLedger { entries, forgotten, unknown_ms, priceless, .. } = *ledger.unwrap_or_default();
         let is_shared = price.facts.graph().unrecorded_until_ms().is_none()
             && prices.has_one_formula()
             && price.quote(When::dated(0), Version::Present).value.is_some();
@@ -89,13 +89,13 @@ impl<N: Number> Legacy<N> {
             }
             counted.push((place, piece));
         }
-        let kept = Kept::<N>::at_upgrade(price, meters);
+        let kept = KeptAmounts::<N>::at_upgrade(price, meters);
         account.dated_until_ms = kept.until_ms;
         self.amounts = OldAmounts::of(price, counted, forgotten.map(|(first_ms, last_ms)| first_ms..last_ms + 1), kept);
     }
 }
 
-impl<N: Number> Entry<N> {
+impl<N: Number> OldBillEntry<N> {
     fn piece(&self, at_ms: u64, pool_end_ms: Option<u64>) -> Piece {
         let arrival = (!self.is_dated).then_some(Arrival { wave: 1, time_ms: at_ms, behind_ms: self.behind_ms });
         let (from_ms, is_taken_back) = (self.date_ms(at_ms), self.is_taken_back);

@@ -24,12 +24,12 @@ use std::ops::{Range, RangeInclusive};
 /// `bill`: the running sum of each update of the other inputs × the first input's value at that update's time.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Bill<N: Number = i64, P = ()> {
+pub struct OldBill<N: Number = i64, P = ()> {
     owed: N::Sum,
     /// The undated updates that wait for a price that is not an error.
     unpriced: N::Sum,
     prices: History,
-    ledger: Option<Box<Ledger<N>>>,
+    ledger: Option<Box<OldLedger<N>>>,
     pools: Pools<N>,
     /// Until it has run by later rules.
     by_rule_set_two: Option<rule_set_two::Charged>,
@@ -40,9 +40,9 @@ pub struct Bill<N: Number = i64, P = ()> {
 /// The amounts whose price can still change.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-struct Ledger<N: Number> {
+struct OldLedger<N: Number> {
     /// By time, and then in order of arrival.
-    entries: Table<(u64, u32), Entry<N>>,
+    entries: Table<(u64, u32), OldBillEntry<N>>,
     /// The times of the first and the last that were dropped for lack of room.
     forgotten: Option<(u64, u64)>,
     /// The time of the first that waits for a price that is not an error.
@@ -55,7 +55,7 @@ struct Ledger<N: Number> {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(bound = "")]
-struct Entry<N: Number> {
+struct OldBillEntry<N: Number> {
     is_taken_back: bool,
     /// It has a date, or has had the price of a later date. So it does not keep a price by the order of the waves.
     is_dated: bool,
@@ -65,7 +65,7 @@ struct Entry<N: Number> {
     value: N,
 }
 
-impl<N: Number> Entry<N> {
+impl<N: Number> OldBillEntry<N> {
     /// Its time for calendars.
     fn date_ms(&self, at_ms: u64) -> u64 {
         at_ms.saturating_sub_signed(self.behind_ms)
@@ -73,7 +73,7 @@ impl<N: Number> Entry<N> {
 }
 
 /// One run's work on a bill.
-struct Pricing<'a, N: Number> {
+struct OldPricing<'a, N: Number> {
     owed: &'a mut N::Sum,
     prices: &'a mut History,
     price: &'a View<'a, Timeline<N>>,
@@ -85,10 +85,10 @@ struct Pricing<'a, N: Number> {
     /// The last run of errors that it has walked through, and the price at its end.
     errors: Option<(Range<u64>, Option<Result<N>>)>,
     /// The last price that it has worked out, which the next amounts are likely to have too.
-    last: Option<Quote<N>>,
+    last: Option<OldQuote<N>>,
 }
 
-struct Quote<N> {
+struct OldQuote<N> {
     at_ms: u64,
     date_ms: u64,
     /// It is looked up only when that may spare some work.
@@ -96,7 +96,7 @@ struct Quote<N> {
     price: N,
 }
 
-impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
+impl<N: Number, P: Fallback<N>> Reactor for OldBill<N, P> {
     type Inputs = (Timeline<N>, Tally<N>);
     type Output = N;
     type Params = P;
@@ -110,7 +110,7 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
         }
         let Self { owed, unpriced, prices, ledger, pools, .. } = self;
         let behind_ms = wave.time_ms().wrapping_sub(wave.clock_ms()) as i64;
-        let mut pricing = Pricing {
+        let mut pricing = OldPricing {
             owed,
             prices,
             price: &price,
@@ -204,7 +204,7 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
     }
 }
 
-impl<N: Number> Pricing<'_, N> {
+impl<N: Number> OldPricing<'_, N> {
     /// The price then, or the next good one if that was an error. `None` if it is forgotten.
     fn price_at(&mut self, at_ms: u64, date_ms: u64) -> Option<Result<N>> {
         if let Some(last) = &mut self.last
@@ -217,7 +217,7 @@ impl<N: Number> Pricing<'_, N> {
             return Some(Ok(last.price));
         }
         if let Ok(price) = self.prices.at_wave(self.price, at_ms, date_ms)? {
-            self.last = Some(Quote { at_ms, date_ms, until_ms: None, price });
+            self.last = Some(OldQuote { at_ms, date_ms, until_ms: None, price });
             return Some(Ok(price));
         }
         if !self.errors.as_ref().is_some_and(|(times, _)| times.contains(&at_ms)) {
@@ -257,7 +257,7 @@ impl<N: Number> Pricing<'_, N> {
     }
 
     /// Charges the entry at this price in place of the one that it had.
-    fn charge(&mut self, at_ms: u64, entry: &mut Entry<N>, price: Option<N>) {
+    fn charge(&mut self, at_ms: u64, entry: &mut OldBillEntry<N>, price: Option<N>) {
         let old = std::mem::replace(&mut entry.price, price);
         if old == price {
             return;
@@ -277,12 +277,12 @@ impl<N: Number> Pricing<'_, N> {
     }
 }
 
-impl<N: Number> Ledger<N> {
+impl<N: Number> OldLedger<N> {
     #[inline(never)]
-    fn add(&mut self, Amount { at_ms, value, is_taken_back, .. }: Amount<N>, pricing: &mut Pricing<N>) {
+    fn add(&mut self, Amount { at_ms, value, is_taken_back, .. }: Amount<N>, pricing: &mut OldPricing<N>) {
         let (is_dated, at_ms) = (at_ms.is_some(), at_ms.unwrap_or(pricing.now_ms));
         let behind_ms = if is_dated { 0 } else { pricing.behind_ms };
-        let mut entry = Entry { value, price: None, is_taken_back, is_dated, behind_ms };
+        let mut entry = OldBillEntry { value, price: None, is_taken_back, is_dated, behind_ms };
         let Some(price) = pricing.price_at(at_ms, entry.date_ms(at_ms)) else {
             return self.keep_priceless(at_ms, &entry, pricing);
         };
@@ -290,7 +290,7 @@ impl<N: Number> Ledger<N> {
         self.enter(at_ms, entry, price.ok(), pricing);
     }
 
-    fn enter(&mut self, at_ms: u64, mut entry: Entry<N>, price: Option<N>, pricing: &mut Pricing<N>) {
+    fn enter(&mut self, at_ms: u64, mut entry: OldBillEntry<N>, price: Option<N>, pricing: &mut OldPricing<N>) {
         pricing.charge(at_ms, &mut entry, price);
         self.hold_if_unpriced(at_ms, &entry);
         if entry.price.is_none() || !pricing.settled().contains(&at_ms) {
@@ -299,16 +299,18 @@ impl<N: Number> Ledger<N> {
     }
 
     #[inline(never)]
-    fn note_undated(&mut self, sum: &N::Sum, price: N, &Pricing { now_ms, behind_ms, .. }: &Pricing<N>) {
+    fn note_undated(&mut self, sum: &N::Sum, price: N, &OldPricing { now_ms, behind_ms, .. }: &OldPricing<N>) {
         for value in parts(sum.clone()) {
-            self.entries
-                .push(now_ms, Entry { value, price: Some(price), is_taken_back: false, is_dated: false, behind_ms });
+            self.entries.push(
+                now_ms,
+                OldBillEntry { value, price: Some(price), is_taken_back: false, is_dated: false, behind_ms },
+            );
         }
     }
 
     #[cold]
-    fn keep_priceless(&mut self, at_ms: u64, entry: &Entry<N>, pricing: &Pricing<N>) {
-        let (at_ms, Entry { value, is_taken_back, .. }) = (entry.date_ms(at_ms), *entry);
+    fn keep_priceless(&mut self, at_ms: u64, entry: &OldBillEntry<N>, pricing: &OldPricing<N>) {
+        let (at_ms, OldBillEntry { value, is_taken_back, .. }) = (entry.date_ms(at_ms), *entry);
         if value != N::default() {
             self.unknown_ms.get_or_insert(at_ms);
             let has_room = self.priceless.len() < pricing.dated_room || self.priceless.contains_key(&at_ms);
@@ -319,11 +321,11 @@ impl<N: Number> Ledger<N> {
     }
 
     /// Amounts whose price is forgotten get this one. Those that are forgotten themselves keep the one they had.
-    fn estimate(&mut self, fallback: N, pricing: &mut Pricing<N>) {
+    fn estimate(&mut self, fallback: N, pricing: &mut OldPricing<N>) {
         self.unknown_ms = None;
         for (at_ms, sum) in std::mem::take(&mut self.priceless) {
             for value in parts(sum) {
-                let mut entry = Entry { value, price: None, is_taken_back: false, is_dated: true, behind_ms: 0 };
+                let mut entry = OldBillEntry { value, price: None, is_taken_back: false, is_dated: true, behind_ms: 0 };
                 if pricing.rule_set == RuleSet::Two {
                     pricing.charge(at_ms, &mut entry, Some(fallback));
                     continue;
@@ -336,14 +338,14 @@ impl<N: Number> Ledger<N> {
         }
     }
 
-    fn hold_if_unpriced(&mut self, at_ms: u64, entry: &Entry<N>) {
+    fn hold_if_unpriced(&mut self, at_ms: u64, entry: &OldBillEntry<N>) {
         if entry.price.is_none() {
             self.held_ms = Some(self.held_ms.unwrap_or(at_ms).min(at_ms));
         }
     }
 
     #[inline(never)]
-    fn reprice(&mut self, shift: Shift, pricing: &mut Pricing<N>) {
+    fn reprice(&mut self, shift: Shift, pricing: &mut OldPricing<N>) {
         let has_shifted = shift != Shift::default();
         let now_ms = pricing.now_ms;
         // What came while the price was an error has the next good one, which this wave's may now be.
@@ -377,8 +379,8 @@ impl<N: Number> Ledger<N> {
         &mut self,
         times: RangeInclusive<u64>,
         changed_ms: u64,
-        is_due: impl Fn(&Entry<N>) -> bool,
-        pricing: &mut Pricing<N>,
+        is_due: impl Fn(&OldBillEntry<N>) -> bool,
+        pricing: &mut OldPricing<N>,
     ) {
         for (place @ (at_ms, _), mut entry) in self.entries_within(times).into_iter().filter(|(_, it)| is_due(it)) {
             match (pricing.price_at(at_ms, entry.date_ms(at_ms)), entry.price) {
@@ -401,7 +403,7 @@ impl<N: Number> Ledger<N> {
         }
     }
 
-    fn entries_within(&self, times: RangeInclusive<u64>) -> Vec<((u64, u32), Entry<N>)> {
+    fn entries_within(&self, times: RangeInclusive<u64>) -> Vec<((u64, u32), OldBillEntry<N>)> {
         self.entries.range((*times.start(), 0)..=(*times.end(), u32::MAX)).collect()
     }
 

@@ -12,14 +12,14 @@ use std::ops::Range;
 const ROUNDING: f64 = 1e-9;
 
 /// All amounts of a bill's meters, and those that the open wave has changed.
-pub(crate) type Meters<'a> = (Pull<'a>, &'a [Piece]);
+pub(crate) type MeterAmounts<'a> = (Pull<'a>, &'a [Piece]);
 
-type Place = (u64, u32);
+type AmountPlace = (u64, u32);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct OldAmounts {
     /// Those from `until_ms` on are what the ledger had more or less than the series.
-    pieces: Table<Place, Piece>,
+    pieces: Table<AmountPlace, Piece>,
     /// They stand in for the series before these times, of dated and of undated amounts.
     until_ms: [u64; 2],
     /// The times of those that the ledger cannot tell either.
@@ -27,9 +27,9 @@ pub(crate) struct OldAmounts {
 }
 
 /// What the series have of a bill's amounts at the upgrade.
-pub(super) struct Kept<N: Number> {
+pub(super) struct KeptAmounts<N: Number> {
     /// Those from before its wave.
-    sums: Sums<N>,
+    sums: OldSums<N>,
     first_ms: u64,
     pub until_ms: u64,
     lost: Lost,
@@ -37,9 +37,9 @@ pub(super) struct Kept<N: Number> {
 
 /// By the times at which rule set three had them, and how far the clocks were behind undated ones.
 #[derive(Default)]
-struct Sums<N: Number>(BTreeMap<(u64, u64, Option<i64>), N::Sum>);
+struct OldSums<N: Number>(BTreeMap<(u64, u64, Option<i64>), N::Sum>);
 
-impl<N: Number> Sums<N> {
+impl<N: Number> OldSums<N> {
     fn add(&mut self, piece: &Piece) {
         let times = match piece.is_rise && piece.arrival.is_none() {
             true => piece.until_ms..piece.until_ms + 1,
@@ -64,9 +64,9 @@ impl<N: Number> Sums<N> {
     }
 }
 
-impl<N: Number> Kept<N> {
-    pub fn at_upgrade(price: Price, (pull, changed): Meters) -> Self {
-        let (mut sums, mut first_ms, mut until_ms) = (Sums::default(), u64::MAX, price.arrival.time_ms);
+impl<N: Number> KeptAmounts<N> {
+    pub fn at_upgrade(price: Price, (pull, changed): MeterAmounts) -> Self {
+        let (mut sums, mut first_ms, mut until_ms) = (OldSums::default(), u64::MAX, price.arrival.time_ms);
         let mut note = |piece: Piece| {
             (first_ms, until_ms) = (first_ms.min(piece.from_ms), until_ms.max(piece.to_ms));
             sums.add(&piece);
@@ -97,9 +97,9 @@ impl OldAmounts {
     /// `counted` is the ledger, which has dropped the amounts of the `forgotten` times.
     pub(super) fn of<N: Number>(
         price: Price,
-        counted: Vec<(Place, Piece)>,
+        counted: Vec<(AmountPlace, Piece)>,
         forgotten: Option<Range<u64>>,
-        Kept { mut sums, first_ms, lost, .. }: Kept<N>,
+        KeptAmounts { mut sums, first_ms, lost, .. }: KeptAmounts<N>,
     ) -> Self {
         // The ledger does not tell a reading from an event, so it can stand in only where the series have nothing.
         let [dated_ms, undated_ms] = [lost.dated, lost.undated].map(|lost| lost.map_or(0, |lost| lost.end));

@@ -1,7 +1,7 @@
 //! Undated amounts that wait for a price when the ledger is full. Those of a quarter hour share one entry, which is right
 //! as long as they have one price.
 
-use super::{Entry, Ledger, MINUTE_MS, Pricing, QUARTER_HOUR_MS};
+use super::{MINUTE_MS, OldBillEntry, OldLedger, OldPricing, QUARTER_HOUR_MS};
 use crate::{Amount, ExactSum, Number};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -19,10 +19,10 @@ pub(super) struct Pools<N: Number> {
 impl<N: Number> Pools<N> {
     /// Takes this wave's amount, unless it does not fit a value.
     #[cold]
-    pub fn add(&mut self, amount: &mut N::Sum, ledger: &mut Ledger<N>, pricing: &mut Pricing<N>) {
+    pub fn add(&mut self, amount: &mut N::Sum, ledger: &mut OldLedger<N>, pricing: &mut OldPricing<N>) {
         let (now_ms, mut sum) = (pricing.now_ms, self.sum.clone());
         sum.add_sum(amount);
-        let quarter = |entry: &Entry<N>, at_ms| entry.date_ms(at_ms) / QUARTER_HOUR_MS;
+        let quarter = |entry: &OldBillEntry<N>, at_ms| entry.date_ms(at_ms) / QUARTER_HOUR_MS;
         if let Some((&place, end_ms)) = self.ends.iter_mut().next_back()
             && let Some(entry) = ledger.entries.get(place)
             && entry.price.is_none()
@@ -31,7 +31,7 @@ impl<N: Number> Pools<N> {
             && pricing.price_at(now_ms, entry.date_ms(now_ms)).is_some_and(|price| price.is_err())
             && let Ok(value) = sum.get()
         {
-            ledger.entries.insert(place, Entry { value, ..entry });
+            ledger.entries.insert(place, OldBillEntry { value, ..entry });
             (*end_ms, self.sum, *amount) = (now_ms, sum, N::Sum::default());
         } else if let Ok(value) = amount.get() {
             let place = ledger.entries.next_place(now_ms);
@@ -42,7 +42,7 @@ impl<N: Number> Pools<N> {
     }
 
     /// Makes the bill unknown if the prices that have changed for these times differ within a pool.
-    pub fn check(&self, times: RangeInclusive<u64>, ledger: &mut Ledger<N>, pricing: &mut Pricing<N>) {
+    pub fn check(&self, times: RangeInclusive<u64>, ledger: &mut OldLedger<N>, pricing: &mut OldPricing<N>) {
         let mut reached = self.ends.range(..=(*times.end(), u32::MAX)).rev().peekable();
         // Amounts before these times have the next good price too, while theirs is an error.
         let from_ms = if reached.peek().is_some() && pricing.is_error_at(times.start().saturating_sub(1)) {
@@ -71,7 +71,7 @@ impl<N: Number> Pools<N> {
 
     /// Lets go of those whose entries the ledger has dropped.
     #[inline]
-    pub fn forget(&mut self, ledger: &mut Ledger<N>) {
+    pub fn forget(&mut self, ledger: &mut OldLedger<N>) {
         while let Some(pool) = self.ends.first_entry()
             && ledger.entries.first_key().is_none_or(|first| first > *pool.key())
         {

@@ -1,6 +1,6 @@
 //! The step from [`RuleSet::Two`](crate::RuleSet::Two), for a bill whose price goes by the readings only from then on.
 
-use super::Bill;
+use super::OldBill;
 use crate::{Number, Timeline, View, Wave};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ pub(super) struct Charged {
     last_ms: u64,
 }
 
-impl<N: Number, P> Bill<N, P> {
+impl<N: Number, P> OldBill<N, P> {
     #[cold]
     pub(super) fn note_rule_set_two(&mut self, last_ms: u64) {
         self.by_rule_set_two = Some(Charged { has_any: true, last_ms });

@@ -3,8 +3,8 @@
 //! The rule's state is marked every few dozen samples. A late sample is followed from the mark before it, with the old
 //! and the new state side by side, up to the first mark at which they are equal.
 
-use super::sample::{Origin, Sample, Tunings};
-use super::{Increment, Rule};
+use super::sample::{OldSample, SampleOrigin, Tunings};
+use super::{Increment, OldRule};
 use crate::past::series::{stamp, time_of};
 use crate::types::change::REPORT;
 use crate::{Change, Number, RuleSet, Table, Wave};
@@ -19,18 +19,18 @@ pub(super) const STRETCH: usize = 48;
 const LOOSE_MIN: [usize; 2] = [8, 4000];
 
 /// By meter and stamp: the state after all samples with a lower stamp.
-pub(super) type Marks<R> = Table<(u64, u64), R>;
+pub(super) type MeterMarks<R> = Table<(u64, u64), R>;
 /// A stamp, and then the order of arrival.
-pub(super) type Place = (u64, u32);
-pub(super) type Increments<N, R> = Vec<Increment<<R as Rule<N>>::Increment>>;
+pub(super) type SamplePlace = (u64, u32);
+pub(super) type Increments<N, R> = Vec<Increment<<R as OldRule<N>>::Increment>>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub(in crate::past::standard) struct Meter<N: Number, R: Rule<N>> {
+pub(in crate::past::standard) struct OldMeter<N: Number, R: OldRule<N>> {
     /// After all samples that are forgotten, the last of which has the stamp `base_stamp`.
     pub(super) base: R,
     pub(super) base_stamp: u64,
-    pub(super) samples: Table<Place, Sample<N>>,
+    pub(super) samples: Table<SamplePlace, OldSample<N>>,
     /// After all of them.
     pub(super) head: R,
     /// How many have no identity.
@@ -54,12 +54,12 @@ pub(in crate::past::standard) struct Meter<N: Number, R: Rule<N>> {
 
 /// What one wave does to one meter.
 #[derive(Default)]
-pub(super) struct Visit<N, R: Rule<N>> {
+pub(super) struct MeterVisit<N, R: OldRule<N>> {
     /// The increments that it takes back, and those that it makes. Equal ones cancel.
     pub old: Increments<N, R>,
     pub new: Increments<N, R>,
     /// In order of arrival: each place that it wrote, with what was there and what is.
-    edits: Vec<(Place, [Option<Sample<N>>; 2])>,
+    edits: Vec<(SamplePlace, [Option<OldSample<N>>; 2])>,
     /// The stamp of the meter's last sample or mark before the wave.
     end_stamp: Option<u64>,
     pub is_late: bool,
@@ -71,7 +71,7 @@ pub(super) struct Visit<N, R: Rule<N>> {
     newest: Option<Increment<R::Increment>>,
 }
 
-impl<N: Number, R: Rule<N>> Meter<N, R> {
+impl<N: Number, R: OldRule<N>> OldMeter<N, R> {
     /// One that has forgotten all its readings.
     pub fn at(state: R) -> Self {
         Self { base: state.clone(), head: state, ..Self::default() }
@@ -82,8 +82,8 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         let mut meter = Self::default();
         for change in recent {
             let (stamp, is_dated) = (stamp(change.at_ms, change.final_ms), change.at_ms.is_some());
-            let origin = Origin::Unclaimed { era: by.era_at(time_of(stamp)), has_identity: is_dated };
-            let sample = Sample { origin, value: change.new.unwrap_or_default() };
+            let origin = SampleOrigin::Unclaimed { era: by.era_at(time_of(stamp)), has_identity: is_dated };
+            let sample = OldSample { origin, value: change.new.unwrap_or_default() };
             meter.head.step(by.step(stamp, sample), &mut |_| {});
             meter.samples.push(stamp, sample);
             meter.has_had_dates |= is_dated;
@@ -124,7 +124,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     /// Enters a change among the samples. [`follow`](Self::follow) then finds the increments.
     pub(super) fn take<P>(
         &mut self,
-        visit: &mut Visit<N, R>,
+        visit: &mut MeterVisit<N, R>,
         change: Change<N>,
         tunings: &Tunings<R::Tuning>,
         wave: &Wave<P>,
@@ -136,7 +136,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         let is_alone = || R::alone(tunings.of(era), N::default()).is_some();
         let is_own = revised.map_or_else(|| self.owns(stamp, is_alone()), |(_, it)| it.origin.is_own());
         let behind_ms = change.at_ms.map_or(wave.behind_ms(), |_| 0);
-        let origin = Origin::new(era, behind_ms, change.at_ms.is_some() && change.final_ms != u64::MAX, is_own);
+        let origin = SampleOrigin::new(era, behind_ms, change.at_ms.is_some() && change.final_ms != u64::MAX, is_own);
         let origin = match revised {
             Some((_, it)) => origin.after(it.origin),
             None if is_own != (stamp >= self.joined_stamp) => origin.shared(is_own),
@@ -149,39 +149,39 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         if behind_ms > 0 {
             self.lag = Some((stamp, behind_ms.unsigned_abs().max(self.lag.map_or(0, |(_, ms)| ms))));
         }
-        let (old, new) = (revised.map(|(_, old)| old), change.new.map(|value| Sample { origin, value }));
+        let (old, new) = (revised.map(|(_, old)| old), change.new.map(|value| OldSample { origin, value }));
         let place = revised.map_or_else(|| self.samples.next_place(stamp), |(place, _)| place);
         self.edit(visit, place, old, new);
     }
 
     /// Gives the samples that are dated from this time on the params of their dates.
-    pub(super) fn retune(&mut self, visit: &mut Visit<N, R>, from_ms: u64, by: &Tunings<R::Tuning>) {
+    pub(super) fn retune(&mut self, visit: &mut MeterVisit<N, R>, from_ms: u64, by: &Tunings<R::Tuning>) {
         let is_dated = |when: u64| when == stamp(Some(time_of(when)), 0);
-        let is_due = |&((when, _), it): &(Place, Sample<N>)| {
+        let is_due = |&((when, _), it): &(SamplePlace, OldSample<N>)| {
             is_dated(when) && by.of(it.origin.era()) != by.of(self.era_at(time_of(when), by))
         };
         let due: Vec<_> = self.samples.range((stamp(Some(from_ms), 0), 0)..).filter(is_due).collect();
         for (place, old) in due {
             let era = self.era_at(time_of(place.0), by);
-            let origin = Origin::new(era, 0, old.origin.has_identity(), old.origin.is_own());
-            self.edit(visit, place, Some(old), Some(Sample { origin: origin.after(old.origin), ..old }));
+            let origin = SampleOrigin::new(era, 0, old.origin.has_identity(), old.origin.is_own());
+            self.edit(visit, place, Some(old), Some(OldSample { origin: origin.after(old.origin), ..old }));
             visit.has_dates = true;
         }
     }
 
     pub(super) fn edit(
         &mut self,
-        visit: &mut Visit<N, R>,
-        place: Place,
-        old: Option<Sample<N>>,
-        new: Option<Sample<N>>,
+        visit: &mut MeterVisit<N, R>,
+        place: SamplePlace,
+        old: Option<OldSample<N>>,
+        new: Option<OldSample<N>>,
     ) {
         let end_stamp = self.samples.last_key().map_or(0, |(last, _)| last).max(self.tail.0);
         match new {
             Some(new) => self.samples.insert(place, new),
             None => self.samples.remove(place),
         };
-        let is_loose = |sample: Option<Sample<N>>| usize::from(sample.is_some_and(|it| !it.origin.has_identity()));
+        let is_loose = |sample: Option<OldSample<N>>| usize::from(sample.is_some_and(|it| !it.origin.has_identity()));
         self.loose = self.loose + is_loose(new) - is_loose(old);
         visit.is_late |= place.0 < end_stamp || old.is_some();
         visit.end_stamp.get_or_insert(end_stamp);
@@ -190,16 +190,22 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
 
     /// The sample that a correction takes back. A `register` may give several one time, and dates the correction of an
     /// increment that had no date.
-    fn find(&self, stamp: u64, old: N) -> Option<(Place, Sample<N>)> {
+    fn find(&self, stamp: u64, old: N) -> Option<(SamplePlace, OldSample<N>)> {
         let alike = self.samples.range((stamp, 0)..=(stamp | 1, u32::MAX));
         let found = alike.filter(|(place, it)| place.0 != stamp || it.origin.has_identity());
-        let matches = |(_, sample): &(Place, Sample<N>)| sample.value.compare(old).is_eq();
+        let matches = |(_, sample): &(SamplePlace, OldSample<N>)| sample.value.compare(old).is_eq();
         // A reading of a source is told by its time alone.
         found.filter(|it| it.0.0 == stamp || matches(it)).max_by_key(|it| (matches(it), it.0.0 == stamp))
     }
 
     /// Finds the increments of the samples that a visit has entered.
-    pub(super) fn follow(&mut self, visit: &mut Visit<N, R>, id: u64, marks: &mut Marks<R>, by: &Tunings<R::Tuning>) {
+    pub(super) fn follow(
+        &mut self,
+        visit: &mut MeterVisit<N, R>,
+        id: u64,
+        marks: &mut MeterMarks<R>,
+        by: &Tunings<R::Tuning>,
+    ) {
         let edits = std::mem::take(&mut visit.edits);
         if visit.is_late {
             // For each place, the first edit has what was there before the wave.
@@ -229,9 +235,9 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     /// The [report](REPORT) of a visit that it has followed, but for its key.
     pub(super) fn report(
         &self,
-        visit: &Visit<N, R>,
+        visit: &MeterVisit<N, R>,
         id: u64,
-        marks: &Marks<R>,
+        marks: &MeterMarks<R>,
         by: &Tunings<R::Tuning>,
     ) -> Change<R::Increment> {
         let newest = visit.newest.unwrap_or_else(|| {
@@ -257,12 +263,12 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     }
 
     /// The last state that it keeps up to this stamp, with its own.
-    pub(super) fn mark_before(&self, stamp: u64, id: u64, marks: &Marks<R>) -> (u64, R) {
+    pub(super) fn mark_before(&self, stamp: u64, id: u64, marks: &MeterMarks<R>) -> (u64, R) {
         let mark = marks.at_or_before((id, stamp)).filter(|&(key, _)| key > (id, self.base_stamp));
         mark.map_or_else(|| (self.base_stamp, self.base.clone()), |((_, stamp), state)| (stamp, state))
     }
 
-    fn drop_forgotten_marks(&self, id: u64, marks: &mut Marks<R>) {
+    fn drop_forgotten_marks(&self, id: u64, marks: &mut MeterMarks<R>) {
         let forgotten: Vec<_> = marks.range((id, 0)..=(id, self.base_stamp)).map(|(key, _)| key).collect();
         forgotten.into_iter().for_each(|key| marks.remove_held(key));
     }
@@ -272,10 +278,10 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     fn replay(
         &mut self,
         stamp: u64,
-        before: &mut BTreeMap<Place, Option<Sample<N>>>,
-        visit: &mut Visit<N, R>,
+        before: &mut BTreeMap<SamplePlace, Option<OldSample<N>>>,
+        visit: &mut MeterVisit<N, R>,
         id: u64,
-        marks: &mut Marks<R>,
+        marks: &mut MeterMarks<R>,
         by: &Tunings<R::Tuning>,
     ) {
         let (mut from, mut old) = self.mark_before(stamp, id, marks);
@@ -306,14 +312,14 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     fn redo(
         &mut self,
         stamps: Range<u64>,
-        edits: Vec<(Place, Option<Sample<N>>)>,
+        edits: Vec<(SamplePlace, Option<OldSample<N>>)>,
         [mut old, mut new]: [R; 2],
-        visit: &mut Visit<N, R>,
-        (id, marks): (u64, &mut Marks<R>),
+        visit: &mut MeterVisit<N, R>,
+        (id, marks): (u64, &mut MeterMarks<R>),
         by: &Tunings<R::Tuning>,
     ) -> R {
         let samples: Vec<_> = self.samples.range((stamps.start, 0)..(stamps.end, 0)).collect();
-        let is_kept = |(place, _): &(Place, _)| edits.binary_search_by_key(place, |&(edited, _)| edited).is_err();
+        let is_kept = |(place, _): &(SamplePlace, _)| edits.binary_search_by_key(place, |&(edited, _)| edited).is_err();
         let mut were: Vec<_> = samples.iter().copied().filter(is_kept).collect();
         were.extend(edits.iter().filter_map(|&(place, was)| Some((place, was?))));
         were.sort_by_key(|&(place, _)| place);
@@ -371,12 +377,12 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     }
 }
 
-pub(super) fn mark<N, R: Rule<N>>(marks: &mut Marks<R>, key: (u64, u64), state: &mut R) {
+pub(super) fn mark<N, R: OldRule<N>>(marks: &mut MeterMarks<R>, key: (u64, u64), state: &mut R) {
     marks.insert(key, state.clone());
     state.begin_stretch();
 }
 
-impl<N: Number, R: Rule<N>> Visit<N, R> {
+impl<N: Number, R: OldRule<N>> MeterVisit<N, R> {
     /// Adds the differences to the total, and tells the readers. Those of `now_ms` have no date, unless a change had one.
     pub fn pass_on<P>(
         self,

@@ -12,9 +12,9 @@ use crate::past::series::stamp;
 use crate::standard::Metering;
 use crate::{Change, Error, ExactSum, Number, PerInput, Result, RuleSet, SetAside, Updates, View, Wave};
 pub(super) use increment::Increment;
-pub(super) use meter::Meter;
-use meter::{Marks, Visit};
-pub(super) use past::{Past, PastOf, read_pasts, write_pasts};
+pub(super) use meter::OldMeter;
+use meter::{MeterMarks, MeterVisit};
+pub(super) use past::{MeterPast, PastOf, read_pasts, write_pasts};
 pub(super) use sample::Step;
 use sample::Tunings;
 use serde::de::DeserializeOwned;
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// What is known of one meter, and how its next reading makes increments.
-pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeOwned {
+pub(super) trait OldRule<N>: Clone + Default + PartialEq + Serialize + DeserializeOwned {
     /// The params that decide the increments.
     type Tuning: Copy + Default + PartialEq + Serialize + DeserializeOwned;
     type Increment: Number;
@@ -68,11 +68,11 @@ pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeO
 /// A meter is one key of one input.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub(super) struct Meters<N: Number, R: Rule<N>> {
+pub(super) struct OldMeters<N: Number, R: OldRule<N>> {
     pub total: <R::Increment as Number>::Sum,
-    pub inputs: PerInput<Metered<N, R>>,
+    pub inputs: PerInput<OldMetered<N, R>>,
     /// By the hash of its name, the [stays] of an input that have ended, oldest first.
-    former: BTreeMap<u64, Vec<Metered<N, R>>>,
+    former: BTreeMap<u64, Vec<OldMetered<N, R>>>,
     pub aside: SetAside,
     tunings: Tunings<R::Tuning>,
     /// How many meters share the reactor's room. It is counted anew when it is 0.
@@ -84,16 +84,16 @@ pub(super) struct Meters<N: Number, R: Rule<N>> {
 /// The meters of one input.
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub(super) struct Metered<N: Number, R: Rule<N>> {
-    pub meters: BTreeMap<u64, Meter<N, R>>,
-    marks: Marks<R>,
+pub(super) struct OldMetered<N: Number, R: OldRule<N>> {
+    pub meters: BTreeMap<u64, OldMeter<N, R>>,
+    marks: MeterMarks<R>,
     /// Until its first change: by key, the stamps of the last undated updates that its source had lost when it joined.
     lost: BTreeMap<u64, u64>,
 }
 
-impl<N: Number, R: Rule<N>> Meters<N, R> {
-    pub fn of(total: <R::Increment as Number>::Sum, meters: PerInput<BTreeMap<u64, Meter<N, R>>>) -> Self {
-        let inputs = meters.map(|meters| Metered { meters, ..Metered::default() });
+impl<N: Number, R: OldRule<N>> OldMeters<N, R> {
+    pub fn of(total: <R::Increment as Number>::Sum, meters: PerInput<BTreeMap<u64, OldMeter<N, R>>>) -> Self {
+        let inputs = meters.map(|meters| OldMetered { meters, ..OldMetered::default() });
         Self { total, inputs, ..Self::default() }
     }
 
@@ -119,7 +119,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
 }
 
 /// One wave's work on a reactor's meters.
-struct Round<'a, 'w, N: Number, R: Rule<N>, P> {
+struct Round<'a, 'w, N: Number, R: OldRule<N>, P> {
     total: &'a mut <R::Increment as Number>::Sum,
     aside: &'a mut SetAside,
     count: &'a mut usize,
@@ -130,21 +130,21 @@ struct Round<'a, 'w, N: Number, R: Rule<N>, P> {
     wave: &'a mut Wave<'w, P>,
 }
 
-impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
+impl<N: Number, R: OldRule<N>, P> Round<'_, '_, N, R, P> {
     /// Takes the changes of one stay of the input whose name has this hash. `has_readings` is for those of a source.
     /// Readers cannot tell it from the input's `others`, so an increment is final only if it is so in all.
     fn take(
         &mut self,
-        stay: &mut Metered<N, R>,
-        others: &[&Metered<N, R>],
+        stay: &mut OldMetered<N, R>,
+        others: &[&OldMetered<N, R>],
         name: u64,
         has_readings: bool,
         changes: impl Iterator<Item = Change<N>>,
     ) {
-        let (Metered { meters, marks, lost }, mut visits) = (stay, BTreeMap::new());
+        let (OldMetered { meters, marks, lost }, mut visits) = (stay, BTreeMap::new());
         if let Some(from_ms) = self.retuned_ms {
             for (&id, meter) in meters.iter_mut() {
-                let mut visit = Visit::default();
+                let mut visit = MeterVisit::default();
                 meter.retune(&mut visit, from_ms, self.tunings);
                 visits.extend(visit.is_late.then_some(((id, id ^ meter.via), visit)));
             }
@@ -165,9 +165,9 @@ impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
             }
             let meter = meters.entry(change.meter()).or_insert_with(|| {
                 *self.count += 1;
-                Meter::default()
+                OldMeter::default()
             });
-            let visit = visits.entry((change.meter(), change.key)).or_insert_with(Visit::default);
+            let visit = visits.entry((change.meter(), change.key)).or_insert_with(MeterVisit::default);
             visit.has_dates |= change.at_ms.is_some();
             visit.heard = visit.heard.max((change.old.is_none(), change.at_ms.unwrap_or(self.wave.clock_ms())));
             meter.via = change.via;
@@ -196,7 +196,7 @@ impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
     }
 
     /// A change that is dated before the samples that its meter keeps.
-    fn take_forgotten(&mut self, meter: &Meter<N, R>, visit: &mut Visit<N, R>, at_ms: u64, change: &Change<N>) {
+    fn take_forgotten(&mut self, meter: &OldMeter<N, R>, visit: &mut MeterVisit<N, R>, at_ms: u64, change: &Change<N>) {
         let (tuning, value) =
             (self.tunings.of(meter.era_at(at_ms, self.tunings)), change.new.or(change.old).unwrap_or_default());
         let is_alone = R::alone(tuning, value).is_some();

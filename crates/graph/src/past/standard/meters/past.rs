@@ -1,10 +1,10 @@
 //! What one reactor [hands over](crate::model::graph::handovers) of a meter, so that another goes on as it would have.
 
-use super::meter::{Marks, Meter, Place, Visit};
-use super::sample::{Origin, Sample, Tunings};
-use super::{Metered, Meters, Rule};
+use super::meter::{MeterMarks, MeterVisit, OldMeter, SamplePlace};
+use super::sample::{OldSample, SampleOrigin, Tunings};
+use super::{OldMetered, OldMeters, OldRule};
 use crate::past::engine::ANY_KEY;
-use crate::past::formula::name_hash;
+use crate::types::hashes::name_hash;
 use crate::{Number, Updates, View};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ const EARLIER_SAMPLES: usize = 16;
 
 /// A meter's last samples, and the state before them. Values are `N`s, the state is an `R`, and params are `T`s.
 #[derive(Serialize, Deserialize)]
-pub(in crate::past::standard) struct Past<N, R, T> {
+pub(in crate::past::standard) struct MeterPast<N, R, T> {
     /// The hash of its input's name, and its number.
     meter: (u64, u64),
     /// How many places at the end of the heir's list it is for.
@@ -27,19 +27,19 @@ pub(in crate::past::standard) struct Past<N, R, T> {
     has_had_dates: bool,
     via: u64,
     lag: Option<(u64, u64)>,
-    samples: Vec<(u64, Origin, T, N)>,
+    samples: Vec<(u64, SampleOrigin, T, N)>,
     /// The params of all dates until it left, each with the date at which they ended.
     spans: Vec<(u64, T)>,
 }
 
-pub(in crate::past::standard) type PastOf<N, R> = Past<N, R, <R as Rule<N>>::Tuning>;
+pub(in crate::past::standard) type PastOf<N, R> = MeterPast<N, R, <R as OldRule<N>>::Tuning>;
 
-impl<N, R, T> Past<N, R, T> {
-    pub fn map<M, Q>(self, value: impl Fn(N) -> M, state: impl Fn(R) -> Q) -> Past<M, Q, T> {
+impl<N, R, T> MeterPast<N, R, T> {
+    pub fn map<M, Q>(self, value: impl Fn(N) -> M, state: impl Fn(R) -> Q) -> MeterPast<M, Q, T> {
         let Self { meter, places, has_left, after_vacancy, base, base_stamp, has_had_dates, via, lag, samples, spans } =
             self;
         let samples = samples.into_iter().map(|(stamp, origin, tuning, it)| (stamp, origin, tuning, value(it)));
-        Past {
+        MeterPast {
             meter,
             places,
             has_left,
@@ -73,14 +73,15 @@ pub(in crate::past::standard) fn write_pasts(pasts: impl IntoIterator<Item = imp
     bytes
 }
 
-impl<N: Number, R: Rule<N>> Meters<N, R> {
+impl<N: Number, R: OldRule<N>> OldMeters<N, R> {
     /// For each of these inputs, that of each meter from its last stay.
     pub fn pasts(&self, inputs: &[(u64, u32)]) -> impl Iterator<Item = Vec<PastOf<N, R>>> {
         let present = self.inputs.first_states();
         let spans = Vec::from_iter(self.tunings.spans().take_while(|_| R::HANDS_OVER_TUNINGS));
         inputs.iter().map(move |&(name, places)| {
             let (former, mut pasts) = (self.former.get(&name).into_iter().flatten().rev(), BTreeMap::new());
-            for Metered { meters, marks, .. } in present.get(&name).map_or_else(|| former.collect(), |&stay| vec![stay])
+            for OldMetered { meters, marks, .. } in
+                present.get(&name).map_or_else(|| former.collect(), |&stay| vec![stay])
             {
                 for (&id, meter) in meters {
                     pasts.entry(id).or_insert_with(|| meter.past((name, id), places, marks, &self.tunings, &spans));
@@ -99,7 +100,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         for past in &pasts {
             let (name, id) = past.meter;
             for &place in places.get(&name).into_iter().flatten().rev().take(past.places as usize) {
-                let Metered { meters, marks, lost } = &mut self.inputs.states_mut()[place];
+                let OldMetered { meters, marks, lost } = &mut self.inputs.states_mut()[place];
                 let lost_stamp = lost.get(&id).or(lost.get(&ANY_KEY));
                 let last_stamp = meters.get(&id).map(|recent| recent.joined_stamp.saturating_sub(1));
                 let is_whole = match last_stamp {
@@ -107,9 +108,9 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
                     None => !past.has_left || lost_stamp.is_some_and(|&lost| lost <= past.last_stamp()),
                 };
                 if is_whole {
-                    meters.insert(id, Meter::after(past, marks, &mut self.tunings));
+                    meters.insert(id, OldMeter::after(past, marks, &mut self.tunings));
                 } else if last_stamp.is_none() {
-                    meters.extend(Meter::after_unseen(past).map(|meter| (id, meter)));
+                    meters.extend(OldMeter::after_unseen(past).map(|meter| (id, meter)));
                 } else if let Some(recent) = meters.get_mut(&id).filter(|_| last_stamp > Some(past.last_stamp())) {
                     recent.begin_after(past, marks, &mut self.tunings);
                 }
@@ -123,18 +124,18 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
     }
 }
 
-impl<N: Number, R: Rule<N>> Meter<N, R> {
+impl<N: Number, R: OldRule<N>> OldMeter<N, R> {
     fn past(
         &self,
         meter: (u64, u64),
         places: u32,
-        marks: &Marks<R>,
+        marks: &MeterMarks<R>,
         by: &Tunings<R::Tuning>,
         own_spans: &[(u64, R::Tuning)],
     ) -> PastOf<N, R> {
         let (base, base_stamp, samples) = self.last_samples(meter.1, marks, by);
         let (has_left, after_vacancy) = (self.left_stamp.is_some(), self.head.after_vacancy());
-        let told = |((stamp, _), it): (_, Sample<N>)| (stamp, it.origin, by.step(stamp, it).tuning, it.value);
+        let told = |((stamp, _), it): (_, OldSample<N>)| (stamp, it.origin, by.step(stamp, it).tuning, it.value);
         let (&Self { has_had_dates, via, lag, .. }, samples) = (self, samples.into_iter().map(told).collect());
         let mut spans = Vec::<(u64, R::Tuning)>::new();
         let all = self.earlier.iter().map(|&(until_ms, era)| (until_ms, by.of(era))).chain(own_spans.iter().copied());
@@ -144,11 +145,16 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
                 spans.push(span);
             }
         }
-        Past { meter, places, has_left, after_vacancy, base, base_stamp, has_had_dates, via, lag, samples, spans }
+        MeterPast { meter, places, has_left, after_vacancy, base, base_stamp, has_had_dates, via, lag, samples, spans }
     }
 
     /// Those that go with it, after the state and the stamp before them.
-    fn last_samples(&self, id: u64, marks: &Marks<R>, by: &Tunings<R::Tuning>) -> (R, u64, Vec<(Place, Sample<N>)>) {
+    fn last_samples(
+        &self,
+        id: u64,
+        marks: &MeterMarks<R>,
+        by: &Tunings<R::Tuning>,
+    ) -> (R, u64, Vec<(SamplePlace, OldSample<N>)>) {
         if let Some(last) = self.samples.last_key().filter(|_| R::FOLLOWS_LAST_SAMPLE) {
             // With no stamp, since the heir may have to count an older reading, and then keeps that for its corrections.
             return (R::default(), 0, self.samples.range(last..).collect());
@@ -180,14 +186,14 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     }
 
     /// For one that has only its source's last updates, of which some are newer than the past.
-    fn begin_after(&mut self, past: &PastOf<N, R>, marks: &mut Marks<R>, by: &mut Tunings<R::Tuning>) {
+    fn begin_after(&mut self, past: &PastOf<N, R>, marks: &mut MeterMarks<R>, by: &mut Tunings<R::Tuning>) {
         let Some(mut meter) = past.after_vacancy.as_ref().and_then(|_| Self::after_unseen(past)) else { return };
         let newer = Vec::from_iter(self.samples.range((past.last_stamp() + 1, 0)..));
         // A source keeps only the last of its undated updates.
         if newer.len() < self.samples.len() && newer.iter().all(|(_, sample)| sample.origin.has_identity()) {
             meter = Self::after(past, marks, by);
         }
-        let mut visit = Visit::default();
+        let mut visit = MeterVisit::default();
         newer.into_iter().for_each(|(place, sample)| meter.edit(&mut visit, place, None, Some(sample)));
         meter.follow(&mut visit, past.meter.1, marks, by);
         *self =
@@ -197,18 +203,18 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     /// One that may have missed updates since the past, and leaves that to its reader. Samples that count alone need none.
     fn after_unseen(past: &PastOf<N, R>) -> Option<Self> {
         let is_alone = past.samples.last().is_some_and(|&(.., tuning, value)| R::alone(tuning, value).is_some());
-        let (base_stamp, &Past { has_had_dates, via, .. }) = (past.last_stamp(), past);
+        let (base_stamp, &MeterPast { has_had_dates, via, .. }) = (past.last_stamp(), past);
         let meter = Self::at(past.after_vacancy.clone().unwrap_or_default());
         (!is_alone).then_some(Self { base_stamp, joined_stamp: base_stamp + 1, has_had_dates, via, ..meter })
     }
 
-    fn after(past: &PastOf<N, R>, marks: &mut Marks<R>, by: &mut Tunings<R::Tuning>) -> Self {
-        let &Past { base_stamp, has_had_dates, via, lag, .. } = past;
+    fn after(past: &PastOf<N, R>, marks: &mut MeterMarks<R>, by: &mut Tunings<R::Tuning>) -> Self {
+        let &MeterPast { base_stamp, has_had_dates, via, lag, .. } = past;
         let mut meter = Self { base_stamp, has_had_dates, via, lag, ..Self::at(past.base.clone()) };
-        let mut visit = Visit::default();
+        let mut visit = MeterVisit::default();
         for &(stamp, origin, tuning, value) in &past.samples {
-            let foreign = Origin::new(by.era_with(tuning), origin.behind_ms(), origin.has_identity(), false);
-            let sample = Sample { origin: foreign.after(origin), value };
+            let foreign = SampleOrigin::new(by.era_with(tuning), origin.behind_ms(), origin.has_identity(), false);
+            let sample = OldSample { origin: foreign.after(origin), value };
             meter.edit(&mut visit, meter.samples.next_place(stamp), None, Some(sample));
         }
         meter.joined_stamp = past.last_stamp() + 1;

@@ -1,11 +1,11 @@
 //! The waves of [`RuleSet::Two`](crate::RuleSet::Two), in which a late sample has all of its meter's gone through again
 //! by the present params, and the state that format 2 saved.
 
-use super::meter::{Increments, Marks, Meter, STRETCH, Visit, mark};
-use super::sample::{Origin, Sample, Tunings};
-use super::{Metered, Metering, Meters, Rule};
-use crate::past::formula::name_hash;
+use super::meter::{Increments, MeterMarks, MeterVisit, OldMeter, STRETCH, mark};
+use super::sample::{OldSample, SampleOrigin, Tunings};
+use super::{Metering, OldMetered, OldMeters, OldRule};
 use crate::past::series::stamp;
+use crate::types::hashes::name_hash;
 use crate::{Change, Number, PerInput, SetAside, Table, Updates, View, Wave};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -14,27 +14,27 @@ use std::collections::BTreeMap;
 /// Of a meter's updates without identity, before and after it has had one with.
 const LOOSE_MAX: [usize; 2] = [8, 256];
 
-/// [`Meters`] whose rule has the fields `F`, and whose total is an `S`.
+/// [`OldMeters`] whose rule has the fields `F`, and whose total is an `S`.
 #[derive(Deserialize)]
 #[serde(bound = "S: DeserializeOwned, F: DeserializeOwned")]
 pub(in crate::past::standard) struct Format2<N: Number, S, F>(S, PerInput<BTreeMap<u64, SavedMeter<N, F>>>, SetAside);
 
-type SavedMeter<N, F> = (F, u64, Table<(u64, u32), Sample<N>>, F, usize, bool);
+type SavedMeter<N, F> = (F, u64, Table<(u64, u32), OldSample<N>>, F, usize, bool);
 
-impl<N: Number, R: Rule<N>> Meters<N, R> {
+impl<N: Number, R: OldRule<N>> OldMeters<N, R> {
     pub fn of_format_2<F: Clone>(saved: Format2<N, <R::Increment as Number>::Sum, F>, rule: fn(F) -> R) -> Self {
         let Format2(total, meters, aside) = saved;
         let meter = |(id, (base, base_stamp, samples, head, loose, has_had_dates))| {
             (
                 id,
-                Meter {
+                OldMeter {
                     base: rule(base),
                     base_stamp,
                     samples,
                     head: rule(head),
                     loose,
                     has_had_dates,
-                    ..Meter::default()
+                    ..OldMeter::default()
                 },
             )
         };
@@ -44,8 +44,8 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
     /// Makes these the params of all samples, and marks the meters' states by them.
     pub fn retune_by_rule_set_two(&mut self, tuning: R::Tuning) {
         self.tunings = Tunings::only(tuning);
-        for Metered { meters, marks, .. } in self.inputs.states_mut() {
-            *marks = Marks::default();
+        for OldMetered { meters, marks, .. } in self.inputs.states_mut() {
+            *marks = MeterMarks::default();
             for (&id, meter) in meters {
                 [&mut meter.base, &mut meter.head].into_iter().for_each(|state| state.retune(tuning));
                 mark_anew(meter, id, marks, &self.tunings);
@@ -63,7 +63,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         }
         let (all, by, now_ms) = (self.inputs.of(inputs, wave), &self.tunings, wave.time_ms());
         for input in inputs.changed() {
-            let (Metered { meters, marks, .. }, mut visits) = (&mut all[input.index()], BTreeMap::new());
+            let (OldMetered { meters, marks, .. }, mut visits) = (&mut all[input.index()], BTreeMap::new());
             for change in input.changes() {
                 let meter = meters.entry(change.meter()).or_default();
                 match (change.at_ms, change.new.or(change.old)) {
@@ -86,9 +86,9 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
     }
 }
 
-fn take<N: Number, R: Rule<N>>(
-    meter: &mut Meter<N, R>,
-    visit: &mut Visit<N, R>,
+fn take<N: Number, R: OldRule<N>>(
+    meter: &mut OldMeter<N, R>,
+    visit: &mut MeterVisit<N, R>,
     change: Change<N>,
     by: &Tunings<R::Tuning>,
     now_ms: u64,
@@ -113,18 +113,23 @@ fn take<N: Number, R: Rule<N>>(
         meter.samples.remove(place);
     }
     let Some(value) = change.new else { return };
-    let origin = if has_identity { Origin::ReadingByRuleSetTwo } else { Origin::LooseByRuleSetTwo };
-    meter.samples.push(stamp, Sample { origin, value });
+    let origin = if has_identity { SampleOrigin::ReadingByRuleSetTwo } else { SampleOrigin::LooseByRuleSetTwo };
+    meter.samples.push(stamp, OldSample { origin, value });
     meter.loose += usize::from(!has_identity);
     if !visit.is_late {
-        meter.head.step(by.step(stamp, Sample { origin, value }), &mut |it| visit.new.push(it));
+        meter.head.step(by.step(stamp, OldSample { origin, value }), &mut |it| visit.new.push(it));
         meter.tail.1 += 1;
     }
 }
 
 /// Gives a meter the marks that later rules start from, so that their first late sample costs no more than any other.
-fn mark_anew<N: Number, R: Rule<N>>(meter: &mut Meter<N, R>, id: u64, marks: &mut Marks<R>, by: &Tunings<R::Tuning>) {
-    let unmark = |marks: &mut Marks<R>| {
+fn mark_anew<N: Number, R: OldRule<N>>(
+    meter: &mut OldMeter<N, R>,
+    id: u64,
+    marks: &mut MeterMarks<R>,
+    by: &Tunings<R::Tuning>,
+) {
+    let unmark = |marks: &mut MeterMarks<R>| {
         let keys: Vec<_> = marks.range((id, 0)..=(id, u64::MAX)).map(|(key, _)| key).collect();
         keys.into_iter().for_each(|key| marks.remove_held(key));
     };
@@ -149,7 +154,7 @@ fn mark_anew<N: Number, R: Rule<N>>(meter: &mut Meter<N, R>, id: u64, marks: &mu
     }
 }
 
-fn replay<N: Number, R: Rule<N>>(meter: &Meter<N, R>, by: &Tunings<R::Tuning>) -> (R, Increments<N, R>) {
+fn replay<N: Number, R: OldRule<N>>(meter: &OldMeter<N, R>, by: &Tunings<R::Tuning>) -> (R, Increments<N, R>) {
     let (mut state, mut increments) = (meter.base.clone(), Vec::new());
     for ((stamp, _), sample) in meter.samples.iter() {
         state.step(by.step(stamp, sample), &mut |it| increments.push(it));

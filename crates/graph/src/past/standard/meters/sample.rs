@@ -1,20 +1,20 @@
 //! A reading as a meter keeps it, with the params by which it counts.
 
-use super::{Increment, Rule};
+use super::{Increment, OldRule};
 use crate::limits::AT_MS_MAX;
 use crate::past::series::time_of;
 use crate::{RuleSet, Wave};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Sample<N> {
-    pub origin: Origin,
+pub(super) struct OldSample<N> {
+    pub origin: SampleOrigin,
     pub value: N,
 }
 
 /// Stored. The first two read as the flag that format 2 had in their place. An era is a place in [`Tunings`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) enum Origin {
+pub(super) enum SampleOrigin {
     LooseByRuleSetTwo,
     ReadingByRuleSetTwo,
     Reading {
@@ -46,7 +46,7 @@ pub(super) enum Origin {
     },
 }
 
-impl Origin {
+impl SampleOrigin {
     pub fn has_identity(self) -> bool {
         match self {
             Self::Foreign { has_identity, .. }
@@ -101,7 +101,7 @@ impl Origin {
     }
 }
 
-/// A sample as a [`Rule`](super::Rule) sees it.
+/// A sample as a [`Rule`](super::OldRule) sees it.
 #[derive(Clone, Copy)]
 pub(in crate::past::standard) struct Step<N, T> {
     pub value: N,
@@ -114,13 +114,13 @@ pub(in crate::past::standard) struct Step<N, T> {
 
 /// The params that a reactor has had, and any others by which the samples count that it has taken over.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Tunings<T>(Vec<Era<T>>, Vec<T>);
+pub(super) struct Tunings<T>(Vec<TuningEra<T>>, Vec<T>);
 
 /// The eras from this one on stand for those others.
 const BORROWED: u32 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
-struct Era<T> {
+struct TuningEra<T> {
     tuning: T,
     /// By the clocks.
     from_ms: u64,
@@ -134,7 +134,7 @@ struct Era<T> {
 impl<T: Copy + PartialEq> Tunings<T> {
     /// Those of all samples.
     pub fn only(tuning: T) -> Self {
-        Self(vec![Era { tuning, from_ms: 0, clock_ms: 0, time_ms: 0, is_moved: false }], Vec::new())
+        Self(vec![TuningEra { tuning, from_ms: 0, clock_ms: 0, time_ms: 0, is_moved: false }], Vec::new())
     }
 
     pub fn last(&self) -> Option<T> {
@@ -148,7 +148,7 @@ impl<T: Copy + PartialEq> Tunings<T> {
         if self.0.is_empty() {
             *self = Self::only(tuning);
         } else if self.last() != Some(tuning) {
-            self.0.push(Era { tuning, from_ms: clock_ms, clock_ms, time_ms, is_moved: false });
+            self.0.push(TuningEra { tuning, from_ms: clock_ms, clock_ms, time_ms, is_moved: false });
             changed_ms = Some(changed_ms.map_or(clock_ms, |ms| ms.min(clock_ms)));
         }
         if self.0.len() > 1 {
@@ -186,26 +186,26 @@ impl<T: Copy + PartialEq> Tunings<T> {
         spans.iter().all(|(_, tuning)| self.0.iter().all(|era| era.tuning == *tuning))
     }
 
-    pub fn step<N>(&self, stamp: u64, Sample { origin, value }: Sample<N>) -> Step<N, T> {
-        let is_old = matches!(origin, Origin::LooseByRuleSetTwo | Origin::ReadingByRuleSetTwo);
+    pub fn step<N>(&self, stamp: u64, OldSample { origin, value }: OldSample<N>) -> Step<N, T> {
+        let is_old = matches!(origin, SampleOrigin::LooseByRuleSetTwo | SampleOrigin::ReadingByRuleSetTwo);
         let rule_set = if is_old { RuleSet::Two } else { RuleSet::Three };
         let at_ms = time_of(stamp).saturating_sub_signed(origin.behind_ms());
         let tuning = self.of(origin.era());
-        Step { value, at_ms, tuning, rule_set, is_unclaimed: matches!(origin, Origin::Unclaimed { .. }) }
+        Step { value, at_ms, tuning, rule_set, is_unclaimed: matches!(origin, SampleOrigin::Unclaimed { .. }) }
     }
 
     /// Takes a step, and gives its increments if the sample is the meter's own.
-    pub fn count<N, R: Rule<N, Tuning = T>>(
+    pub fn count<N, R: OldRule<N, Tuning = T>>(
         &self,
         state: &mut R,
-        (stamp, sample): (u64, Sample<N>),
+        (stamp, sample): (u64, OldSample<N>),
         mut add: impl FnMut(Increment<R::Increment>),
     ) {
         let (origin, step) = (sample.origin, self.step(stamp, sample));
         let at_ms = step.at_ms;
         state.step(step, &mut |increment| {
             let is_own = match origin {
-                Origin::Shared { is_present, .. } => is_present == (increment.at_ms == at_ms),
+                SampleOrigin::Shared { is_present, .. } => is_present == (increment.at_ms == at_ms),
                 origin => origin.is_own(),
             };
             is_own.then_some(increment).into_iter().for_each(&mut add)
@@ -213,7 +213,7 @@ impl<T: Copy + PartialEq> Tunings<T> {
     }
 }
 
-impl<T> Era<T> {
+impl<T> TuningEra<T> {
     /// One that began by clocks which were ahead begins as long ago as wave time says. If it was their fall that was
     /// wrong, it moves back when they do. Gives the earlier of its two starts, if it moves.
     fn follow_clocks<P>(&mut self, wave: &Wave<P>) -> Option<u64> {

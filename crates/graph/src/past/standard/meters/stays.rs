@@ -3,15 +3,15 @@
 //! A reactor keeps the samples of a stay that has ended, and the next reader goes on from the last of them. Both follow
 //! the changes of the samples that they share, and each counts the increments of its own. So their sum is kept.
 
-use super::{Meter, Metered, Meters, PastOf, Round, Rule};
-use crate::past::formula::name_hash;
+use super::{OldMeter, OldMetered, OldMeters, OldRule, PastOf, Round};
 use crate::past::series::stamp;
+use crate::types::hashes::name_hash;
 use crate::{Amending, Change, InputView, Number, Updates, View, Wave};
 use std::collections::{BTreeMap, BTreeSet};
 
-type Amends<N> = Vec<(Amending, Change<N>)>;
+type StayAmends<N> = Vec<(Amending, Change<N>)>;
 
-impl<N: Number, R: Rule<N>> Meters<N, R> {
+impl<N: Number, R: OldRule<N>> OldMeters<N, R> {
     pub(super) fn take<P>(
         &mut self,
         inputs: &View<Updates<N>>,
@@ -19,7 +19,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         retuned_ms: Option<u64>,
         wave: &mut Wave<P>,
     ) {
-        let mut amends = BTreeMap::<u64, Amends<N>>::new();
+        let mut amends = BTreeMap::<u64, StayAmends<N>>::new();
         for (amend, change) in inputs.amends() {
             amends.entry(name_hash(&amend.input)).or_default().push((amend.sort, change));
         }
@@ -85,9 +85,9 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
             }
             let recent = input.recent();
             let keys = recent.chunk_by(|one, next| one.key == next.key).filter(|it| it[0].new.is_some());
-            let meters = keys.map(|recent| (recent[0].key, Meter::joining(recent, &self.tunings))).collect();
+            let meters = keys.map(|recent| (recent[0].key, OldMeter::joining(recent, &self.tunings))).collect();
             let lost = recent.iter().filter(|it| it.new.is_none()).map(|it| (it.key, stamp(None, it.final_ms)));
-            Metered { meters, lost: lost.collect(), ..Metered::default() }
+            OldMetered { meters, lost: lost.collect(), ..OldMetered::default() }
         };
         for (name, stays) in self.inputs.relist(inputs, join) {
             for mut stay in stays.into_iter().rev() {
@@ -98,13 +98,13 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
     }
 }
 
-impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
+impl<N: Number, R: OldRule<N>, P> Round<'_, '_, N, R, P> {
     fn take_former(
         &mut self,
-        stays: &mut Vec<Metered<N, R>>,
-        present: &[&Metered<N, R>],
+        stays: &mut Vec<OldMetered<N, R>>,
+        present: &[&OldMetered<N, R>],
         name: u64,
-        amends: &Amends<N>,
+        amends: &StayAmends<N>,
     ) {
         let of_sort = |wanted| amends.iter().filter(move |(sort, _)| *sort == wanted).map(|(_, change)| change);
         let (is_source, now_ms) = (of_sort(Amending::Relays).next().is_some(), self.wave.time_ms());
@@ -112,7 +112,7 @@ impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
             let (earlier, rest) = stays.split_at_mut(place);
             let (stay, later) = rest.split_first_mut().expect("the place is in the list");
             let others = Vec::from_iter(earlier.iter().chain(&*later).chain(present.iter().copied()));
-            let left_stamp = |stay: &Metered<N, R>, change: &Change<N>| stay.meters.get(&change.meter())?.left_stamp;
+            let left_stamp = |stay: &OldMetered<N, R>, change: &Change<N>| stay.meters.get(&change.meter())?.left_stamp;
             let within = of_sort(Amending::Relays).filter(|it| Some(stamp(it.at_ms, now_ms)) < left_stamp(stay, it));
             let changes = Vec::from_iter(within.chain(of_sort(Amending::Adds(nth))).cloned());
             self.take(stay, &others, name, is_source, changes.into_iter());

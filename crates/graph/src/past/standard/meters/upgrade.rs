@@ -1,11 +1,11 @@
 //! What the present rules take over from a `register` or an `energy`.
 
-use super::{Meters, Rule};
-use crate::past::upgrade::meters::{Bequest, Recollection, Testimony};
+use super::{OldMeters, OldRule};
+use crate::past::upgrade::meters::{Bequest, MeterRecollection, Testimony};
 use crate::standard::metered::TrackedTotal;
 use crate::{Number, Tracking};
 
-impl<N: Number, R: Rule<N>> Meters<N, R> {
+impl<N: Number, R: OldRule<N>> OldMeters<N, R> {
     /// `last` gives the value from which a state goes on.
     pub fn bequeath(
         self,
@@ -20,7 +20,9 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
                 let samples = samples
                     .filter_map(|((stamp, _), it)| Some((stamp, it.origin.behind_ms(), it.value.into_value().ok()?)));
                 let floor = last(&meter.base).and_then(|value| Some((meter.base_stamp, value.into_value().ok()?)));
-                testimony.meters.insert((name, id ^ meter.via), Recollection { floor, samples: samples.collect() });
+                testimony
+                    .meters
+                    .insert((name, id ^ meter.via), MeterRecollection { floor, samples: samples.collect() });
             }
         }
         let mut from_ms = 0;

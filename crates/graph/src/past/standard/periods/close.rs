@@ -1,6 +1,6 @@
 //! Statements of periods that have ended.
 
-use super::{Calendar, Closing, Growth, Opening, PeriodParams, Statement};
+use super::{Closing, OldCalendar, OldGrowth, Opening, PeriodParams, Statement};
 use crate::engine::metering::periods::{Booked, Stated, Statements};
 use crate::past::standard::saved_as;
 use crate::{Custom, Error, ExactSum, Input, Number, Reactor, Result, RuleSet, SetAside, Table, View, Wave};
@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 /// `close`: the statement of the period that it closed last. Each closes when it ends, and again whenever it changes.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Close<N: Number = i64> {
-    growth: Growth<N>,
+pub struct OldClose<N: Number = i64> {
+    growth: OldGrowth<N>,
     /// The end and the amount of each period that had a wave or a reading and is not closed, rising.
     amounts: VecDeque<(u64, N::Sum)>,
     /// The start and the end of the period that closes next.
@@ -19,7 +19,7 @@ pub struct Close<N: Number = i64> {
     closed: Statement<N::Sum>,
     revision: Option<u64>,
     /// By their end: the periods before `next`, and what they have grown by since they were last closed.
-    past: Table<u64, Past<N::Sum>>,
+    past: Table<u64, PeriodPast<N::Sum>>,
     pending: BTreeMap<u64, N::Sum>,
     /// The periods before this time were forgotten by rule set two.
     first_ms: u64,
@@ -28,14 +28,14 @@ pub struct Close<N: Number = i64> {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Past<S> {
+struct PeriodPast<S> {
     start_ms: u64,
     amount: S,
     /// How often it was closed.
     closings: u64,
 }
 
-impl<N: Number> Reactor for Close<N>
+impl<N: Number> Reactor for OldClose<N>
 where
     Statement<N>: Custom,
 {
@@ -49,7 +49,7 @@ where
             wave.wake_at_clock(0);
             return Ok(Closing::default());
         }
-        let (calendar, now_ms) = (Calendar::of(wave), wave.clock_ms());
+        let (calendar, now_ms) = (OldCalendar::of(wave), wave.clock_ms());
         let mut next = self.next.map_or_else(|| calendar.end_of(now_ms).map(|end_ms| (now_ms, end_ms)), Ok)?;
         let end_ms = calendar.follow_rules(&mut self.zone_updates, self.next.unwrap_or_default())?;
         if self.next.is_some() && end_ms != next.1 {
@@ -85,7 +85,7 @@ where
             while let Some((_, part)) = self.amounts.pop_front_if(|(ended_ms, _)| *ended_ms <= next.1) {
                 amount.add_sum(&part);
             }
-            self.past.insert(next.1, Past { start_ms: next.0, amount: N::Sum::default(), closings: 0 });
+            self.past.insert(next.1, PeriodPast { start_ms: next.0, amount: N::Sum::default(), closings: 0 });
             self.pending.insert(next.1, amount);
             next = (next.1, calendar.end_of(next.1)?);
         }
@@ -103,19 +103,19 @@ where
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
         let of_format_1 = |(last_good, amounts, next, closed): (_, _, _, Statement<N::Sum>)| {
-            let (growth, first_ms) = (Growth::after(last_good), closed.end_ms);
+            let (growth, first_ms) = (OldGrowth::after(last_good), closed.end_ms);
             Self { growth, amounts, next, closed, first_ms, ..Self::default() }
         };
         let of_format_2 = |(growth, amounts, next, closed, revision, past, pending, first_ms, aside, zone_updates)| {
-            let (growth, past) = (Growth::of_format_2(growth), Table::from_iter::<Vec<_>>(past));
+            let (growth, past) = (OldGrowth::of_format_2(growth), Table::from_iter::<Vec<_>>(past));
             Self { growth, amounts, next, closed, revision, past, pending, first_ms, aside, zone_updates }
         };
         saved_as(0, version, state, of_format_1).or_else(|| saved_as(1, version, state, of_format_2))
     }
 }
 
-impl<N: Number> Close<N> {
-    fn add(&mut self, at_ms: u64, growth: &N::Sum, next: &mut (u64, u64), calendar: Calendar) -> Result<()> {
+impl<N: Number> OldClose<N> {
+    fn add(&mut self, at_ms: u64, growth: &N::Sum, next: &mut (u64, u64), calendar: OldCalendar) -> Result<()> {
         // Periods of another calendar may lie on either side, and a new one fills no more than the gap between them.
         let fits = calendar.rule_set > RuleSet::Two;
         let start_of = |past: &Table<_, _>| {
@@ -180,15 +180,15 @@ where
     Statement<N>: Custom,
 {
     pub fn of_close(version: u32, state: &[u8]) -> Option<Result<(Self, Statements<N>)>> {
-        Some(crate::past::standard::read(version, state)?.map(|old: Close<N>| {
-            let Close { growth, amounts, next, closed, past, mut pending, first_ms, aside, zone_updates, .. } = old;
+        Some(crate::past::standard::read(version, state)?.map(|old: OldClose<N>| {
+            let OldClose { growth, amounts, next, closed, past, mut pending, first_ms, aside, zone_updates, .. } = old;
             let next = next.map_or(0..0, |(start_ms, end_ms)| start_ms..end_ms);
             let (fixed, last_ms) = (next.clone(), closed.end_ms);
             let mut new = Statements::<N> { next, fixed, last_ms, zone_updates, ..Statements::default() };
             if last_ms > 0 {
                 new.stated.insert(last_ms, Stated { start_ms: closed.start_ms, amount: closed.amount, revision: 0 });
             }
-            for (end_ms, Past { start_ms, amount, closings }) in past.iter() {
+            for (end_ms, PeriodPast { start_ms, amount, closings }) in past.iter() {
                 if let Some(revision) = closings.checked_sub(1) {
                     new.stated.insert(end_ms, Stated { start_ms, amount, revision });
                 }

@@ -9,7 +9,7 @@ use crate::past::graph::totals::Followed;
 use crate::standard::{Closing, PeriodParams, Statement};
 use crate::types::calendar::{Period, QUARTER_HOUR_MS, Zone};
 use crate::{Error, ExactSum, Input, Number, Reactor, Result, RuleSet, View, Wave};
-pub use close::Close;
+pub use close::OldClose;
 pub(crate) use opening::Opening;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -19,13 +19,13 @@ use std::ops::Range;
 const OTHER_PERIODS_MAX: usize = 64;
 
 #[derive(Clone, Copy)]
-struct Calendar<'a> {
+struct OldCalendar<'a> {
     zone: &'a Zone,
     period: Period,
     rule_set: RuleSet,
 }
 
-impl<'a> Calendar<'a> {
+impl<'a> OldCalendar<'a> {
     fn of(wave: &Wave<'a, PeriodParams>) -> Self {
         Self { zone: &wave.params().zone, period: wave.params().period, rule_set: wave.rule_set() }
     }
@@ -56,7 +56,7 @@ impl<'a> Calendar<'a> {
 /// Follows a running total through its errors: what it grows by meanwhile counts when it has a value again.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-struct Growth<N: Number> {
+struct OldGrowth<N: Number> {
     last_good: Option<N>,
     /// What it has passed on since then, and has been counted or is left to its next value.
     told: N::Sum,
@@ -71,10 +71,10 @@ struct Growth<N: Number> {
     doubted: Option<(u64, N::Sum)>,
 }
 
-/// The fields of a [`Growth`] in format 2.
+/// The fields of a [`OldGrowth`] in format 2.
 type SavedGrowth<N> = (Option<N>, <N as Number>::Sum);
 
-impl<N: Number> Growth<N> {
+impl<N: Number> OldGrowth<N> {
     fn after(last_good: Option<N>) -> Self {
         Self { last_good, ..Self::default() }
     }
@@ -167,8 +167,8 @@ impl<N: Number> Growth<N> {
 /// `so_far`: how much its input has grown in the present period.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct SoFar<N: Number = i64> {
-    growth: Growth<N>,
+pub struct OldSoFar<N: Number = i64> {
+    growth: OldGrowth<N>,
     amount: N::Sum,
     start_ms: u64,
     end_ms: u64,
@@ -177,14 +177,14 @@ pub struct SoFar<N: Number = i64> {
     zone_updates: u32,
 }
 
-impl<N: Number> Reactor for SoFar<N> {
+impl<N: Number> Reactor for OldSoFar<N> {
     type Inputs = Input<N>;
     type Output = N;
     type Params = PeriodParams;
     const VERSION: u32 = 2;
 
     fn react(&mut self, total: View<Self::Inputs>, wave: &mut Wave<PeriodParams>) -> Result<N> {
-        let (calendar, now_ms) = (Calendar::of(wave), wave.clock_ms());
+        let (calendar, now_ms) = (OldCalendar::of(wave), wave.clock_ms());
         if self.start_ms == 0 && self.end_ms > 0 && !wave.has_old_rules() {
             self.start_ms = calendar.start_of(self.end_ms - 1)?.min(now_ms);
         }
@@ -211,10 +211,14 @@ impl<N: Number> Reactor for SoFar<N> {
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        let of_format_1 =
-            |(last_good, amount, end_ms)| Self { growth: Growth::after(last_good), amount, end_ms, ..Self::default() };
+        let of_format_1 = |(last_good, amount, end_ms)| Self {
+            growth: OldGrowth::after(last_good),
+            amount,
+            end_ms,
+            ..Self::default()
+        };
         let of_format_2 = |(growth, amount, start_ms, end_ms, others, zone_updates)| Self {
-            growth: Growth::of_format_2(growth),
+            growth: OldGrowth::of_format_2(growth),
             amount,
             start_ms,
             end_ms,

@@ -3,7 +3,7 @@
 //! Each keeps its amount. Its *opening balance* is that less what the present rules make of the facts. A period whose
 //! facts are all kept drops its balance when it next changes, or at an edit that is dated before it, and so becomes right.
 
-use super::{Growth, SoFar};
+use super::{OldGrowth, OldSoFar};
 use crate::engine::metering::periods::{Booked, Calendar, Periods, RecentPeriods, book};
 use crate::engine::plain::Facts;
 use crate::types::piece::{Phase, Piece};
@@ -15,7 +15,7 @@ use std::ops::Range;
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(crate) struct Opening<N: Number> {
-    pub(super) growth: Growth<N>,
+    pub(super) growth: OldGrowth<N>,
     /// Amounts that are yet to be booked, each with a time in its period.
     pub(super) carried: Vec<(u64, N::Sum)>,
     /// By their ends, those of the periods that may drop theirs.
@@ -27,8 +27,8 @@ pub(crate) struct Opening<N: Number> {
 
 impl<N: Number> Opening<N> {
     pub fn of_so_far(version: u32, state: &[u8]) -> Option<Result<(Self, RecentPeriods<N>)>> {
-        Some(crate::past::standard::read(version, state)?.map(|old: SoFar<N>| {
-            let SoFar { growth, amount, end_ms, mut others, zone_updates, .. } = old;
+        Some(crate::past::standard::read(version, state)?.map(|old: OldSoFar<N>| {
+            let OldSoFar { growth, amount, end_ms, mut others, zone_updates, .. } = old;
             others.insert(end_ms, amount);
             let carried = others.into_iter().filter_map(|(end_ms, amount)| Some((end_ms.checked_sub(1)?, amount)));
             let periods = RecentPeriods { zone_updates, ..RecentPeriods::default() };

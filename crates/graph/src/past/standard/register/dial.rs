@@ -1,6 +1,6 @@
 //! Which of a cumulative meter's readings to believe.
 
-use super::super::meters::{Increment, Rule, Step};
+use super::super::meters::{Increment, OldRule, Step};
 use crate::engine::metering::tracks::Size;
 use crate::{ExactSum, Number, RuleSet, Value};
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ const RETURN_FACTOR: u8 = 10;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub(super) struct Dial<N: Number> {
+pub(super) struct OldDial<N: Number> {
     /// The last reading that was believed.
     pub high: Option<N>,
     largest_rise: Size,
@@ -36,18 +36,18 @@ pub(super) struct Dial<N: Number> {
     former: Option<(N, Size, N)>,
     /// In waves of format 1, the newest date of any reading.
     pub newest_ms: Option<u64>,
-    stretch: Stretch,
+    stretch: DialStretch,
 }
 
 /// The readings since the last mark.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Stretch {
+struct DialStretch {
     largest_rise: Size,
     /// Not all were rises within reach.
     is_uneven: bool,
 }
 
-/// The fields of a [`Dial`] in format 2.
+/// The fields of a [`OldDial`] in format 2.
 pub(super) type SavedDial<N> = (Option<N>, f64, Option<(u64, N)>, Option<(N, f64, N)>, Option<u64>);
 
 /// What it believes, for another register.
@@ -56,12 +56,12 @@ pub(super) type ToldDial =
 
 /// The difference of two readings, which need not fit a value.
 #[derive(Clone, Copy)]
-struct Rise<N> {
+struct OldRise<N> {
     from: N,
     to: N,
 }
 
-impl<N: Number> Rise<N> {
+impl<N: Number> OldRise<N> {
     /// As one increment, or as the fewest that fit.
     fn count(mut self, at_ms: u64, add: &mut dyn FnMut(Increment<N>)) {
         let mut is_rest = false;
@@ -79,15 +79,15 @@ impl<N: Number> Rise<N> {
 }
 
 /// One reading, and the measures that it is held to.
-type Shown<N> = Step<N, Option<i64>>;
+type OldShown<N> = Step<N, Option<i64>>;
 
-impl<N: Number> Shown<N> {
-    fn size(&self, Rise { from, to }: Rise<N>) -> Size {
+impl<N: Number> OldShown<N> {
+    fn size(&self, OldRise { from, to }: OldRise<N>) -> Size {
         if self.rule_set > RuleSet::Two { Size::between(from, to) } else { Size::rounded_between(from, to) }
     }
 
     fn magnitude(&self, to: N) -> Size {
-        self.size(Rise { from: N::default(), to }).abs()
+        self.size(OldRise { from: N::default(), to }).abs()
     }
 
     fn reach(&self, high: N, largest_rise: Size) -> Size {
@@ -107,22 +107,22 @@ impl<N: Number> Shown<N> {
     }
 
     /// How far the dial turns from one reading to another, through 0 if it has a rollover, if that is within the limit.
-    fn turn(&self, from: N, to: N, limit: Size) -> Option<Rise<N>> {
+    fn turn(&self, from: N, to: N, limit: Size) -> Option<OldRise<N>> {
         let turn = match to >= from {
-            true => Rise { from, to },
+            true => OldRise { from, to },
             // An earlier `rollover` may have left a reading that this dial cannot show.
             false if self.rule_set > RuleSet::Two && !(self.is_on_dial(from) && self.is_on_dial(to)) => return None,
-            false => Rise { from: N::from_int(-self.tuning?), to: to.minus(from)? },
+            false => OldRise { from: N::from_int(-self.tuning?), to: to.minus(from)? },
         };
         (self.size(turn) <= limit).then_some(turn)
     }
 }
 
-impl<N: Number> Rule<N> for Dial<N> {
+impl<N: Number> OldRule<N> for OldDial<N> {
     type Tuning = Option<i64>;
     type Increment = N;
 
-    fn step(&mut self, shown: Shown<N>, add: &mut dyn FnMut(Increment<N>)) {
+    fn step(&mut self, shown: OldShown<N>, add: &mut dyn FnMut(Increment<N>)) {
         let (zero, Step { value: shows, at_ms, .. }) = (N::default(), shown);
         // A code for "no value" comes again unchanged, so a repeat confirms nothing.
         if !shown.is_on_dial(shows) || self.doubt.is_some_and(|(_, doubted)| doubted == shows) {
@@ -130,7 +130,7 @@ impl<N: Number> Rule<N> for Dial<N> {
         }
         let high = *self.high.get_or_insert(shows);
         let (doubt, reach) = (self.doubt.take(), shown.reach(high, self.largest_rise));
-        let (none, usual) = (Rise { from: shows, to: shows }, self.largest_rise.times(RETURN_FACTOR));
+        let (none, usual) = (OldRise { from: shows, to: shows }, self.largest_rise.times(RETURN_FACTOR));
         let rise_to = |to| shown.turn(high, to, shown.on_dial(reach, 2));
         let rise = rise_to(shows).filter(|_| shows >= high || shows != zero);
         if let Some(rise) = rise.filter(|_| !self.is_rather_a_return(shown, high)) {
@@ -141,7 +141,7 @@ impl<N: Number> Rule<N> for Dial<N> {
             (true, size) => reach.max(size.part(DIP_PARTS)).min(size.under_half()),
             (false, _) => shown.on_dial(reach, DIP_PARTS),
         };
-        let leads_here = |from: N| from < shows && shown.size(Rise { from, to: shows }) <= usual;
+        let leads_here = |from: N| from < shows && shown.size(OldRise { from, to: shows }) <= usual;
         let doubt = self.vacant.filter(|&from| leads_here(from)).map(|from| (at_ms, from)).or(doubt);
         // Unseen, the dial may have gone round or been replaced. So that goes for a new meter, until the old one is back.
         let is_next = doubt.is_some_and(|(_, from)| leads_here(from));
@@ -155,12 +155,12 @@ impl<N: Number> Rule<N> for Dial<N> {
             let (is_behind, stretch) = (self.has_advanced_unclaimed, self.stretch.clone());
             *self = Self { high: Some(old_high), largest_rise, is_behind, stretch, ..Self::default() };
             if !is_behind {
-                Rise { from: high, to: start }.count(at_ms, add);
+                OldRise { from: high, to: start }.count(at_ms, add);
             }
             return self.step(shown, add);
         }
         let confirmed = doubt.filter(|&(_, doubted)| doubted < shows).and_then(|(doubted_ms, doubted)| {
-            let (jump, rise) = (Rise { from: high, to: doubted }, Rise { from: doubted, to: shows });
+            let (jump, rise) = (OldRise { from: high, to: doubted }, OldRise { from: doubted, to: shows });
             let goes_on = match doubted > high {
                 true => shown.size(rise) <= shown.size(jump).times(REACH_FACTOR),
                 false => shows < high,
@@ -192,11 +192,11 @@ impl<N: Number> Rule<N> for Dial<N> {
     }
 
     fn after_vacancy(&self) -> Option<Self> {
-        Some(Self { is_behind: true, doubt: None, vacant: None, stretch: Stretch::default(), ..self.clone() })
+        Some(Self { is_behind: true, doubt: None, vacant: None, stretch: DialStretch::default(), ..self.clone() })
     }
 
     fn begin_stretch(&mut self) {
-        self.stretch = Stretch::default();
+        self.stretch = DialStretch::default();
     }
 
     /// A reading that fills a gap lowers the largest rise for good, which makes no difference to rises within reach.
@@ -208,7 +208,7 @@ impl<N: Number> Rule<N> for Dial<N> {
     }
 }
 
-impl<N: Number> Dial<N> {
+impl<N: Number> OldDial<N> {
     pub fn of_format_1(shows: N, newest_ms: Option<u64>) -> Self {
         Self { high: Some(shows), newest_ms, ..Self::default() }
     }
@@ -250,23 +250,23 @@ impl<N: Number> Dial<N> {
         }
     }
 
-    fn is_near_former(&self, shown: Shown<N>, high: N) -> bool {
+    fn is_near_former(&self, shown: OldShown<N>, high: N) -> bool {
         self.former.is_some_and(|(from, largest_rise, _)| {
-            shown.value > high && shown.size(Rise { from, to: shown.value }).abs() <= shown.reach(from, largest_rise)
+            shown.value > high && shown.size(OldRise { from, to: shown.value }).abs() <= shown.reach(from, largest_rise)
         })
     }
 
     /// Bad readings that pass for a new meter widen the reach, and may so bring the old meter's next reading within it.
-    fn is_rather_a_return(&self, shown: Shown<N>, high: N) -> bool {
+    fn is_rather_a_return(&self, shown: OldShown<N>, high: N) -> bool {
         self.former.is_some_and(|(old_high, old_rise, start)| {
-            let [rise, from_old] = [high, old_high].map(|from| shown.size(Rise { from, to: shown.value }));
-            let is_proven = shown.size(Rise { from: start, to: high }) > self.largest_rise.times(PROVEN_RISES);
+            let [rise, from_old] = [high, old_high].map(|from| shown.size(OldRise { from, to: shown.value }));
+            let is_proven = shown.size(OldRise { from: start, to: high }) > self.largest_rise.times(PROVEN_RISES);
             let is_likelier = from_old.abs() < rise && rise > old_rise.times(RETURN_FACTOR);
             shown.rule_set > RuleSet::Two && !is_proven && is_likelier && self.is_near_former(shown, high)
         })
     }
 
-    fn advance(&mut self, shown: Shown<N>, rise: Rise<N>, add: &mut dyn FnMut(Increment<N>)) {
+    fn advance(&mut self, shown: OldShown<N>, rise: OldRise<N>, add: &mut dyn FnMut(Increment<N>)) {
         (self.high, self.is_unclaimed, self.is_behind, self.vacant) = (Some(shown.value), false, false, None);
         for largest in [&mut self.largest_rise, &mut self.stretch.largest_rise] {
             *largest = largest.max(shown.size(rise));

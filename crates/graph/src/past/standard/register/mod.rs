@@ -5,11 +5,11 @@ mod handover;
 #[cfg(test)]
 mod tests;
 
-use super::meters::{Meter, Meters};
+use super::meters::{OldMeter, OldMeters};
 use crate::past::upgrade::meters::Bequest;
 use crate::standard::{Metering, RegisterParams};
 use crate::{ExactSum, Number, PerInput, Reactor, Result, SetAside, Updates, View, Wave};
-use dial::Dial;
+use dial::OldDial;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -18,9 +18,9 @@ use std::marker::PhantomData;
 /// Its updates are its increments, each dated as the reading that made it.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Register<N: Number = i64, P = RegisterParams>(Meters<N, Dial<N>>, PhantomData<fn(P)>);
+pub struct OldRegister<N: Number = i64, P = RegisterParams>(OldMeters<N, OldDial<N>>, PhantomData<fn(P)>);
 
-impl<N: Number, P: Metering<Option<i64>>> Reactor for Register<N, P> {
+impl<N: Number, P: Metering<Option<i64>>> Reactor for OldRegister<N, P> {
     type Inputs = Updates<N>;
     type Output = N;
     type Params = P;
@@ -49,10 +49,10 @@ impl<N: Number, P: Metering<Option<i64>>> Reactor for Register<N, P> {
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
         let of_format_1 = |(total, meters): (_, PerInput<BTreeMap<u64, _>>)| {
-            let meter = |(key, (shows, newest_ms))| (key, Meter::at(Dial::of_format_1(shows, newest_ms)));
-            Self(Meters::of(total, meters.map(|keys| keys.into_iter().map(meter).collect())), PhantomData)
+            let meter = |(key, (shows, newest_ms))| (key, OldMeter::at(OldDial::of_format_1(shows, newest_ms)));
+            Self(OldMeters::of(total, meters.map(|keys| keys.into_iter().map(meter).collect())), PhantomData)
         };
-        let of_format_2 = |saved| Self(Meters::of_format_2(saved, Dial::of_format_2), PhantomData);
+        let of_format_2 = |saved| Self(OldMeters::of_format_2(saved, OldDial::of_format_2), PhantomData);
         super::saved_as(0, version, state, of_format_1).or_else(|| super::saved_as(1, version, state, of_format_2))
     }
 
@@ -61,18 +61,18 @@ impl<N: Number, P: Metering<Option<i64>>> Reactor for Register<N, P> {
     }
 }
 
-impl<N: Number, P: Metering<Option<i64>>> Register<N, P> {
+impl<N: Number, P: Metering<Option<i64>>> OldRegister<N, P> {
     /// The rule by which the waves of format 1 got their values. It took only ints.
     fn react_as_format_1(&mut self, inputs: &View<Updates<N>>, wave: &Wave<P>) -> Result<N> {
         let (meters, rollover) = (self.0.inputs.of(inputs, wave), wave.params().tuning().map(i128::from));
-        let int = |number: N| number.into_value().map_or(0, |value| i128::from(crate::model::live::as_int(&value)));
+        let int = |number: N| number.into_value().map_or(0, |value| i128::from(crate::engine::live::as_int(&value)));
         for input in inputs.changed() {
             for reading in
                 input.readings().filter(|new| rollover.is_none_or(|dial| (0..dial).contains(&int(new.value))))
             {
                 let (shows, at_ms) = (reading.value, reading.trusted_at_ms(wave.time_ms()));
                 let meter = meters[input.index()].meters.entry(reading.key);
-                let meter = meter.or_insert_with(|| Meter::at(Dial::of_format_1(shows, at_ms)));
+                let meter = meter.or_insert_with(|| OldMeter::at(OldDial::of_format_1(shows, at_ms)));
                 let (high, newest_ms) = (meter.state().high.unwrap_or(shows), meter.state().newest_ms);
                 let rise = int(shows) - int(high);
                 let step = match rollover {
@@ -84,7 +84,7 @@ impl<N: Number, P: Metering<Option<i64>>> Register<N, P> {
                     (_, Some(step)) => step,
                     (Some(true), None) => rise.max(0),
                 };
-                *meter = Meter::at(Dial::of_format_1(shows, at_ms.or(newest_ms)));
+                *meter = OldMeter::at(OldDial::of_format_1(shows, at_ms.or(newest_ms)));
                 self.0.total.add_sum(&N::sum_of_tally(|| step).unwrap_or_default());
             }
         }
@@ -93,7 +93,7 @@ impl<N: Number, P: Metering<Option<i64>>> Register<N, P> {
     }
 }
 
-impl<N: Number> Register<N> {
+impl<N: Number> OldRegister<N> {
     pub(crate) fn bequeath(self) -> Bequest<N> {
         self.0.bequeath(
             |dial| dial.high,

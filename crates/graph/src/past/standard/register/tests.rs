@@ -1,5 +1,5 @@
-use super::super::meters::{Increment, Meters, Rule, Step};
-use super::{Dial, RegisterParams};
+use super::super::meters::{Increment, OldMeters, OldRule, Step};
+use super::{OldDial, RegisterParams};
 use crate::{
     Engine, Graph, GraphSpec, Harness, Kinds, Reactor, Reading, Result, RuleSet, SignalId, Updates, Value, View, Wave,
 };
@@ -12,9 +12,9 @@ thread_local! {
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Counted(Dial<i64>);
+struct Counted(OldDial<i64>);
 
-impl Rule<i64> for Counted {
+impl OldRule<i64> for Counted {
     type Tuning = Option<i64>;
     type Increment = i64;
 
@@ -37,7 +37,7 @@ impl Rule<i64> for Counted {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct CountedRegister(Meters<i64, Counted>);
+struct CountedRegister(OldMeters<i64, Counted>);
 
 impl Reactor for CountedRegister {
     type Inputs = Updates<i64>;

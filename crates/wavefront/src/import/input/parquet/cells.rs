@@ -16,10 +16,10 @@ use std::fmt::{Display, LowerExp, Write};
 const DAY_NS: i128 = 86_400_000_000_000;
 
 /// Adds a row's value to its cell.
-type Printer<'a> = Box<dyn Fn(usize, &mut String) + 'a>;
+type CellPrinter<'a> = Box<dyn Fn(usize, &mut String) + 'a>;
 
 /// One for each column in it, which it takes from `columns`. A null is an empty cell.
-pub fn printers<'a>(array: &'a dyn Array, columns: &mut dyn Iterator<Item = &Stored>) -> Result<Vec<Printer<'a>>> {
+pub fn printers<'a>(array: &'a dyn Array, columns: &mut dyn Iterator<Item = &Stored>) -> Result<Vec<CellPrinter<'a>>> {
     let all = match array.as_struct_opt() {
         Some(parts) => {
             let parts: Result<Vec<_>> = parts.columns().iter().map(|part| printers(part.as_ref(), columns)).collect();
@@ -28,7 +28,7 @@ pub fn printers<'a>(array: &'a dyn Array, columns: &mut dyn Iterator<Item = &Sto
         None => vec![printer(array, columns.next().copied())?],
     };
     let Some(nulls) = array.nulls() else { return Ok(all) };
-    let unless_null = all.into_iter().map(|print| -> Printer {
+    let unless_null = all.into_iter().map(|print| -> CellPrinter {
         Box::new(move |row, cell| {
             if nulls.is_valid(row) {
                 print(row, cell);
@@ -38,7 +38,7 @@ pub fn printers<'a>(array: &'a dyn Array, columns: &mut dyn Iterator<Item = &Sto
     Ok(unless_null.collect())
 }
 
-fn printer(array: &dyn Array, stored: Option<Stored>) -> Result<Printer<'_>> {
+fn printer(array: &dyn Array, stored: Option<Stored>) -> Result<CellPrinter<'_>> {
     let print_bytes = |bytes, cell: &mut String| cell.push_str(&text_of_bytes(bytes));
     Ok(match array.data_type() {
         DataType::Null => Box::new(|_, _| {}),
@@ -68,7 +68,7 @@ fn printer(array: &dyn Array, stored: Option<Stored>) -> Result<Printer<'_>> {
     })
 }
 
-fn each<'a, A: ArrayAccessor + 'a>(array: A, print: impl Fn(A::Item, &mut String) + 'a) -> Printer<'a> {
+fn each<'a, A: ArrayAccessor + 'a>(array: A, print: impl Fn(A::Item, &mut String) + 'a) -> CellPrinter<'a> {
     Box::new(move |row, cell| print(array.value(row), cell))
 }
 
@@ -77,14 +77,17 @@ fn show(value: impl Display, cell: &mut String) {
 }
 
 /// One that is too large to hold its last digits gets an exponent, since zeros in their place would pass for exact.
-fn floats<'a>(array: impl ArrayAccessor<Item: Copy + Display + LowerExp + Into<f64>> + 'a, bits: u32) -> Printer<'a> {
+fn floats<'a>(
+    array: impl ArrayAccessor<Item: Copy + Display + LowerExp + Into<f64>> + 'a,
+    bits: u32,
+) -> CellPrinter<'a> {
     each(array, move |float, cell| match float.into().abs() > (1_u64 << bits) as f64 {
         true => show(format_args!("{float:e}"), cell),
         false => show(float, cell),
     })
 }
 
-fn decimals<T: DecimalType>(array: &dyn Array) -> Printer<'_> {
+fn decimals<T: DecimalType>(array: &dyn Array) -> CellPrinter<'_> {
     let array = array.as_primitive::<T>();
     Box::new(move |row, cell| cell.push_str(&array.value_as_string(row)))
 }

@@ -43,7 +43,7 @@ pub enum Int96 {
     OfPandas,
 }
 
-pub struct Table {
+pub struct ParquetTable {
     file: SerializedFileReader<File>,
     /// Of the columns that can be read.
     levels: FieldLevels,
@@ -52,7 +52,7 @@ pub struct Table {
     pub columns: Vec<Stored>,
 }
 
-impl Table {
+impl ParquetTable {
     pub fn open(content: Content) -> Result<Self> {
         let file = SerializedFileReader::new(content.file.try_clone()?).context(DAMAGED)?;
         // The last file's footer can fit the rows of the first.

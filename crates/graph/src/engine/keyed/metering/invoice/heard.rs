@@ -1,14 +1,14 @@
 //! What the meters and plans of an `invoice` have had in the open wave.
 
 use crate::engine::keyed::{PartView, Run};
-use crate::engine::metering::invoices::{Changed, Past, Reach, Source};
+use crate::engine::metering::invoices::{Changed, MeterReach, Past, Source};
 use crate::{Change, Data, SignalId, Value};
 use itertools::Itertools;
 
 /// Of one part. By key, and then as written.
-pub(super) struct Heard<'a>(Vec<Report<'a>>);
+pub(super) struct Heard<'a>(Vec<HeardReport<'a>>);
 
-pub(super) struct Report<'a> {
+pub(super) struct HeardReport<'a> {
     key: u64,
     source: SignalId,
     what: What<'a>,
@@ -24,12 +24,12 @@ impl<'a> Heard<'a> {
         let mut all = Vec::new();
         for source in sources.iter().filter_map(|source| source.id).unique() {
             let news = part.news(source);
-            let report = |run: Run<'a>| Report { key: run.key, source, what: What::Run(run) };
+            let report = |run: Run<'a>| HeardReport { key: run.key, source, what: What::Run(run) };
             match part.declined_of_watched().filter(|_| meter.is_some_and(|it| it.id == Some(source))) {
                 Some(declined) => all.extend(declined.map(report)),
                 None => all.extend(news.amounts.runs().map(report)),
             }
-            all.extend(news.changes.iter().map(|it| Report { key: it.key, source, what: What::Change(it) }));
+            all.extend(news.changes.iter().map(|it| HeardReport { key: it.key, source, what: What::Change(it) }));
         }
         all.sort_by_key(|report| report.key);
         Self(all)
@@ -47,7 +47,7 @@ impl<'a> Heard<'a> {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct KeyHeard<'a>(&'a [Report<'a>]);
+pub(super) struct KeyHeard<'a>(&'a [HeardReport<'a>]);
 
 impl<'a> KeyHeard<'a> {
     fn of_source(self, source: SignalId) -> impl Iterator<Item = &'a What<'a>> + Clone {
@@ -77,7 +77,7 @@ impl<'a> KeyHeard<'a> {
 
     /// How far the present meter reaches after this wave, if it has only gone on from how far it did before.
     #[inline]
-    pub fn reach(self, part: PartView, meter: &Source, before: Reach, past: &impl Past) -> Option<Reach> {
+    pub fn reach(self, part: PartView, meter: &Source, before: MeterReach, past: &impl Past) -> Option<MeterReach> {
         let is_later = |what: &What| matches!(what, What::Change(it) if it.at_ms.is_some_and(|ms| !before.has(ms)));
         let (id, mut all) = (meter.id?, self.of_source(meter.id?));
         // Floats come in no runs, so neither plan has taken any of them.
@@ -91,7 +91,7 @@ impl<'a> KeyHeard<'a> {
     }
 
     /// Whether the wave has only changed readings before the meter's newest.
-    pub fn keeps_newest(self, meter: &Source, before: Reach) -> bool {
+    pub fn keeps_newest(self, meter: &Source, before: MeterReach) -> bool {
         let is_earlier =
             |what: &What| matches!(what, What::Change(it) if it.at_ms.is_some_and(|ms| before.has_passed(ms)));
         meter.id.is_some_and(|id| self.of_source(id).all(is_earlier))
@@ -100,6 +100,6 @@ impl<'a> KeyHeard<'a> {
 
 /// Likewise after one of its runs.
 #[inline]
-pub(super) fn reach_after(part: PartView, meter: &Source, before: Reach, run: Run) -> Option<Reach> {
+pub(super) fn reach_after(part: PartView, meter: &Source, before: MeterReach, run: Run) -> Option<MeterReach> {
     before.then(meter, run).filter(|_| meter.id.and_then(|id| part.source(id)).is_some_and(|it| !it.is_unsure(run.key)))
 }

@@ -18,15 +18,15 @@ use std::ops::Range;
 pub(crate) struct Tip<N: Number> {
     /// By the clocks. Until then the book has nothing to close, and no period to open or to pass over.
     due_ms: u64,
-    reach: Option<Reach>,
+    reach: Option<MeterReach>,
     /// A period that has had no statement, or else no times.
     period: Range<u64>,
-    open: Open<N>,
+    open: OpenTip<N>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(bound = "")]
-enum Open<N: Number> {
+enum OpenTip<N: Number> {
     /// Of an invoice that [only adds up](Terms::only_adds_up): what the page lacks in the lines of these bits.
     Growth {
         lines: [u64; 2],
@@ -37,14 +37,14 @@ enum Open<N: Number> {
 
 /// How far the [present meter](Terms::present_meter) has reported, if its newest reading is actual and believed.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Reach {
+pub(crate) struct MeterReach {
     /// Its [hash](Source::hash).
     meter: u64,
     until_ms: u64,
     has_spans: bool,
 }
 
-impl Reach {
+impl MeterReach {
     /// After further actual readings. `None` unless they leave no gap, and keep the meter in service.
     #[inline]
     pub fn then(self, meter: &Source, run: Run) -> Option<Self> {
@@ -136,8 +136,13 @@ impl TipWords {
 
     /// `then` gives the reach after some readings.
     #[inline]
-    pub fn read(&mut self, clock_ms: u64, meter: &Source, then: impl FnOnce(Reach) -> Option<Reach>) -> Option<()> {
-        let old = Reach::of_word(meter.hash, self.0[4])?;
+    pub fn read(
+        &mut self,
+        clock_ms: u64,
+        meter: &Source,
+        then: impl FnOnce(MeterReach) -> Option<MeterReach>,
+    ) -> Option<()> {
+        let old = MeterReach::of_word(meter.hash, self.0[4])?;
         let new = then(old)?;
         self.admits(clock_ms, old.until_ms..new.until_ms)?;
         self.0[4] = new.word();
@@ -148,20 +153,20 @@ impl TipWords {
 impl<N: Number> Tip<N> {
     /// `None` if it has a page.
     pub fn words(&self) -> Option<TipWords> {
-        let Open::Growth { int, .. } = self.open else { return None };
+        let OpenTip::Growth { int, .. } = self.open else { return None };
         let [due_ms, start_ms, end_ms] = [self.due_ms, self.period.start, self.period.end].map(u64::cast_signed);
-        Some(TipWords([due_ms, start_ms, end_ms, int, self.reach.map_or(0, Reach::word)]))
+        Some(TipWords([due_ms, start_ms, end_ms, int, self.reach.map_or(0, MeterReach::word)]))
     }
 
     /// Those that it gave, after some steps.
     pub fn take_words(&mut self, TipWords([.., growth, reach]): TipWords) {
-        if let Open::Growth { int, .. } = &mut self.open {
+        if let OpenTip::Growth { int, .. } = &mut self.open {
             *int = growth;
         }
-        self.reach = self.reach.and_then(|old| Reach::of_word(old.meter, reach));
+        self.reach = self.reach.and_then(|old| MeterReach::of_word(old.meter, reach));
     }
 
-    pub fn reach(&self) -> Option<Reach> {
+    pub fn reach(&self) -> Option<MeterReach> {
         self.reach
     }
 
@@ -175,7 +180,7 @@ impl<N: Number> Tip<N> {
         past: &impl Past,
         clock_ms: u64,
         news: &[Amounts],
-        reach: Option<Reach>,
+        reach: Option<MeterReach>,
     ) -> bool {
         let has = |times| lies_in(times, &self.period);
         let has_all = |amounts: &Amounts| {
@@ -188,13 +193,13 @@ impl<N: Number> Tip<N> {
             return false;
         }
         match &mut self.open {
-            Open::Growth { int, .. } => {
+            OpenTip::Growth { int, .. } => {
                 let mut sum = IntSum::from(i128::from(*int));
                 news[0].add_to::<i64>(&mut sum);
                 let Some(sum) = sum.get().ok().filter(|_| news[0].doubts.is_empty()) else { return false };
                 *int = sum;
             }
-            Open::Page(page) => {
+            OpenTip::Page(page) => {
                 let open = OpenPage::new(std::mem::take(page), self.period.clone(), terms);
                 let mut open = open.expect("its period has had a grid");
                 open.follow(news, false, past);
@@ -207,7 +212,7 @@ impl<N: Number> Tip<N> {
 
     #[inline]
     pub fn prefetch(&self) {
-        if let Open::Page(page) = &self.open {
+        if let OpenTip::Page(page) = &self.open {
             page.prefetch();
         }
     }
@@ -221,7 +226,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         &self,
         terms: &Terms<N>,
         past: &impl Past,
-        known: Option<Reach>,
+        known: Option<MeterReach>,
         [clock_ms, due_ms, retain_ms]: [u64; 3],
     ) -> Tip<N> {
         let reach = terms.present_meter().and_then(|meter| self.reach(meter, past, known));
@@ -239,15 +244,15 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
             true => {
                 let (mut lines, inputs) = ([0; 2], &terms.edition(period.start).inputs);
                 inputs.iter().positions(Option::is_some).for_each(|line| lines[line / 64] |= 1 << (line % 64));
-                Open::Growth { lines, int: 0 }
+                OpenTip::Growth { lines, int: 0 }
             }
-            false => Open::Page(page.into()),
+            false => OpenTip::Page(page.into()),
         };
         let expiry_ms = self.unstated.first_key_value().map(|(end_ms, _)| end_ms.saturating_add(retain_ms));
         Tip { due_ms: due_ms.min(expiry_ms.unwrap_or(u64::MAX)), reach, period, open }
     }
 
-    fn reach(&self, meter: &Source, past: &impl Past, known: Option<Reach>) -> Option<Reach> {
+    fn reach(&self, meter: &Source, past: &impl Past, known: Option<MeterReach>) -> Option<MeterReach> {
         let (reported, readings) = (self.reported.get(&meter.hash)?, past.readings(meter.id?));
         let (series, key) = (readings.series, *readings.keys.first()?);
         let is_served = reported.end_quarter.is_none() && self.gaps.doubted_of(meter.hash).is_empty();
@@ -257,11 +262,8 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         }
         let newest = series.counted(key, 0..u64::MAX, Direction::Falling).next()?;
         let until_ms = newest.until_ms().unwrap_or(newest.time_ms);
-        (reported.until_ms == until_ms && self.gaps.coverage.as_ref()?.ends_with(meter, &newest)).then_some(Reach {
-            meter: meter.hash,
-            until_ms,
-            has_spans: until_ms > newest.time_ms,
-        })
+        (reported.until_ms == until_ms && self.gaps.coverage.as_ref()?.ends_with(meter, &newest))
+            .then_some(MeterReach { meter: meter.hash, until_ms, has_spans: until_ms > newest.time_ms })
     }
 
     /// Takes back the tip that it gave last for this key. The terms may be those of an edit that has come since.
@@ -269,12 +271,14 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         let Tip { reach, period, open, .. } = tip;
         if let Some(mut stated) = (!period.is_empty()).then(|| self.pages.get(period.end)).flatten() {
             match open {
-                Open::Growth { lines, int } => stated.amount.grow(|line| lines[line / 64] >> (line % 64) & 1 == 1, int),
-                Open::Page(page) => stated.amount = *page,
+                OpenTip::Growth { lines, int } => {
+                    stated.amount.grow(|line| lines[line / 64] >> (line % 64) & 1 == 1, int)
+                }
+                OpenTip::Page(page) => stated.amount = *page,
             }
             self.pages.insert(period.end, stated);
         }
-        let Some(Reach { meter, until_ms, has_spans }) = reach else { return };
+        let Some(MeterReach { meter, until_ms, has_spans }) = reach else { return };
         let reported = self.reported.get_mut(&meter).expect("the meter had reported");
         let times = std::mem::replace(&mut reported.until_ms, until_ms)..until_ms;
         if let Some(coverage) = self.gaps.coverage.as_mut().filter(|_| has_spans) {

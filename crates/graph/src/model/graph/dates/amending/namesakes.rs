@@ -3,7 +3,7 @@
 //! A tariff that goes to floats is replaced, so the earlier prices of its readers name a retired part. An edit that is
 //! dated back into those times has them name the present signal instead. Where one cannot read that, it is refused.
 
-use super::Amending;
+use super::DateAmending;
 use crate::model::graph::dates::chronicle::PricePart;
 use crate::model::graph::dates::needs::date;
 use crate::model::graph::dates::steps::{Axis, Succession};
@@ -13,7 +13,7 @@ use crate::{Data, Graph, GraphError, RuleSet, SignalId};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-impl Amending<'_> {
+impl DateAmending<'_> {
     pub(super) fn note_redefined(&mut self, id: SignalId) {
         let has_namesakes = || self.annals.from_ms.is_some() || self.predecessors[id.index()].is_some();
         if self.new.rule_set() >= RuleSet::Six && has_namesakes() && is_formula(&self.new.present_part(id)) {

@@ -2,9 +2,9 @@
 //! still have them, so they are asked before the graph leaves version 4.
 
 use crate::model::graph::dates::{Annals, Dates};
-use crate::model::runner::Runner;
-use crate::past::history::{Stays, stay_hash_of};
-use crate::{Graph, Merge, Recollections, RuleSet, SignalId, SignalState, scoped};
+use crate::past::seam::Recollections;
+use crate::past::seam::stay_hash_of;
+use crate::{Graph, Merge, RuleSet, SignalId};
 use rustc_hash::FxHashMap;
 
 impl Graph {
@@ -18,13 +18,6 @@ impl Graph {
         let reactors = self.ids().skip(self.source_count()).take_while(|_| may_be_cut);
         let is_plain = |&id: &SignalId| !self.has_own_kind(id) && self.space(id).is_none();
         reactors.filter(is_plain).filter(|&id| self.read_over_time(id).next().is_some()).collect()
-    }
-
-    /// A state that cannot be read tells of none.
-    #[doc(hidden)]
-    pub fn former_stays(&self, bill: SignalId, state: &SignalState) -> Stays {
-        let read = || Some(Runner::inherited_history(&self.runner(bill, state).ok()??)?.0.former_stays());
-        scoped(&state.chunks, read).0.unwrap_or_default()
     }
 
     /// Comes once it has left version 4.
