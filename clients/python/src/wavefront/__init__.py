@@ -19,7 +19,7 @@ from ._sink import Sink
 from ._values import Frame, Gap, Gaps, Json, Key, Keyed, Receipt, Rows, Series, SignalError, Statement, Update
 from ._writer import Writer
 
-__version__ = "0.6.0"
+__version__ = "0.7.0"
 
 __all__ = [
     "AlreadySaved",

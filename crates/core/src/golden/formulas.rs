@@ -1,7 +1,6 @@
 //! A formula's functions give the same bits on every machine and in every release.
 
-use super::pins::digest;
-use expect_test::expect_file;
+use super::pins::{assert_released, digest};
 use serde_json::json;
 use wavefront_graph::Harness;
 use wavefront_graph::standard::Formula;
@@ -29,5 +28,5 @@ fn functions_keep_their_results() {
     };
     let values =
         ["sqrt(x)", "exp(x)", "ln(x)", "round(x)", "pow(x, y)", "pow(x, round(y))", "hypot(x, y)", "x * y + x"];
-    expect_file!["6/formulas.txt"].assert_eq(&String::from_iter(values.map(line)));
+    assert_released(include_str!("6/formulas.txt"), &String::from_iter(values.map(line)));
 }

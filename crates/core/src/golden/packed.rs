@@ -19,11 +19,12 @@ use wavefront_graph::{Graph, GraphSpec, Kinds, RuleSet, SignalId, Update, Value}
 fn what_is_packed_by_hand_keeps_its_bytes() {
     assert_released(include_str!("4/packed.txt"), &packed(RuleSet::Four));
     assert_released(include_str!("5/packed.txt"), &packed(RuleSet::Five));
+    assert_released(include_str!("6/packed.txt"), &packed(RuleSet::Six));
 }
 
 #[test]
 fn packed_bytes_of_the_newest_version_change_only_on_purpose() {
-    expect_file!["6/packed.txt"].assert_eq(&packed(RuleSet::Six));
+    expect_file!["7/packed.txt"].assert_eq(&packed(RuleSet::Seven));
 }
 
 fn packed(rule_set: RuleSet) -> String {

@@ -70,7 +70,7 @@ fn assert_extends(released: &str, present: &str, path: &str) {
 
 #[test]
 fn messages_and_records_keep_their_shapes() {
-    for text in [include_str!("4/shapes.txt"), include_str!("5/shapes.txt")] {
+    for text in [include_str!("4/shapes.txt"), include_str!("5/shapes.txt"), include_str!("6/shapes.txt")] {
         let released = unindented(&mut text.lines().peekable(), 0);
         assert!(released.len() >= 10);
         released.iter().zip(shapes()).for_each(|(released, present)| assert_extends(released, &present, ""));
@@ -80,7 +80,7 @@ fn messages_and_records_keep_their_shapes() {
 #[test]
 fn shapes_of_the_newest_version_change_only_on_purpose() {
     let text = String::from_iter(shapes().iter().map(|shape| indented(shape, 0)));
-    expect_file!["6/shapes.txt"].assert_eq(&text);
+    expect_file!["7/shapes.txt"].assert_eq(&text);
     assert!(!text.contains('?'), "some part of a type could not be traced");
 }
 

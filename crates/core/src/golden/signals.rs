@@ -115,22 +115,24 @@ fn with_chunks(root: &[u8], chunks: &[Chunk]) -> Vec<u8> {
 fn every_standard_kind_keeps_its_outputs_and_saved_states() {
     assert_released(include_str!("4/signals.txt"), &outputs_and_states(RuleSet::Four, &[]));
     assert_released(include_str!("5/signals.txt"), &outputs_and_states(RuleSet::Five, &[]));
-}
-
-#[test]
-fn outputs_and_saved_states_of_the_newest_version_change_only_on_purpose() {
-    expect_file!["6/signals.txt"].assert_eq(&outputs_and_states(RuleSet::Six, &[]));
+    assert_released(include_str!("6/signals.txt"), &outputs_and_states(RuleSet::Six, &[]));
 }
 
 /// They have a file of their own, since further reactors give the others new ids.
 #[test]
-fn outputs_and_saved_states_of_new_kinds_change_only_on_purpose() {
-    let (graph, text) = (graph(RuleSet::Six, &since_six()), outputs_and_states(RuleSet::Six, &since_six()));
+fn the_kinds_of_version_6_keep_their_outputs_and_saved_states() {
+    let text = outputs_and_states(RuleSet::Six, &since_six());
+    let is_new = |line: &&str| since_six().iter().any(|(kind, ..)| line.trim_start_matches("each/").starts_with(kind));
+    assert_released(include_str!("6/new_signals.txt"), &String::from_iter(text.split_inclusive('\n').filter(is_new)));
+}
+
+#[test]
+fn outputs_and_saved_states_of_the_newest_version_change_only_on_purpose() {
+    let graph = graph(RuleSet::Seven, &since_six());
     for kind in graph.kinds().names() {
         assert!(graph.ids().any(|id| graph.kind(id) == kind), "add a {kind} to this test's graph");
     }
-    let is_new = |line: &&str| since_six().iter().any(|(kind, ..)| line.trim_start_matches("each/").starts_with(kind));
-    expect_file!["6/new_signals.txt"].assert_eq(&String::from_iter(text.split_inclusive('\n').filter(is_new)));
+    expect_file!["7/signals.txt"].assert_eq(&outputs_and_states(RuleSet::Seven, &since_six()));
 }
 
 fn outputs_and_states(rule_set: RuleSet, further: &[Wiring]) -> String {

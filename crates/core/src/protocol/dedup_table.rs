@@ -57,7 +57,7 @@ impl DedupTable {
 
     /// Comes before a wave's batches.
     pub fn begin(&mut self, time: WaveTime, version: Version) {
-        (self.has_old_rules, self.spares_active) = (time.clocks.is_none(), version >= Version::SIX);
+        (self.has_old_rules, self.spares_active) = (time.clocks.is_none(), version >= Version::SEVEN);
     }
 
     /// Gives the batch this receipt if it is its writer's next and there is room.
@@ -422,7 +422,7 @@ mod tests {
     fn from_version_6_on_writers_rest_only_once_they_pause_or_are_far_too_many() {
         // The work of ten rounds that are so far apart, counted in writers that are put to rest.
         let rests = |version, writers: u64, round_ms: u64| {
-            let mut table = DedupTable { spares_active: version >= Version::SIX, ..DedupTable::new(100) };
+            let mut table = DedupTable { spares_active: version >= Version::SEVEN, ..DedupTable::new(100) };
             for turn in 0..10 * writers {
                 let (name, seq, time_ms) =
                     ((turn % writers).to_string(), 1 + turn / writers, turn * round_ms / writers);
@@ -434,8 +434,9 @@ mod tests {
             }
             table.work_us / REST_US
         };
-        assert_eq!(rests(Version::SIX, 1000, 100), 9000 * CROWDED_BATCH_US / REST_US);
-        let others = [rests(Version(5), 1000, 100), rests(Version::SIX, 1000, 60_000), rests(Version::SIX, 4000, 100)];
+        assert_eq!(rests(Version::SEVEN, 1000, 100), 9000 * CROWDED_BATCH_US / REST_US);
+        let others =
+            [rests(Version::SIX, 1000, 100), rests(Version::SEVEN, 1000, 60_000), rests(Version::SEVEN, 4000, 100)];
         assert!(others.iter().all(|&rests| rests > 9000), "{others:?}");
     }
 

@@ -16,10 +16,11 @@ impl Version {
     pub(crate) const FIRST: Self = Self(4);
     pub(crate) const FIVE: Self = Self(5);
     pub(crate) const SIX: Self = Self(6);
+    pub(crate) const SEVEN: Self = Self(7);
     /// Clusters of earlier versions speak this one until their first leader has raised them to the newest.
     pub(crate) const OLDEST_SPOKEN: Self = Self(RuleSet::OLDEST_SPOKEN.number());
     /// The last whose bytes this build can read.
-    pub(crate) const LAST: Self = Self(if cfg!(feature = "rehearsal") { 7 } else { 6 });
+    pub(crate) const LAST: Self = Self(if cfg!(feature = "rehearsal") { 8 } else { 7 });
 
     /// That of a cluster whose log has this graph in force.
     pub(crate) fn of(graph: &Graph) -> Self {
@@ -38,7 +39,9 @@ impl Version {
     /// Gives the value in its present form, and the bytes after it.
     pub(crate) fn take<'a, T: Deserialize<'a>>(self, bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
         match self {
-            Self::UNRAISED | Self::FIRST | Self::FIVE | Self::SIX => postcard::take_from_bytes(bytes).ok(),
+            Self::UNRAISED | Self::FIRST | Self::FIVE | Self::SIX | Self::SEVEN => {
+                postcard::take_from_bytes(bytes).ok()
+            }
             #[cfg(feature = "rehearsal")]
             Self::LAST => postcard::take_from_bytes(bytes.strip_prefix(b"\x0ba new field")?).ok(),
             _ => None,

@@ -12,16 +12,17 @@ pub enum RuleSet {
     Three,
     Four,
     Five,
-    #[default]
     Six,
+    #[default]
+    Seven,
     #[cfg(feature = "rehearsal")]
     Rehearsed,
 }
 
 impl RuleSet {
-    pub const NEWEST: Self = Self::Six;
+    pub const NEWEST: Self = Self::Seven;
     /// Graphs with earlier rules are only replayed, or raised before they take a write.
-    pub const OLDEST_SPOKEN: Self = Self::Five;
+    pub const OLDEST_SPOKEN: Self = Self::Six;
 
     /// That of the cluster version whose rules these are.
     pub const fn number(self) -> u8 {

@@ -153,7 +153,7 @@ impl Leader {
     pub(in crate::control) fn may_use_interims(&self, cx: &Context) -> bool {
         (cx.spares_live_path() || cx.settings.fixed_interim_ms.is_some())
             && cx.settings.runners > 1
-            && Version::of(self.program.graph()) >= Version::SIX
+            && Version::of(self.program.graph()) >= Version::SEVEN
             && self.program.own_cells.is_empty()
             && !cx.settings.compare_standard_kinds
             && self.dedup_table.quarantines.is_empty()

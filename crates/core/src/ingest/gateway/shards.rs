@@ -249,7 +249,7 @@ mod tests {
 
     /// One of 1,000, which has been given so many batches of 1,000 bytes. With the ticket of its last question.
     fn gateway_past_its_share(cx: &mut Context, batches: u64) -> (Gateway, u64) {
-        cx.bus.set_version(crate::types::Version::SIX);
+        cx.bus.set_version(crate::types::Version::SEVEN);
         cx.bus.net.members = (0..1000).map(NodeId).collect();
         cx.bus.net.slack.resize(1000, cx.settings.patient_from_nodes);
         let mut gateway = lending_gateway(cx);

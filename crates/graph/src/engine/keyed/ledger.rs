@@ -187,7 +187,8 @@ impl Ledger {
         let retain_ms = graph.retain_ms(id).max(graph.gathered_space(id).map(KeySpace::retain_ms));
         let first_day = time.clock_ms().saturating_sub(retain_ms.unwrap_or(u64::MAX)) / DAY_MS;
         // Readers have yet to pull what an edit has stated again, or what the prices that fall due after a gap hold for.
-        let is_pulled = (graph.edit_wave() == Some(wave) || time.outage_ms > 0) && graph.rule_set() >= RuleSet::Six;
+        let is_pulled = (graph.edit_wave() == Some(wave) && graph.rule_set() >= RuleSet::Six)
+            || (time.outage_ms > 0 && graph.rule_set() >= RuleSet::Seven);
         if first_day > self.first_day && !is_pulled {
             self.expire(first_day, graph.gathers(id));
         }

@@ -75,7 +75,7 @@ pub(super) fn trackings(
 /// The dates at which a total that brings a meter's `needed` rises took the place of another whose past it lacks. It sets
 /// aside the start of the rise across that date.
 pub(super) fn seams(graph: &Graph, invoice: SignalId, needed: &[(Tracking, Range<u64>)]) -> Vec<u64> {
-    if graph.rule_set() < RuleSet::Six || graph.unwired().next().is_none() {
+    if graph.rule_set() < RuleSet::Seven || graph.unwired().next().is_none() {
         return Vec::new();
     }
     let (mut found, mut seen, mut unvisited) = (BTreeSet::new(), BTreeSet::new(), vec![(invoice, 0)]);
