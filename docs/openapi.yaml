@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Wavefront
-  version: 0.5.0
+  version: 0.7.0
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
     Write to a Wavefront cluster, read its values and follow their changes. Every node serves the whole API.
@@ -957,7 +957,7 @@ components:
           default: actual
           description: >-
             Every actual reading ranks above every estimate. An estimate needs an `at_ms`, a source whose merge is not
-            `sum`, and a cluster at version 6.
+            `sum`.
     Gaps:
       type: array
       items:

@@ -189,6 +189,7 @@ impl Fixture {
         let verdict: Value = serde_json::from_slice(&replay.stdout).unwrap();
         let updates = writes.flat_map(|write| list(&write["batch"]["updates"]));
         let updates: usize = updates.map(|update| update["values"].as_array().map_or(1, Vec::len)).sum();
+        let updates = updates + self.expected["names"].as_u64().unwrap_or(0) as usize;
         assert_eq!((&verdict["updates"], &verdict["mismatches"]), (&json!(updates), &json!([])));
     }
 }
@@ -198,7 +199,7 @@ fn main() -> ExitCode {
         return program::main();
     }
     std::thread::scope(|scope| {
-        for (format, name) in (1..=5).flat_map(|format| [(format, "coded"), (format, "sharded")]) {
+        for (format, name) in (1..=6).flat_map(|format| [(format, "coded"), (format, "sharded")]) {
             let test = move || {
                 let fixture = Fixture::named(format, name);
                 // Two nodes hold the data fragments, so one of these minorities leaves only recovery fragments.

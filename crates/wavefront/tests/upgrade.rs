@@ -184,7 +184,7 @@ impl Rehearsal {
 
     fn refuse_the_later_release(&self) {
         let said = output(self.join(&self.next, "early").env(LATER, "1")).unwrap_err();
-        assert_says(&said, "early is too new for a cluster at version 6");
+        assert_says(&said, &format!("early is too new for a cluster at version {}", self.versions[0]));
     }
 
     fn refuse_the_present_release(&mut self) {

@@ -10,14 +10,14 @@ use crate::protocol::interim::InterimEntry;
 use crate::protocol::loans::Handover;
 use crate::protocol::quarantine::{Blow, Quarantine};
 use crate::protocol::sharding::Shard;
-use crate::types::{Version, encode};
+use crate::types::encode;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use wavefront_graph::{IdRuns, SignalId, Stoppage, WaveTime};
+use wavefront_graph::{IdRuns, RuleSet, SignalId, Stoppage, WaveTime};
 
 /// The waves of a program name the cells that each shard feeds from version 6 on. Before, every shard feeds all in each.
 pub fn names_feeds(program: &Program) -> bool {
-    Version::of(program.graph()) >= Version::SIX
+    program.graph().rule_set() >= RuleSet::Six
 }
 
 /// A deduplicator's part is a row of these. In version 5 it has only the references.

@@ -346,7 +346,6 @@ impl Node {
             let refusal = if is_write && self.lacks_disks() { Refusal::OutOfDisk } else { refusal };
             return self.cx.reply(id, Reply::Refused(refusal));
         }
-        let has_change_log = self.cx.bus.version() >= crate::types::Version::SIX;
         match request {
             Request::Write(_) | Request::WriteMany(_) if let Some(refusal) = self.refusal_of_writes() => {
                 self.cx.reply(id, Reply::Refused(refusal))
@@ -359,14 +358,9 @@ impl Node {
                 self.ask(id, Question::Command(command, AsOf::Node(self.follower.marks.saved)))
             }
             Request::CommandAsOf(command, wave) => self.ask(id, Question::Command(command, AsOf::Client(wave))),
-            Request::Apply(apply, Some(holder)) if has_change_log => self.ask(id, Question::ApplyBy(apply, holder)),
-            Request::Apply(apply, _) => self.ask(id, Question::Apply(apply)),
-            Request::ChangeLog if has_change_log => self.ask(id, Question::ChangeLog),
-            Request::ChangeLog => {
-                let cause =
-                    "the log of changes needs version 6: upgrade every node, and run `wavefront upgrade finish`";
-                self.cx.reply(id, Reply::Refused(Refusal::Invalid(cause.into())))
-            }
+            Request::Apply(apply, Some(holder)) => self.ask(id, Question::ApplyBy(apply, holder)),
+            Request::Apply(apply, None) => self.ask(id, Question::Apply(apply)),
+            Request::ChangeLog => self.ask(id, Question::ChangeLog),
             Request::Raise(version) => self.ask(id, Question::Raise(version)),
             Request::Inquire(inquiry) => self.serve(|_, inquiries, around| inquiries.open(around, id, inquiry)),
         }

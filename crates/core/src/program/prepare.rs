@@ -5,7 +5,6 @@ use super::change::Bridge;
 use super::plan::{self, CellId, KeptCut};
 use super::{Apply, Program};
 use crate::program::change_log::{ChangeLog, LoggedChange};
-use crate::types::Version;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use wavefront_graph::{Doubted, Edited, Graph, PatternSet, Recollections, SignalId};
@@ -149,15 +148,12 @@ impl Prepare {
     }
 }
 
-/// Version 5 has no place for the log.
 fn logged(mut bridge: Bridge, apply: &Apply, holder: Option<String>, log: &ChangeLog) -> Result<Bridge, String> {
     let Bridge { old, new, .. } = &bridge;
-    if Version::of(&old.graph) >= Version::SIX {
-        let (edit, from_ms, _) = Graph::unpack_edit(&apply.edit).map_err(|error| error.to_string())?;
-        let (edit, undo) = LoggedChange::edits(&edit, &old.graph.undo_of(&edit, &new.graph));
-        let (id, base) = (new.edition(), old.edition());
-        bridge.log = Some(log.with(LoggedChange { id, base, wave: 0, time_ms: 0, holder, from_ms, edit, undo })?);
-    }
+    let (edit, from_ms, _) = Graph::unpack_edit(&apply.edit).map_err(|error| error.to_string())?;
+    let (edit, undo) = LoggedChange::edits(&edit, &old.graph.undo_of(&edit, &new.graph));
+    let (id, base) = (new.edition(), old.edition());
+    bridge.log = Some(log.with(LoggedChange { id, base, wave: 0, time_ms: 0, holder, from_ms, edit, undo })?);
     Ok(bridge)
 }
 

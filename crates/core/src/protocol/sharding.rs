@@ -1,9 +1,9 @@
 //! How many ingest shards a cluster has, and how writers come to belong to them.
 
+use crate::types::Settings;
 use crate::types::roster::RosterVersion;
-use crate::types::{Settings, Version};
 use serde::{Deserialize, Serialize};
-use wavefront_graph::{Graph, KeySpace};
+use wavefront_graph::{Graph, KeySpace, RuleSet};
 
 /// A batch's index has its lane in the top byte.
 const SHARDS_MAX: usize = 256;
@@ -36,7 +36,7 @@ pub struct Sharding {
 impl Sharding {
     /// Writers that are a crowd get a shard at least. Its table is saved like a cell, and no new leader has to read it.
     pub fn new(settings: &Settings, graph: &Graph, nodes: usize, is_crowded: bool) -> Self {
-        if Version::of(graph) < Version::SIX || settings.ingest_shards.is_some() || is_crowded {
+        if graph.rule_set() < RuleSet::Six || settings.ingest_shards.is_some() || is_crowded {
             return Self { shards: hashed_shards(settings, graph, nodes).max(is_crowded.into()), lends: false };
         }
         let fitting = Some((nodes / NODES_PER_SHARD).min(SPARE_SHARDS_MAX)).filter(|&shards| shards >= 2);

@@ -171,11 +171,10 @@ fn the_raise_issues_no_statement_and_counts_only_later_periods() {
 #[test]
 fn the_gaps_of_a_source_tell_forgotten_times_from_missing_ones() {
     let signals = [source("wh", "last"), reactor("it", "total", &["wh"], json!({}))];
-    let [mut old, mut meter] = [RuleSet::Five, RuleSet::NEWEST].map(|it| Meter::new(&signals, Some("meter"), it));
+    let mut meter = Meter::new(&signals, Some("meter"), RuleSet::NEWEST);
     let query = |meter: &mut Meter| {
         SeriesQuery::for_gaps(meter.rig.whole.graph(), meter.rig.id("wh"), Some(7), day(0)..day(9000), None)
     };
-    assert!(query(&mut old).unwrap_err().to_string().contains("upgrade finish"));
     meter.hours([5, 7], Actual).settle();
     meter.now_ms = day(8001);
     meter.hours([8000 * 24], Estimated).settle();

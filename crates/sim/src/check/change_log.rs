@@ -2,24 +2,19 @@
 
 use crate::editions::{Editions, OPERATOR};
 use std::collections::BTreeMap;
-use wavefront_core::{LoggedChange, Refusal, Reply, Wave};
+use wavefront_core::{LoggedChange, Reply, Wave};
 use wavefront_graph::{Edit, Graph};
 
 /// `waves` has the answer to each change that is in force, and `advised_ms` the dates that some were sent again with.
-/// A cluster that began at version 5 lists only the changes since its raise.
 pub fn judge(
     reply: &Reply,
     editions: &Editions,
     waves: &[Wave],
     advised_ms: &BTreeMap<usize, u64>,
-    lists_all: bool,
 ) -> Result<(), String> {
-    let entries = match reply {
-        Reply::ChangeLog(log) => log.entries()?,
-        Reply::Refused(Refusal::Invalid(_)) if !lists_all => return Ok(()),
-        _ => return Err("it was not given".into()),
-    };
-    if entries.len() > waves.len() || (lists_all && entries.len() < waves.len()) {
+    let Reply::ChangeLog(log) = reply else { return Err("it was not given".into()) };
+    let entries = log.entries()?;
+    if entries.len() != waves.len() {
         return Err(format!("it has {} entries for {} changes", entries.len(), waves.len()));
     }
     for (entry, edition) in entries.iter().zip((1..=waves.len()).rev()) {

@@ -205,9 +205,8 @@ impl Clients<'_> {
             (Step::List, reply) => {
                 operator.listed = operator.applied;
                 env.stage.counters.add("changes_listed");
-                let lists_all = !self.scenario.begins_at_version_5();
                 if let Err(fault) =
-                    crate::check::change_log::judge(reply, editions, &operator.waves, &env.ledger.advised_ms, lists_all)
+                    crate::check::change_log::judge(reply, editions, &operator.waves, &env.ledger.advised_ms)
                 {
                     env.stage.violate(Promise::ExactlyOnce, format!("n{node}'s log of changes is wrong: {fault}"));
                 }

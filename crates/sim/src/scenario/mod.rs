@@ -435,13 +435,6 @@ impl Bounds {
 }
 
 impl Scenario {
-    pub(crate) fn begins_at_version_5(&self) -> bool {
-        #[cfg(feature = "rehearsal")]
-        return self.begins_at_oldest_version;
-        #[cfg(not(feature = "rehearsal"))]
-        false
-    }
-
     /// Files that the scenario names are taken to lie relative to it.
     pub fn load(path: &Path) -> Result<Self, Error> {
         let in_file = |cause: String| Error::Scenario(format!("{}: {cause}", path.display()));

@@ -94,9 +94,9 @@ fn a_primary_among_very_many_refuses_nothing_for_the_time_that_any_blob_takes() 
 }
 
 #[test]
-fn the_raise_takes_the_writers_from_their_hashed_shards() {
+fn lent_writers_outlast_the_raise() {
     let sweep = play("raise-with-shards.toml");
-    for event in ["shards_changed", "struck_on_writer_lent", "writer_returned"] {
+    for event in ["rules_raised", "struck_on_writer_lent", "writer_returned"] {
         assert!(times(&sweep, event) > 0, "{event}");
     }
 }

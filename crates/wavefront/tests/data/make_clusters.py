@@ -29,8 +29,11 @@ MIDNIGHT_MS = 1_761_429_600_000  # 2025-10-26 in that zone
 MINUTE_MS = 60_000
 HOUR_MS = 60 * MINUTE_MS
 FORMAT = int(sys.argv[-1].rstrip("/").rpartition("-")[2])
-HAS_TENANTS, HAS_KEYS = FORMAT >= 3, FORMAT >= 4
+HAS_TENANTS, HAS_KEYS, HAS_NAMES = FORMAT >= 3, FORMAT >= 4, FORMAT >= 6
 METERS = 5
+# Some look like a number, a gap or another of them, and must keep their keys.
+SITES = ["LV1.101 Load 1", "001234E0", "M\u00fcller 1", "Mu\u0308ller\u00a01", "NULL", "'007"]
+FEEDERS = ["F-12", "11.2.3"]
 
 
 SPOTS = [f"spot/{number}" for number in range(15)]
@@ -193,6 +196,50 @@ def keyed_updates(step: int) -> list[Json]:
     return updates + [{"source": "each/plan", "key": 0, "value": 1, "at_ms": at_ms - 500 * HOUR_MS}] * (step == 9)
 
 
+def named(edition: int) -> tuple[list[Json], list[Json]]:
+    """Meters with names and estimates, billed by a formula."""
+    lines = [{"name": "energy", "of": "site/bill", "price": 1}]
+    terms: Json = {"zone": ZONE, "period": "day", "day_from": "06:00", "meter": "site/dial", "lines": lines}
+    heat: Json = {"state": {"oil": 0}, "next": {"oil": "oil + (k - oil) * dt / 60"}, "value": "oil + k"}
+    by_site = [
+        reactor("site/used", "register", ["site/dial"]),
+        reactor("site/volume", "total", ["site/wh"]),
+        reactor("site/bill", "bill", ["site/price", "site/used"]),
+        reactor("site/loading", "formula", ["site/wh"], names=["p"], value=f"hypot(p, 3) / {edition}"),
+        reactor("clock/site/heat", "model", ["site/loading"], names=["k"], every_ms=500, **heat),
+        reactor("clock/site/invoice", "invoice", ["site/bill", "site/dial"], **terms),
+    ]
+    reactors = [{**it, "per": "site"} for it in by_site]
+    reactors += [{**reactor("feeder/used", "group_sum", ["site/feeder", "site/used"]), "per": "feeder"}]
+    reactors += [reactor("site/price", "formula", ["site/spot"], names=["spot"], value="2 * spot + 1", type="int")]
+    sources: list[Json] = [{"name": f"{it}/name", "per": it, "type": "name"} for it in ("site", "feeder")]
+    sources += [{"name": f"site/{name}", "per": "site"} for name in ("dial", "wh")]
+    sources += [{"name": "site/feeder", "per": "site", "maps_to": "feeder"}]
+    return [*sources, {"name": "site/spot", "initial": 4}, {"name": "site/levy", "initial": 100}], reactors
+
+
+def named_updates(step: int) -> list[Json]:
+    """A day of each site, from 20 days ago on. Every third is estimated, the dials too high, and is measured later."""
+    at_ms, day_ms = MIDNIGHT_MS - (20 - step) * 24 * HOUR_MS, 24 * HOUR_MS
+    quality = {"quality": "estimated"} if step % 3 == 1 else {}
+    updates: list[Json] = []
+    for number, key in enumerate(SITES):
+        dial = 100 + (number + 1) * 50 * step + 900 * bool(quality)
+        updates += [{"source": "site/feeder", "key": key, "at_ms": at_ms, "value": FEEDERS[number % 2]}] * (step == 0)
+        updates += [{"source": "site/dial", "key": key, "at_ms": at_ms, "value": dial, **quality}]
+        updates += [{"source": "site/wh", "key": key, "at_ms": at_ms, "until_ms": at_ms + day_ms, "value": 480, **quality}]
+        half = {"at_ms": at_ms - day_ms, "until_ms": at_ms - day_ms // 2, "value": 200 + number}
+        updates += [{"source": "site/wh", "key": key, **half}] * (step % 3 == 2)
+    return updates
+
+
+def dated_edit() -> Json:
+    """The price gets a levy for the last days."""
+    params = {"names": ["spot", "levy"], "value": "2 * spot + 1 + levy", "type": "int"}
+    price = reactor("site/price", "formula", ["site/spot", "site/levy"], **params)
+    return {"edit": {"reactors": [price]}, "from_ms": MIDNIGHT_MS - 15 * 24 * HOUR_MS}
+
+
 def graph(edition: int) -> Json:
     """Every merge, type and standard kind. What is under `clock/` depends on the present time."""
     both, long_ms = ["meter", "events"], CENTURY_S * 1000
@@ -224,11 +271,13 @@ def graph(edition: int) -> Json:
         {"name": "open", "type": "bool"},
     ]
     parts = [corner_cases(edition)] + [tenants(edition)] * HAS_TENANTS + [keyed(edition)] * HAS_KEYS
+    parts += [named(edition)] * HAS_NAMES
     for more_sources, more_reactors in parts:
         sources += more_sources
         reactors += more_reactors
     space = {"expected": METERS, "retain_days": 7300, "parts": 2}
-    return {"sources": sources, "reactors": reactors} | ({"keys": {"meter": space, "plan": space}} if HAS_KEYS else {})
+    spaces = dict.fromkeys(["meter", "plan"] + ["site", "feeder"] * HAS_NAMES, space)
+    return {"sources": sources, "reactors": reactors} | ({"keys": spaces} if HAS_KEYS else {})
 
 
 def undated(step: int) -> list[Json]:
@@ -324,6 +373,7 @@ def make(program: str, out: Path, network: str, settings: list[str], scratch: Pa
             body = batch()
             body["updates"] += dated(len(writes)) + corner_updates(len(writes))
             body["updates"] += tenants_updates(len(writes)) * HAS_TENANTS + keyed_updates(len(writes)) * HAS_KEYS
+            body["updates"] += named_updates(len(writes)) * HAS_NAMES
             writes.append({"batch": body, "receipt": cluster.call("write", body)})
 
     with cluster.running("--found", f"--nodes={NODES}", f"--graph={scratch / 'graph.json'}"):
@@ -333,6 +383,8 @@ def make(program: str, out: Path, network: str, settings: list[str], scratch: Pa
         cluster.call("sinks/billing/commit", {"wave": sink_wave})
         cluster.call("graph", {"graph": graph(2), "drop_state": ["edition/1"]})
         write(3)
+        if HAS_NAMES:
+            cluster.call("graph", dated_edit())
         assert writes[-1]["receipt"]["time_ms"] < MIDNIGHT_MS, "the cluster was too slow"
         while cluster.call("read?signals=sum")["time_ms"] < MIDNIGHT_MS:
             time.sleep(0.1)
@@ -359,6 +411,7 @@ def make(program: str, out: Path, network: str, settings: list[str], scratch: Pa
         then = {"batch": batch(), "values": cluster.call("read?signals=*")["values"]}
     expected = {"hosts": cluster.hosts, "settings": settings, "writes": writes, "first": first, "frames": frames}
     expected |= {"last": last, "sink_wave": sink_wave, "backup": backup, "then": then}
+    expected |= {"names": len(SITES) + len(FEEDERS)} if HAS_NAMES else {}
     (out / "expected.json").write_text(json.dumps(expected, separators=(",", ":")) + "\n")
 
 

@@ -10,7 +10,7 @@ use crate::protocol::block::SetBack;
 use crate::protocol::message::ClockReading;
 use crate::types::roster::Roster;
 use crate::types::timeout::Timeout;
-use crate::types::{Micros, NodeId, Version, Wave};
+use crate::types::{Micros, NodeId, Wave};
 use std::collections::BTreeSet;
 use wavefront_graph::WaveTime;
 
@@ -114,8 +114,7 @@ impl Clock {
             _ if time_ms > median_ms + STEP_MS_MAX => median_ms,
             _ => time_ms,
         };
-        let doubt_ms = if cx.bus.version() >= Version::SIX { self.median.doubt_ms() } else { 0 };
-        self.last.then(time_ms, clock_ms).with_doubt(doubt_ms)
+        self.last.then(time_ms, clock_ms).with_doubt(self.median.doubt_ms())
     }
 
     pub fn next(&mut self, cx: &mut Context) -> WaveTime {
@@ -177,8 +176,7 @@ mod tests {
     #[test]
     fn a_short_jump_ahead_is_not_followed() {
         let (mut clock, mut cx) = (clock(), Context::for_tests());
-        assert_eq!(run(&mut clock, &mut cx, HOUR_MS, 1).doubt_ms(), 0, "version 5 logs none");
-        cx.bus.set_version(Version::SIX);
+        run(&mut clock, &mut cx, HOUR_MS, 1);
         let doubted = WaveTime::from(START_MS as u64 + 50_001).with_doubt(HOUR_MS as u64);
         assert_eq!(run(&mut clock, &mut cx, HOUR_MS, 50_000), doubted);
         assert_eq!(clock.ahead_ms(), -HOUR_MS);

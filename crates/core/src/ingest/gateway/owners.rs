@@ -8,8 +8,8 @@ use crate::context::Context;
 use crate::protocol::loans::Owner;
 use crate::protocol::sharding::{Shard, shard_of_hash};
 use crate::protocol::view::ClusterState;
+use crate::types::Micros;
 use crate::types::timeout::{MEMORY_US, REVIEW_US};
-use crate::types::{Micros, Version};
 use bytes::Bytes;
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -52,7 +52,7 @@ impl Owners {
         if std::mem::replace(&mut self.shards, cluster_state.shards()) != self.shards {
             self.lent.clear();
         }
-        let may_lend = Version::of(cluster_state.program.graph()) >= Version::SIX;
+        let may_lend = cluster_state.program.graph().rule_set().is_spoken();
         self.is_hashed = may_lend.then(|| self.is_hashed.unwrap_or(cx.settings.ingest_shards.is_some()));
     }
 
@@ -65,8 +65,8 @@ impl Owners {
         self.shards > 0 && self.is_hashed != Some(false)
     }
 
-    pub fn may_lend(&self, cx: &Context) -> bool {
-        self.shards > 0 && !self.is_hashed() && cx.bus.version() >= Version::SIX
+    pub fn may_lend(&self) -> bool {
+        self.shards > 0 && !self.is_hashed()
     }
 
     /// Whether all of these can go straight to the leader.
@@ -106,7 +106,7 @@ impl Owners {
     /// Whether to ask for the owner before a batch of this size goes to the leader. When a load begins, the first batches
     /// of all its writers would else reach the leader together, only to be sent back.
     pub fn asks_first(&self, cx: &Context, batch_bytes: usize) -> bool {
-        self.may_lend(cx) && cx.spares_live_path() && batch_bytes as u64 > cx.settings.lane_bytes_per_s / ASKED_PART
+        self.may_lend() && cx.spares_live_path() && batch_bytes as u64 > cx.settings.lane_bytes_per_s / ASKED_PART
     }
 
     /// Holds the batches of a writer that is not moving, until [`Self::on_told`].

@@ -234,7 +234,6 @@ mod tests {
     fn a_bulky_batch_and_those_behind_it_wait_for_the_leaders_word() {
         let cx = &mut Context::for_tests();
         cx.settings.live_path_from_nodes = 0;
-        cx.bus.set_version(crate::types::Version::SIX);
         let mut gateway = lending_gateway(cx);
         [(1, 40_000), (2, 10)]
             .into_iter()

@@ -10,7 +10,7 @@ use crate::protocol::view::ClusterState;
 use crate::types::roster::Roster;
 use crate::types::timeout::{GIVE_UP_US, MEMORY_US, REVIEW_US};
 use crate::types::turnout::{Overload, OverloadMessage, Turnout};
-use crate::types::{Micros, NodeId, Refusal, Version};
+use crate::types::{Micros, NodeId, Refusal};
 use std::collections::BTreeMap;
 
 const SPANS: usize = (MEMORY_US / REVIEW_US) as usize;
@@ -62,7 +62,7 @@ impl Turnouts {
         if self.overload(cx.mono_us()).is_none_or(|known| known.node == cx.me && known.others == 0) {
             self.known = Some((overload, cx.mono_us()));
         }
-        match cluster_state.filter(|_| cx.bus.version() >= Version::SIX).map(|it| &it.view) {
+        match cluster_state.map(|it| &it.view) {
             Some(view) if view.leader == cx.me => {
                 cx.bus.multicast(view.up.iter().copied(), &Message::Overload(OverloadMessage::ToAll(overload)))
             }

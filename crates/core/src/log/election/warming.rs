@@ -6,8 +6,8 @@
 use super::Voter;
 use crate::protocol::message::Message;
 use crate::protocol::view::ClusterState;
+use crate::types::Micros;
 use crate::types::timeout::{OPERATION_US, TICK_US};
-use crate::types::{Micros, Version};
 
 /// The heir has called on all members within so many ticks.
 const ROUND_TICKS: usize = 200;
@@ -23,8 +23,7 @@ pub const HANDOVER_US_MAX: Micros = 200_000;
 
 impl<'a> Voter<'a> {
     fn state_to_warm(&self) -> Option<&'a ClusterState> {
-        let may_warm = self.cx.spares_live_path() && self.cx.bus.version() >= Version::SIX;
-        self.follower.current().filter(|it| may_warm && it.view.has_relays)
+        self.follower.current().filter(|it| self.cx.spares_live_path() && it.view.has_relays)
     }
 
     /// Calls on a few nodes in each tick, unless it has lately heard from them. Keepers call each other, and the first calls all.

@@ -3,12 +3,11 @@
 use super::coarse::has_own_sums;
 use super::steps::Ruler;
 use crate::types::error::excerpt;
-use crate::{Graph, GraphError, Merge, RuleSet, SignalId};
+use crate::{Graph, GraphError, Merge, SignalId};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 const STEPS_MAX: u64 = 100_000;
-const FINISH: &str = "version 6: upgrade every node, and run `wavefront upgrade finish`";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SeriesQuery {
@@ -99,7 +98,6 @@ impl SeriesQuery {
         let is_metered = graph.is_source(signal) && graph.per(signal).is_some() && graph.merge(signal) == Merge::Last;
         let problem = match every_ms {
             _ if !is_metered => format!("{:?} is no source with `per` and merge `last`", excerpt(graph.name(signal))),
-            _ if graph.rule_set() < RuleSet::Six => format!("gaps need {FINISH}"),
             Some(0) => "every_ms must be at least 1".into(),
             _ => return Ok(Self { gaps: Some(GapQuery { every_ms }), ..Self::new(graph, signal, key, times, None)? }),
         };
@@ -136,7 +134,6 @@ fn level_problem(graph: &Graph, level: SignalId, step_ms: Option<u64>) -> Option
     Some(match graph.obstacle_to_series(level) {
         Some((id, problem)) if id == level => format!("is a level that has no series, since it {problem}"),
         Some((id, problem)) => format!("is a level that has no series, since {:?} {problem}", excerpt(graph.name(id))),
-        None if graph.rule_set() < RuleSet::Six => format!("is a level, whose series needs {FINISH}"),
         None => step_ms.is_none().then_some("is a level, whose series needs step_ms")?.into(),
     })
 }

@@ -354,7 +354,6 @@ impl<'a> EditDraft<'a> {
         let unset = std::mem::take(&mut assembly.unset);
         let graph = assembly.finish()?.with_lineage(old.lineage).with_takeovers_after(old, self.edit);
         graph.check_kinds_are_in_force()?;
-        graph.check_names_are_in_force()?;
         alarms::check(&graph, &unset)?;
         let namings = self.namings(&graph);
         let namesake = |number: u32| Some(SignalId(number)).filter(|id| id.index() < old.len());

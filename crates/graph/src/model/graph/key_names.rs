@@ -2,7 +2,7 @@
 
 use super::{SourceSetup, setup::KeyRole};
 use crate::types::error::excerpt;
-use crate::{Graph, GraphError, KeyName, Naming, RuleSet, SignalId, Update};
+use crate::{Graph, GraphError, KeyName, Naming, SignalId, Update};
 
 impl Graph {
     /// Whether some key space has names.
@@ -61,16 +61,6 @@ impl Graph {
         let name = update.value.as_ref().and_then(KeyName::of_value);
         let fits = name.is_some_and(|name| *update == name.update(update.source));
         if fits { Ok(()) } else { self.check_writable(update.source) }
-    }
-
-    /// Until an upgrade is finished, the release before must be able to run it.
-    pub(super) fn check_names_are_in_force(&self) -> Result<(), GraphError> {
-        let is_early = |&id: &SignalId| self.rule_set() < RuleSet::Six && self.source_setup(id).role != KeyRole::None;
-        self.keyed_sources().find(is_early).map_or(Ok(()), |id| {
-            let feature = if self.keeps_names(id) { "the type \"name\"" } else { "`maps_to`" };
-            let problem = format!("{feature} needs version 6: upgrade every node, and run `wavefront upgrade finish`");
-            Err(GraphError::about("source", self.name(id), problem))
-        })
     }
 
     fn keyed_sources(&self) -> impl Iterator<Item = SignalId> {

@@ -1,12 +1,12 @@
 //! The series of a level, against a second engine to which every reading comes when it is due.
 
-use super::rig::{KeyedRig, graph, per};
+use super::rig::{KeyedRig, per};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
-use wavefront_graph::{Kinds, LevelRows, RuleSet, SeriesQuery, Update, Value};
+use wavefront_graph::{LevelRows, SeriesQuery, Update, Value};
 
 const HOUR: u64 = 3_600_000;
 const DAY: u64 = 24 * HOUR;
@@ -243,9 +243,6 @@ fn a_refusal_names_the_signal_or_the_limit() {
         let refusal = series(&rig, name, None, [START, START + DAY], step_ms).unwrap_err();
         assert!(refusal.contains(cause), "{refusal}");
     }
-    let old = graph(&Kinds::standard(), &signals).unwrap().under(RuleSet::Five);
-    let refusal = SeriesQuery::new(&old, rig.id("both"), None, 0..1, Some(1)).unwrap_err();
-    assert!(refusal.to_string().contains("upgrade finish"));
     let without_step = SeriesQuery::new(rig.whole.graph(), rig.id("both"), None, 0..1, None).unwrap_err();
     assert!(without_step.to_string().contains("needs step_ms"));
 }

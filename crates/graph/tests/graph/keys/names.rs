@@ -4,7 +4,7 @@ use super::rig::{KeyedRig, graph, per};
 use crate::rig::{reactor, source};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
-use wavefront_graph::{Custom, Edit, Graph, Kinds, RuleSet, key_of};
+use wavefront_graph::{Custom, Graph, Kinds, key_of};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -61,12 +61,6 @@ fn names_and_maps_to_are_stored_and_edited_and_wait_for_version_six() {
     }
     let edited = bare.edited(&bare.edit_to(&named)).unwrap();
     assert!(edited.plan.retuned == ["map"] && edited.plan.drops_state.is_empty() && bare.digest() != named.digest());
-
-    let old = graph(&kinds, &[source("plain", "last")]).unwrap().under(RuleSet::Five);
-    for source in [names(json!({})), mapping("group")] {
-        let edit: Edit = serde_json::from_value(json!({"sources": [source]})).unwrap();
-        assert!(old.edited(&edit).err().unwrap().to_string().contains("upgrade finish"));
-    }
 }
 
 #[test]
