@@ -93,11 +93,6 @@ impl MessageBus {
         self.origin.version == Version::UNRAISED
     }
 
-    /// The format of new records. A node that was upgraded alone by mistake leaves its folder to the old release.
-    pub fn format(&self) -> Version {
-        self.origin.version.max(Version::FIRST)
-    }
-
     pub fn set_version(&mut self, version: Version) {
         self.origin.version = version;
     }

@@ -13,7 +13,7 @@ use crate::protocol::message::{FollowerMessage, Heartbeat, IDLE_WAVE_US, Message
 use crate::protocol::repair::Stock;
 use crate::protocol::view::{ClusterState, Marks, View};
 use crate::types::timeout::{ACK_DELAY_US, ANSWER, BEHIND, MEMORY_US, OVERDUE, PROMISE};
-use crate::types::{Micros, NodeId, Progress, Term, Version, Wave};
+use crate::types::{Micros, NodeId, Progress, Term, Wave};
 use std::sync::Arc;
 use wavefront_graph::Kinds;
 
@@ -276,14 +276,12 @@ impl Follower {
         (self.report_us, self.reported_watching) = (None, is_watching);
         let Some((_, term)) = self.leader else { return };
         let (gap, footing) = (store.gap(self.marks.kept), own_footing(cx, store, self.marks.kept));
-        if cx.bus.version() >= Version::SIX {
-            self.tell_stock(cx, store.stock(cx, self.marks.kept, footing));
-            let has_own_kinds = self.cluster_state.as_ref().is_some_and(|it| !it.program.own_cells.is_empty());
-            if let Some(build) = self.build.filter(|_| has_own_kinds) {
-                let lately =
-                    cx.difference.as_ref().filter(|(_, at_us)| cx.since(*at_us) < crate::types::timeout::LASTING_US);
-                self.tell_leader(cx, FollowerMessage::Build(cx.incarnation, build, lately.map(|(it, _)| it.clone())));
-            }
+        self.tell_stock(cx, store.stock(cx, self.marks.kept, footing));
+        let has_own_kinds = self.cluster_state.as_ref().is_some_and(|it| !it.program.own_cells.is_empty());
+        if let Some(build) = self.build.filter(|_| has_own_kinds) {
+            let lately =
+                cx.difference.as_ref().filter(|(_, at_us)| cx.since(*at_us) < crate::types::timeout::LASTING_US);
+            self.tell_leader(cx, FollowerMessage::Build(cx.incarnation, build, lately.map(|(it, _)| it.clone())));
         }
         let report = Report {
             incarnation: cx.incarnation,

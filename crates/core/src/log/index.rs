@@ -3,7 +3,7 @@
 use super::ties::Ties;
 use crate::context::DiskRange;
 use crate::protocol::block::TermLineage;
-use crate::protocol::cuts::{CutId, Cuts, Runs, hold};
+use crate::protocol::cuts::{CutId, hold};
 use crate::protocol::fragment::Fragment;
 use crate::protocol::repair::Stock;
 use crate::store::Inventory;
@@ -15,8 +15,6 @@ use std::ops::RangeInclusive;
 
 /// Neighbouring records share an entry up to this size, which keeps the index small.
 const EXTENT_BYTES: u64 = 128 << 10;
-/// A node tells no more runs of whole copies by themselves. It may have as many as extents.
-const WHOLE_RUNS_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Index {
@@ -401,20 +399,6 @@ impl Index {
         (start <= end).then_some((start, end))
     }
 
-    /// The waves up to `dropped_through` are left to the others, and count for any cut.
-    pub fn cuts(&self, dropped_through: Wave) -> Cuts {
-        let (mut any, mut coded) = (Runs::from([(0, dropped_through)]), BTreeMap::<CutId, Runs>::new());
-        for extent in self.segments.values().flat_map(|segment| &segment.extents) {
-            if let Some((first, last)) = self.standard.useful_part(extent) {
-                hold(if extent.k == 1 { &mut any } else { coded.entry(extent.cut).or_default() }, first, last);
-            }
-        }
-        coded.values_mut().for_each(|runs| any.iter().for_each(|(&first, &last)| hold(runs, first, last)));
-        let mut longest = Vec::from_iter(any);
-        longest.sort_by_key(|&(first, last)| (first > 0, std::cmp::Reverse(last - first)));
-        Cuts { any: longest.into_iter().take(WHOLE_RUNS_MAX).collect(), coded }
-    }
-
     /// What it holds of these waves, going by the blocks alone.
     pub fn stock(&self, from: Wave, through: Wave) -> Stock {
         let older = self.segments.values().filter(|segment| segment.ties.is_none()).map(|segment| segment.last_wave);
@@ -562,13 +546,13 @@ mod tests {
         let coded =
             whole.cut(crate::protocol::erasure::Code { k: 2, n: 5 }, crate::types::Version::FIVE).swap_remove(0);
         let [old, new, copy] = [(&coded, 0), (&coded, 9), (&whole, 9)].map(|(fragment, positions_since)| {
-            let mut index = Index::default();
-            index
-                .add(DiskRange::default(), vec![IndexEntry::of(fragment, &Inventory::default(), (5, positions_since))]);
-            index.cuts(0)
+            let (mut index, entry) =
+                (Index::default(), IndexEntry::of(fragment, &Inventory::default(), (5, positions_since)));
+            index.take_slot(0);
+            index.add(DiskRange::default(), vec![entry]);
+            index.stock(1, 1).holds(CutId::FIRST, 1)
         });
-        let split = |needed| crate::protocol::cuts::split(&[&old, &new, &copy], needed, (1, 1));
-        assert_eq!([2, 3].map(split), [None, Some((1, 1))]);
+        assert_eq!([old, new, copy], [true, false, true]);
     }
 
     #[test]

@@ -30,7 +30,7 @@ impl Node {
         if let Some(leader) = self.auditing.asker.take_if(|_| self.cold.is_audited() && self.store.is_audited()) {
             let (term, number) = self.auditing.begun;
             self.store.on_audited((term, number));
-            let (whole_through, cuts) = self.store.holdings(self.follower.marks.kept);
+            let (whole_through, cuts) = Default::default();
             let (incarnation, serial) = (self.cx.incarnation, self.cold.serial());
             let audited = Audited { number, incarnation, serial, whole_through, cuts };
             self.cx.bus.send_by(Route::Root, leader, Message::ToLeader(term, FollowerMessage::Audited(audited)));

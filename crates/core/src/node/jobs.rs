@@ -110,14 +110,8 @@ impl Node {
             self.prepare_for_change();
         } else if let Some(blueprint) = done.take::<LayOut>() {
             self.on_laid_out(job, Some(blueprint));
-        } else if self.cutter.has_job(job)
-            && let Some(recoded) = done.take::<Recode>()
-        {
-            self.cutter.on_recoded(cx, recoded);
-        } else if self.cutter.relayed.has_job(job)
-            && let Some(recoded) = done.take::<Recode>()
-        {
-            self.cutter.relayed.on_recoded(cx, recoded);
+        } else if let Some(recoded) = done.take::<Recode>() {
+            self.cutter.on_recoded(cx, job, recoded);
         } else if let Some(leader) = &mut self.leader {
             if let Some(block) = done.take::<Assemble>() {
                 leader.on_assembled(cx, job, block);
@@ -128,8 +122,6 @@ impl Node {
                 leader.on_prepared(cx, job, bridge, took_us);
             } else if let Some(carried) = done.take::<CarryOver>() {
                 leader.on_carried(cx, job, carried, took_us);
-            } else if let Some(recoded) = done.take::<Recode>() {
-                leader.on_recoded(cx, job, recoded);
             } else {
                 unreachable!("every task has a branch here");
             }

@@ -178,19 +178,15 @@ impl Node {
             Message::Stripe(message) => self.on_stripe(from, message),
 
             Message::Fetch { token, asked, first, last } => self.store.on_fetch(cx, from, token, asked, (first, last)),
-            Message::Fetched { token, fragments } => match (&mut self.leader, &self.follower.cluster_state) {
-                (Some(leader), _) if leader.is_fetching(token) => leader.on_fetched(from, fragments),
-                (_, Some(cluster_state)) if self.cutter.is_fetching(token) => {
+            Message::Fetched { token, fragments } => match &self.follower.cluster_state {
+                Some(cluster_state) if self.cutter.is_fetching(token) => {
                     self.cutter.on_fetched(&cluster_state.view, from, fragments)
                 }
-                (_, Some(cluster_state)) if self.cutter.relayed.is_fetching(token) => {
-                    self.cutter.relayed.on_fetched(&cluster_state.view, from, fragments)
-                }
-                (_, Some(cluster_state)) if self.inquiries.is_fetching(token) => {
+                Some(cluster_state) if self.inquiries.is_fetching(token) => {
                     self.inquiries.on_fetched(cluster_state, from, token, fragments)
                 }
-                (_, Some(cluster_state)) => self.sinks.on_fetched(cluster_state, from, token, fragments),
-                _ => {}
+                Some(cluster_state) => self.sinks.on_fetched(cluster_state, from, token, fragments),
+                None => {}
             },
 
             Message::Repair(RepairMessage::Burst(token, portions)) => self.store.on_burst(cx, from, token, portions),
@@ -381,9 +377,6 @@ impl Node {
                     }
                 }
             }
-            LeaderMessage::Refill { fragments, blob_fragments, attempt } => {
-                self.store.accept_refill(cx, fragments, blob_fragments, (term, attempt))
-            }
             LeaderMessage::Seed(seed) => {
                 if let Some(cluster_state) =
                     self.follower.current().filter(|it| it.program.generation() == seed.generation)
@@ -404,14 +397,9 @@ impl Node {
             LeaderMessage::Heard(serial, verdict) => self.cold.on_heard(term, serial, verdict),
             LeaderMessage::Audit(number) => self.on_audit(from, (term, number)),
             LeaderMessage::Code(order) => self.coder.on_order(cx, order),
-            LeaderMessage::Cut(order) => {
-                if let Some(cluster_state) = self.follower.current() {
-                    self.cutter.relayed.on_order(cx, &cluster_state.view, *order);
-                }
-            }
             LeaderMessage::Repair(order) => self.cutter.on_order(*order),
             LeaderMessage::Succeed => self.vote(|election, voter| election.on_succeed(voter, term)),
-            LeaderMessage::Resign { .. } => {}
+            LeaderMessage::Resign { .. } | LeaderMessage::Refill { .. } | LeaderMessage::Cut(_) => {}
         }
     }
 }

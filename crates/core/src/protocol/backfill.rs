@@ -1,4 +1,4 @@
-//! What a member needs in order to cut other nodes' fragments of old history, and what comes of it.
+//! What a member cuts of old history for the others.
 
 use super::blob::BlobFragment;
 use super::erasure::Code;
@@ -6,6 +6,7 @@ use super::fragment::Fragment;
 use crate::types::{NodeId, Wave};
 use serde::{Deserialize, Serialize};
 
+/// Only version 5 sent it. It stays with its parts, since messages keep their shapes.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CutOrder {
     pub token: u64,
@@ -52,11 +53,5 @@ impl Portion {
     /// Headers count, since a fragment may have only a few bytes.
     pub fn weight(&self) -> usize {
         self.blob_fragments.iter().map(|it| &it.bytes).chain([&self.fragment.bytes]).map(|it| it.len() + 32).sum()
-    }
-}
-
-impl Plan {
-    pub fn suits(&self, members: usize) -> bool {
-        usize::from(self.code.n) == members && self.takers.iter().all(|taker| taker.position < self.code.n)
     }
 }

@@ -8,7 +8,7 @@ use super::fragment::Fragment;
 use crate::types::roster::Slot;
 use crate::types::{Term, Wave};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// Fragments of one wave and one cut fit together, and so do those of its blobs. The default is the cut for the
 /// members that the wave was made among.
@@ -23,7 +23,7 @@ pub struct CutId {
 /// Disjoint runs of waves, as first and last.
 pub type Runs = BTreeMap<Wave, Wave>;
 
-/// What one node holds.
+/// What one node holds. Only the leaders of version 5 read it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Cuts {
     /// Some of the waves that fit any cut, as whole copies do.
@@ -85,51 +85,5 @@ pub fn release(runs: &mut Runs, wave: Wave) {
         runs.extend(
             (first < wave).then(|| (first, wave - 1)).into_iter().chain((wave < last).then(|| (wave + 1, last))),
         );
-    }
-}
-
-/// From the first to the last of these waves of which too few of the nodes hold any one cut.
-pub fn split(nodes: &[&Cuts], needed: usize, (first, last): (Wave, Wave)) -> Option<(Wave, Wave)> {
-    let (cuts, mut safe) = (BTreeSet::from_iter(nodes.iter().flat_map(|node| node.coded.keys())), Runs::new());
-    if cuts.len() < 2 {
-        return None;
-    }
-    for cut in cuts {
-        let runs = nodes.iter().flat_map(|node| node.coded.get(cut).unwrap_or(&node.any));
-        let (mut starts, mut ends): (Vec<Wave>, Vec<Wave>) = runs.unzip();
-        starts.sort_unstable();
-        ends.sort_unstable();
-        // Enough runs are open wherever that many more have started than have ended.
-        let overlaps = starts.into_iter().skip(needed - 1).zip(ends).filter(|(start, end)| start <= end);
-        overlaps.for_each(|(start, end)| hold(&mut safe, start, end));
-    }
-    let around = |wave| safe.range(..=wave).next_back().filter(|&(_, &end)| end >= wave);
-    let first = around(first).map_or(Some(first), |(_, end)| end.checked_add(1))?;
-    let last = around(last).map_or(Some(last), |(start, _)| start.checked_sub(1))?;
-    (first <= last).then_some((first, last))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use proptest::prelude::*;
-
-    proptest! {
-        #![proptest_config(crate::types::seeded_cases())]
-
-        /// Each node has a bit for each wave and cut.
-        #[test]
-        fn a_split_spans_just_the_waves_that_no_cut_covers(bits in prop::collection::vec([any::<u8>(); 3], 1..6), needed in 1..5usize) {
-            let runs = |bits: u8| {
-                let mut runs = Runs::new();
-                (0..8).filter(|wave| bits >> wave & 1 == 1).for_each(|wave| hold(&mut runs, wave, wave));
-                runs
-            };
-            let coded = |bits: &[u8; 3]| (0..).map(|k| CutId { k, ..CutId::default() }).zip(bits.map(runs)).collect();
-            let nodes = Vec::from_iter(bits.iter().map(|bits| Cuts { any: Runs::new(), coded: coded(bits) }));
-            let is_split = |wave: &Wave| (0..3).all(|cut| bits.iter().filter(|it| it[cut] >> wave & 1 == 1).count() < needed);
-            let expected = (0..7).find(is_split).zip((0..7).rfind(is_split));
-            prop_assert_eq!(split(&Vec::from_iter(&nodes), needed, (0, 6)), expected);
-        }
     }
 }

@@ -25,7 +25,7 @@ impl Message {
         match self {
             // A wave may be waiting for it.
             Self::Stripe(StripeMessage::Fetched(wanted, _)) if wanted.page.is_some() => Class::Live,
-            Self::FromLeader(_, LeaderMessage::Program(_) | LeaderMessage::Refill { .. } | LeaderMessage::Seed(_))
+            Self::FromLeader(_, LeaderMessage::Program(_) | LeaderMessage::Seed(_))
             | Self::FromLeader(_, LeaderMessage::NextProgram(..))
             | Self::FromLeader(_, LeaderMessage::Write(_) | LeaderMessage::Transfer(_) | LeaderMessage::Latest(_))
             | Self::ToLeader(_, FollowerMessage::Transfer { news: TransferNews::Made(..), .. })
@@ -35,7 +35,7 @@ impl Message {
             | Self::Fetched { .. }
             | Self::Padding(_)
             | Self::Repair(RepairMessage::Burst(..))
-            | Self::ToLeader(_, FollowerMessage::Cut(..) | FollowerMessage::Interim(..))
+            | Self::ToLeader(_, FollowerMessage::Interim(..))
             | Self::Flow(_, Flow::Frames { more: true, .. } | Flow::Part { .. }) => Class::Bulk,
             Self::Scanned(.., ScanReply::Page(page)) if page.bytes.len() > LIVE_PAGE_BYTES_MAX => Class::Bulk,
             Self::FromLeader(

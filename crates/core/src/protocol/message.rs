@@ -153,7 +153,7 @@ pub enum LeaderMessage {
     },
     /// For a root to turn into the fragments and shares of its group.
     Spread(Box<Spread>),
-    /// Fragments of old history, with the fragments of all blobs that they name.
+    /// Only version 5 sent it.
     Refill {
         fragments: Vec<Fragment>,
         blob_fragments: Vec<BlobFragment>,
@@ -185,7 +185,7 @@ pub enum LeaderMessage {
     Succeed,
     /// The receiver is to read all that it holds, once for each number. From version 5 on.
     Audit(u64),
-    /// The receiver is to read a stretch of history, and cut what others lack of it. Since version 5.
+    /// Only version 5 sent it.
     Cut(Box<CutOrder>),
     /// The epoch of the program that is still to come, if one is. Since version 5.
     StillOffered(Option<u64>),
@@ -193,7 +193,7 @@ pub enum LeaderMessage {
     Recorded(Recorded),
     /// All that the log has of a cell, with the wave that is saved. Since version 5.
     Fingerprints(Course, Wave, Fingerprints),
-    /// It takes the place of `Cut` and `Refill` in version 6.
+    /// Since version 6.
     Repair(Box<RepairOrder>),
     /// Since version 6.
     Misfits(Vec<Misfit>),
@@ -234,7 +234,7 @@ pub enum FollowerMessage {
         waited_us: Micros,
     },
     Audited(Audited),
-    /// With the order's token. Since version 5.
+    /// Only version 5 sent it.
     Cut(u64, StretchStart),
     /// Since version 5.
     MemoryUse(MemoryUse),

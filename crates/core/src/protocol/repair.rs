@@ -1,4 +1,4 @@
-//! What the members hold of the history, and how they repair it for each other. Since version 6.
+//! What the members hold of the history, and how they repair it for each other.
 
 use super::backfill::Portion;
 use super::cuts::{CutId, Runs, has};

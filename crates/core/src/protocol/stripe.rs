@@ -79,7 +79,7 @@ pub struct Audited {
     pub incarnation: Incarnation,
     /// Of the first listing that tells what it has found.
     pub serial: u64,
-    /// It now has the log up to here, in these cuts.
+    /// Only the leaders of version 5 read these two.
     pub whole_through: Wave,
     pub cuts: Cuts,
 }

@@ -1,9 +1,8 @@
 //! A member's part in a repair: it reads one stretch at a time, and sends the takers their fragments of it.
 
 use super::bursts::Bursts;
-use super::recode::{Cutting, Recoded};
-use super::relayed;
-use super::stretch::{Stretch, StretchNews};
+use super::recode::Recoded;
+use super::stretch::Stretch;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::protocol::backfill::Portion;
@@ -18,7 +17,6 @@ use crate::types::roster::Roster;
 pub struct Cutter {
     work: Option<(RepairOrder, CutterStep)>,
     bursts: Bursts,
-    pub relayed: relayed::RelayedCutter,
 }
 
 enum CutterStep {
@@ -53,20 +51,16 @@ impl Cutter {
         self.stretch().is_some_and(|stretch| stretch.is_fetching(token))
     }
 
-    pub fn has_job(&self, job: JobId) -> bool {
-        self.stretch().is_some_and(|stretch| stretch.has_job(job))
-    }
-
     pub fn on_fetched(&mut self, view: &View, from: NodeId, fragments: Vec<Fragment>) {
         if let Some((_, CutterStep::Cutting(stretch))) = &mut self.work {
             stretch.on_fetched(view, from, fragments);
         }
     }
 
-    pub fn on_recoded(&mut self, cx: &mut Context, recoded: Recoded) {
+    pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, recoded: Recoded) {
         let Some((order, step)) = &mut self.work else { return };
         let CutterStep::Cutting(stretch) = step else { return };
-        let Some(cut) = stretch.on_recoded(recoded) else { return };
+        let Some(cut) = stretch.on_recoded(job, recoded) else { return };
         cx.repair.spend(cut.bytes + cut.portions.iter().map(Portion::weight).sum::<usize>());
         self.bursts.queue = cut.portions.into();
         *step = CutterStep::Sending(match cut.waves {
@@ -80,7 +74,6 @@ impl Cutter {
     }
 
     pub fn flush(&mut self, cx: &mut Context, view: &View, roster: &Roster) {
-        self.relayed.flush(cx, view);
         self.work.take_if(|(order, _)| order.roster.0 < view.term);
         let Some((order, step)) = &mut self.work else { return };
         // Only a search among the leader's members can show a wave to be lost.
@@ -91,11 +84,9 @@ impl Cutter {
             *step = CutterStep::Cutting(Stretch::start(cx, view, order.first, order.last));
         }
         if let CutterStep::Cutting(stretch) = step
-            && let StretchNews::NoBlock { wave, lost, has_timed_out }
-            | StretchNews::NoBlob { wave, lost, has_timed_out } =
-                stretch.poll(cx, view, |_| Cutting::BySlot(order.clone()))
+            && let Some(missing) = stretch.poll(cx, view, order)
         {
-            *step = CutterStep::Sending(RepairOutcome::Missing { wave, for_good: lost.for_good, has_timed_out });
+            *step = CutterStep::Sending(missing);
         }
         if let CutterStep::Sending(outcome) = *step {
             self.bursts.flush(cx, view);

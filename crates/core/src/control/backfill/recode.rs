@@ -1,7 +1,7 @@
 //! The slow steps of a backfill, as jobs: old blocks are rebuilt, and then cut again with their blobs.
 
 use crate::context::job::Task;
-use crate::protocol::backfill::{Plan, Portion};
+use crate::protocol::backfill::Portion;
 use crate::protocol::blob::{BlobFragment, BlobRef};
 use crate::protocol::block::Block;
 use crate::protocol::cuts;
@@ -16,13 +16,7 @@ pub enum Recode {
     /// With the ballot for the new fragments.
     Rebuild(Vec<Pile>, Term),
     /// With the contents of all their blobs, each with the code that it was found in.
-    Cut(Vec<Rebuilt>, Vec<(Bytes, Code)>, Cutting),
-}
-
-pub enum Cutting {
-    BySlot(RepairOrder),
-    /// Before version 6.
-    ByPosition(Plan),
+    Cut(Vec<Rebuilt>, Vec<(Bytes, Code)>, RepairOrder),
 }
 
 pub enum Recoded {
@@ -49,14 +43,11 @@ impl Task for Recode {
                 };
                 Recoded::Rebuilt(Pile::rebuild_all(&piles).zip(&piles).map_while(rebuild).collect())
             }
-            Self::Cut(blocks, blobs, cutting) => {
+            Self::Cut(blocks, blobs, order) => {
                 let mut blobs = &blobs[..];
                 let cut = |block: &Rebuilt| {
                     let own = blobs.split_off(..block.blob_refs.len()).unwrap_or_default();
-                    match &cutting {
-                        Cutting::BySlot(order) => order.cut(block, own),
-                        Cutting::ByPosition(plan) => plan.cut(block, own),
-                    }
+                    order.cut(block, own)
                 };
                 Recoded::Cut(blocks.iter().flat_map(cut).collect())
             }

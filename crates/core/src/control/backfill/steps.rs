@@ -1,21 +1,14 @@
 //! Where the history's repair meets the leader's other parts: the roster, the checkpoints and the status.
-//!
-//! Only this file chooses between the way of version 6 and [that of version 5](super::relayed).
 
 use super::coverage::{CoverageRoll, CoverageRow};
 use super::{Backfill, can_take, history_k};
 use crate::context::Context;
 use crate::control::Leader;
 use crate::control::members::peers::Peer;
-use crate::control::sequencing::replicator::audience;
 use crate::protocol::repair::RepairOutcome;
 use crate::protocol::view::{Footing, Recut};
 use crate::types::roster::Member;
-use crate::types::{NodeId, Version, Wave};
-
-fn is_relayed(cx: &Context) -> bool {
-    cx.bus.version() < Version::SIX
-}
+use crate::types::{NodeId, Wave};
 
 impl Leader {
     fn history_roll(&self, cx: &Context, told_through: Wave) -> CoverageRoll {
@@ -58,9 +51,6 @@ impl Leader {
     }
 
     pub(in crate::control) fn review_history(&mut self, cx: &mut Context) {
-        if is_relayed(cx) {
-            return self.backfill.recut = super::relayed::recut(&self.membership.roster, &self.peers);
-        }
         self.backfill.take_news(cx, self.membership.is_waiting || self.backfill.judged.0.has_leaver);
         let Backfill { stocks, settling, .. } = &mut self.backfill;
         let have_told = |wave| stocks.iter().all(|(&id, stock)| stock.through >= wave || !self.peers.is_up(id));
@@ -98,7 +88,7 @@ impl Leader {
         let wave = self.checkpoints.latest.wave;
         let floor = if crate::types::planted!(cx, OldBlobsNotRenewed) { wave } else { self.checkpoints.floor() };
         self.membership.on_checkpoint_saved(wave, floor);
-        if is_relayed(cx) || crate::types::planted!(cx, OldBlobsNotRenewed) {
+        if crate::types::planted!(cx, OldBlobsNotRenewed) {
             self.membership.settle(floor);
         }
     }
@@ -109,31 +99,14 @@ impl Leader {
         backfill.repairs.review(cx, &self.peers, roster, (&backfill.judged.0, &backfill.judged.1));
     }
 
-    pub(in crate::control) fn on_unreadable(&mut self, cx: &Context, wave: Option<Wave>) {
-        let backfill = &mut self.backfill;
-        let known = if is_relayed(cx) { &mut backfill.relayed.unreadable } else { &mut backfill.repairs.unreadable };
-        *known = wave.max(*known);
-    }
-
-    pub(in crate::control) fn relay_history(&mut self, cx: &mut Context) {
-        if !is_relayed(cx) {
-            self.backfill.relayed = Default::default();
-        } else if let Some(view) = &self.announced.view {
-            let kept = self.checkpoints.kept();
-            let lost = self.backfill.relayed.flush(cx, audience!(self), &mut self.replicator, view, kept);
-            self.retention.on_lost(lost.unwrap_or(0));
-        }
+    pub(in crate::control) fn on_unreadable(&mut self, wave: Option<Wave>) {
+        self.backfill.repairs.unreadable = wave.max(self.backfill.repairs.unreadable);
     }
 
     /// Whether the history up to this member's latest change has yet to reach enough of those that stay.
     /// Only those count that have read theirs, and only with fragments that fit together.
-    pub(in crate::control) fn history_needs(&mut self, cx: &Context, leaver: &Member) -> bool {
-        let (roster, peers, backfill) = (&self.membership.roster, &self.peers, &mut self.backfill);
-        if is_relayed(cx) {
-            let read = |it| self.stripes.audited_log(peers, it, leaver);
-            return backfill.can_help(cx, peers, leaver, backfill.relayed.is_in_vain())
-                && backfill.relayed.needs(cx, (roster, peers), leaver, self.checkpoints.kept(), read);
-        }
+    pub(in crate::control) fn history_needs(&self, cx: &Context, leaver: &Member) -> bool {
+        let (peers, backfill) = (&self.peers, &self.backfill);
         let (roll, coverage) = &backfill.judged;
         let is_audited = self.stripes.is_audit_for(leaver.id) && roll.audit == self.stripes.audit_number();
         backfill.can_help(cx, peers, leaver, backfill.repairs.is_in_vain())
@@ -145,7 +118,7 @@ impl Leader {
         let (CoverageRoll { rows, .. }, coverage) = &self.backfill.judged;
         let stock = rows.binary_search_by_key(&id, |row| row.id).ok().and_then(|at| rows[at].stock.as_ref());
         match stock.is_some_and(|it| it.incarnation == peer.incarnation) {
-            _ if !is_relayed(cx) && self.backfill.inherited.0.contains(&(id, peer.incarnation)) => true,
+            _ if self.backfill.inherited.0.contains(&(id, peer.incarnation)) => true,
             true => coverage.excused.contains(&id) || crate::types::planted!(cx, UncoveredHistoryExcused),
             false => peer.footing == Footing::Whole,
         }

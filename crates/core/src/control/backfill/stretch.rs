@@ -1,12 +1,13 @@
 //! Reads a run of old waves with their blobs, and cuts the fragments that nodes lack of them.
 
-use super::recode::{Cutting, Rebuilt, Recode, Recoded};
+use super::recode::{Rebuilt, Recode, Recoded};
 use crate::context::Context;
-use crate::context::blob_cache::{BlobFetch, Lost};
+use crate::context::blob_cache::BlobFetch;
 use crate::context::job::JobId;
 use crate::log::block_fetch::{BlockFetch, FetchState};
 use crate::protocol::backfill::StretchStart;
 use crate::protocol::fragment::Fragment;
+use crate::protocol::repair::{RepairOrder, RepairOutcome};
 use crate::protocol::view::View;
 use crate::types::timeout::TICK_US;
 use crate::types::{Micros, NodeId, Wave};
@@ -17,32 +18,15 @@ pub const STRETCH_BYTES: usize = 2 << 20;
 pub struct Stretch {
     step: StretchStep,
     first: Wave,
-    pub last: Wave,
+    last: Wave,
     bytes: usize,
-    pub began_us: Micros,
+    began_us: Micros,
 }
 
 enum StretchStep {
     Reading(BlockFetch),
     Recoding(JobId),
     Fetching(Vec<Rebuilt>, BlobFetch),
-}
-
-pub enum StretchNews {
-    Nothing,
-    /// The blocks have come.
-    Read,
-    /// The first wave that was not found, and whether some node's answer did not come in time.
-    NoBlock {
-        wave: Wave,
-        lost: Lost,
-        has_timed_out: bool,
-    },
-    NoBlob {
-        wave: Wave,
-        lost: Lost,
-        has_timed_out: bool,
-    },
 }
 
 impl Stretch {
@@ -55,17 +39,14 @@ impl Stretch {
         matches!(&self.step, StretchStep::Reading(block_fetch) if block_fetch.token == token)
     }
 
-    pub fn has_job(&self, job: JobId) -> bool {
-        matches!(self.step, StretchStep::Recoding(own) if own == job)
-    }
-
     pub fn on_fetched(&mut self, view: &View, from: NodeId, fragments: Vec<Fragment>) {
         if let StretchStep::Reading(block_fetch) = &mut self.step {
             block_fetch.on_fetched(view, from, fragments);
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, view: &View, cutting: impl FnOnce(&Context) -> Cutting) -> StretchNews {
+    /// Gives an outcome only if a wave was not found.
+    pub fn poll(&mut self, cx: &mut Context, view: &View, order: &RepairOrder) -> Option<RepairOutcome> {
         match &mut self.step {
             // Fragments are slower to rebuild from, so a slower node's whole blocks get a moment.
             StretchStep::Reading(block_fetch) if block_fetch.is_answered() || cx.since(self.began_us) > TICK_US => {
@@ -74,15 +55,14 @@ impl Stretch {
                     FetchState::Missing { all_answered } => {
                         // A member that is down may hold the wave, so it is waited for as long as it is a member.
                         let for_good = all_answered && cx.bus.net.members.iter().all(|&id| block_fetch.has_asked(id));
-                        return StretchNews::NoBlock {
+                        return Some(RepairOutcome::Missing {
                             wave: self.first,
-                            lost: Lost { for_good },
+                            for_good,
                             has_timed_out: !all_answered,
-                        };
+                        });
                     }
                     FetchState::Blocks(piles) => {
                         self.step = StretchStep::Recoding(cx.work(Recode::Rebuild(piles, view.term)));
-                        return StretchNews::Read;
                     }
                 }
             }
@@ -90,7 +70,7 @@ impl Stretch {
                 match blob_fetch.poll_coded(&mut cx.blob_cache, cx.now.mono_us) {
                     Ok(None) => {}
                     Ok(Some(blobs)) => {
-                        let recode = Recode::Cut(std::mem::take(blocks), blobs, cutting(cx));
+                        let recode = Recode::Cut(std::mem::take(blocks), blobs, order.clone());
                         self.step = StretchStep::Recoding(cx.work(recode));
                     }
                     Err(lost) => {
@@ -98,17 +78,20 @@ impl Stretch {
                             blocks.iter().flat_map(|block| block.blob_refs.iter().map(|_| block.whole.wave));
                         let wave = waves.nth(blob_fetch.found()).expect("a fetch that fails lacks a blob");
                         let has_timed_out = !lost.for_good && !blob_fetch.is_in_doubt(&cx.blob_cache);
-                        return StretchNews::NoBlob { wave, lost, has_timed_out };
+                        return Some(RepairOutcome::Missing { wave, for_good: lost.for_good, has_timed_out });
                     }
                 }
             }
             _ => {}
         }
-        StretchNews::Nothing
+        None
     }
 
     /// Takes the outcome of its job. It is over once it gives a cut.
-    pub fn on_recoded(&mut self, recoded: Recoded) -> Option<StretchStart> {
+    pub fn on_recoded(&mut self, job: JobId, recoded: Recoded) -> Option<StretchStart> {
+        if !matches!(self.step, StretchStep::Recoding(own) if own == job) {
+            return None;
+        }
         let mut blocks = match recoded {
             Recoded::Cut(portions) => {
                 return Some(StretchStart { waves: self.last + 1 - self.first, bytes: self.bytes, portions });

@@ -20,7 +20,7 @@ pub struct Audit {
 }
 
 impl Audit {
-    /// Begins again for a new leaver, and goes on asking, since refills change the answers.
+    /// Begins again for a new leaver, and goes on asking, since a member may restart.
     pub fn review(&mut self, cx: &mut Context, term: Term, peers: &Peers, leavers: BTreeSet<NodeId>) {
         if !leavers.is_subset(&self.leavers) {
             *self = Self { number: self.number + 1, ..Self::default() };
@@ -50,10 +50,5 @@ impl Audit {
     pub fn backs_listing(&self, node: NodeId, listing: &Listing) -> bool {
         let backs = |it: &Audited| it.incarnation == listing.incarnation && it.serial <= listing.serial;
         self.answers.get(&node).is_some_and(backs)
-    }
-
-    /// That of the node's present run.
-    pub fn answer(&self, peers: &Peers, node: NodeId) -> Option<&Audited> {
-        self.answers.get(&node).filter(|it| peers.get(node).is_some_and(|peer| peer.incarnation == it.incarnation))
     }
 }

@@ -7,7 +7,6 @@ use crate::control::Leader;
 use crate::control::members::peers::Peers;
 use crate::program::plan::CellId;
 use crate::protocol::checkpoint::Checkpoint;
-use crate::protocol::cuts::Cuts;
 use crate::protocol::stripe::{Audited, Coding, Digest, Listing, Sealing, StripeSet, StripeVerdict};
 use crate::types::roster::{Member, Role, Roster};
 use crate::types::rules::stripe_k;
@@ -46,12 +45,6 @@ impl Stripes {
         // Only a no may rest on old news.
         self.judge(cx, &roll, (false, !self.judgement.is_handed_over));
         self.doubt.is_none() && self.judgement.is_handed_over
-    }
-
-    /// In which cuts the member has the log up to the leaver's last change, if it has read all that since.
-    pub fn audited_log(&self, peers: &Peers, member: NodeId, leaver: &Member) -> Option<&Cuts> {
-        let answer = self.census.audit.answer(peers, member).filter(|_| self.census.audit.is_for(leaver.id));
-        answer.filter(|it| it.whole_through + 1 >= leaver.since).map(|it| &it.cuts)
     }
 
     pub fn audit_number(&self) -> u64 {

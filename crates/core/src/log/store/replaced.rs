@@ -8,7 +8,7 @@
 use super::{Store, Stored};
 use crate::context::Context;
 use crate::protocol::view::Recut;
-use crate::types::{Version, Wave};
+use crate::types::Wave;
 
 impl Store {
     /// Gives up the segments that are mostly of no use, if the history that is cut again would crowd the disk beside them.
@@ -58,10 +58,7 @@ impl Store {
             let is_held = |(first, last): (Wave, Wave)| {
                 last <= *checkpoint && self.gap(kept.max(first.saturating_sub(1))).is_none_or(|(gap, _)| gap > last)
             };
-            let is_refilled = || {
-                named_through <= whole_through
-                    || (cx.bus.version() >= Version::SIX && index.given_up_for(id).all(is_held))
-            };
+            let is_refilled = || named_through <= whole_through || index.given_up_for(id).all(is_held);
             last_wave <= self.synced.floor
                 && (named_through <= recut_through || !self.outdated.contains(&id))
                 && index.newest_segment() > Some(id)

@@ -1,4 +1,4 @@
-//! What a node tells the leader that it holds of the history, and how it takes in what it lacks. Since version 6.
+//! What a node tells the leader that it holds of the history, and how it takes in what it lacks.
 
 use super::{Store, Stored};
 use crate::context::Context;
@@ -86,10 +86,7 @@ impl Store {
             portions.len() == offered && next.is_some_and(|(cut, wave)| wave <= self.state.floor && lacks(cut, wave));
         let (fragments, blob_fragments): (Vec<_>, Vec<_>) =
             portions.into_iter().map(|it| (it.fragment, it.blob_fragments)).unzip();
-        let blob_fragments = blob_fragments.concat();
-        if !fragments.is_empty() && self.admits_refill(cx, &fragments, &blob_fragments) {
-            self.refills.gather(fragments, blob_fragments);
-        }
+        self.accept_refill(cx, fragments, blob_fragments.concat());
         self.refills.wait(cx, awaits_more);
     }
 

@@ -60,8 +60,14 @@ impl Machine {
             Ok::<_, StartError>(self.read(at))
         };
         stored.load_all(&files, read).unwrap();
-        let store = Store::new(&mut cx, &config, stored).unwrap();
-        self.version.into_iter().for_each(|version| cx.bus.set_version(version));
+        let mut store = Store::new(&mut cx, &config, stored).unwrap();
+        match self.version {
+            Some(version) if version < Version::OLDEST_SPOKEN => {
+                store.state.format = version.0;
+                cx.bus.set_version(Version::UNRAISED);
+            }
+            version => version.into_iter().for_each(|version| cx.bus.set_version(version)),
+        }
         (cx, store)
     }
 
@@ -326,8 +332,8 @@ fn a_damaged_segment_goes_once_a_refill_has_replaced_it_and_no_sooner() {
     machine.harm(20, 2000, 1);
     machine.pass(&mut cx, &mut store, SECOND);
     let (first, last) = store.gap(0).unwrap();
-    for (attempt, waves, is_kept) in [(0, first..=first + 9, true), (1, first + 10..=last, false)] {
-        store.accept_refill(&cx, waves.map(fragment).collect(), vec![], (Term::default(), attempt));
+    for (waves, is_kept) in [(first..=first + 9, true), (first + 10..=last, false)] {
+        store.accept_refill(&cx, waves.map(fragment).collect(), vec![]);
         machine.pass(&mut cx, &mut store, 2 * SECOND);
         assert_eq!(machine.segments.contains_key(&20), is_kept);
     }
@@ -342,17 +348,15 @@ fn a_damaged_segment_goes_once_a_refill_has_replaced_it_and_no_sooner() {
 
 /// Fills the gap, in a segment of its own. Restarts must then show no gap, and all of it again once that segment is lost.
 fn check_that_only_the_refill_counts(mut machine: Machine, (mut cx, mut store): (Context, Store), replaced: u64) {
-    cx.bus.set_version(Version::FIVE);
     (5400..5420).for_each(|wave| machine.write(&mut cx, &mut store, wave));
     let ((first, last), refill) = (store.gap(0).unwrap(), store.state.segment + 1);
-    store.accept_refill(&cx, (first..=last).map(fragment).collect(), vec![], (Term::default(), 0));
+    store.accept_refill(&cx, (first..=last).map(fragment).collect(), vec![]);
     machine.pass(&mut cx, &mut store, 2 * SECOND);
     store.drop_replaced(&mut cx, 0, Recut { k_max: 1, through: Wave::MAX });
     machine.write(&mut cx, &mut store, 5420);
     assert!(store.gap(0).is_none() && store.state.replaced.contains_key(&replaced));
     for wave in [5421, 5422] {
         (cx, store) = machine.start(wave);
-        cx.bus.set_version(Version::FIVE);
         machine.write(&mut cx, &mut store, wave);
         machine.pass(&mut cx, &mut store, SECOND);
         assert_eq!(store.gap(0), None);
@@ -391,6 +395,15 @@ fn the_neighbours_of_an_outdated_segment_stay_given_up_after_a_restart() {
 }
 
 #[test]
+fn a_folder_keeps_its_format_until_the_raise() {
+    for version in [Version::FIRST, Version::FIVE] {
+        let mut machine = Machine { version: Some(version), ..Machine::default() };
+        machine.run(1, 20);
+        assert!(machine.segments.values().all(|bytes| record::version_of(bytes) == version.0));
+    }
+}
+
+#[test]
 fn the_stretches_of_a_refill_may_come_in_any_order() {
     let mut machine = Machine::with_history();
     let (mut cx, mut store) = machine.start(2);
@@ -398,8 +411,8 @@ fn the_stretches_of_a_refill_may_come_in_any_order() {
     machine.harm(20, 2000, 1);
     machine.pass(&mut cx, &mut store, SECOND);
     let (first, last) = store.gap(0).unwrap();
-    for (attempt, waves) in [(0, first + 5..=first + 9), (1, first..=first + 4), (2, first + 10..=last)] {
-        store.accept_refill(&cx, waves.map(fragment).collect(), vec![], (Term::default(), attempt));
+    for waves in [first + 5..=first + 9, first..=first + 4, first + 10..=last] {
+        store.accept_refill(&cx, waves.map(fragment).collect(), vec![]);
     }
     machine.pass(&mut cx, &mut store, 2 * SECOND);
     assert_eq!(store.gap(0), None);
@@ -417,7 +430,7 @@ fn a_refilled_neighbour_stays_while_a_later_block_names_its_blob() {
     machine.pass(&mut cx, &mut store, 3 * SECOND);
     let (first, last) = store.gap(0).unwrap();
     assert!(first <= 5001 && last < 5900);
-    store.accept_refill(&cx, (first..=last).map(fragment).collect(), vec![], (Term::default(), 0));
+    store.accept_refill(&cx, (first..=last).map(fragment).collect(), vec![]);
     machine.pass(&mut cx, &mut store, 2 * SECOND);
     assert_eq!((store.gap(0), machine.fetch_blob(&mut cx, &mut store, key)), (None, Some(1)));
 }
@@ -441,7 +454,7 @@ fn refilled_history_can_be_deleted_oldest_first() {
     for burst in 0..100 {
         machine.write(&mut cx, &mut store, 5011 + burst);
         let old = (1..=50).map(|wave| fragment(50 * burst + wave)).collect();
-        store.accept_refill(&cx, old, vec![], (Term::default(), burst));
+        store.accept_refill(&cx, old, vec![]);
     }
     machine.pass(&mut cx, &mut store, 2 * SECOND);
     assert_eq!(store.gap(0), Some((5001, 5010)));

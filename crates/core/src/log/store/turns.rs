@@ -8,8 +8,7 @@ use crate::context::Context;
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
 use crate::types::timeout::BEHIND;
-use crate::types::{Micros, Term, Wave};
-use std::collections::BTreeSet;
+use crate::types::{Micros, Wave};
 use std::mem::take;
 
 /// So much is written at a time, while new waves wait. Less than a quarter of it is not worth a segment.
@@ -55,7 +54,7 @@ fn measure(fragments: &[Fragment], blob_fragments: &[BlobFragment]) -> (usize, W
 
 impl Refills {
     /// It all goes into one record, so a node that has a block has its blobs too.
-    pub fn gather(&mut self, fragments: Vec<Fragment>, blob_fragments: Vec<BlobFragment>) {
+    fn gather(&mut self, fragments: Vec<Fragment>, blob_fragments: Vec<BlobFragment>) {
         let (bytes, until) = measure(&fragments, &blob_fragments);
         (self.bytes, self.until) = (self.bytes + bytes, self.until.max(until));
         self.fragments.extend(fragments);
@@ -81,32 +80,14 @@ impl Refills {
 }
 
 impl Store {
-    /// Before version 6. The acknowledgement only sets the leader's pace: the gap lasts until the record is synced.
-    pub fn accept_refill(
-        &mut self,
-        cx: &Context,
-        fragments: Vec<Fragment>,
-        blob_fragments: Vec<BlobFragment>,
-        ack: (Term, u64),
-    ) {
-        let waves = BTreeSet::from_iter(fragments.iter().map(|fragment| fragment.wave));
-        let Some(&last) = waves.last().filter(|_| self.admits_refill(cx, &fragments, &blob_fragments)) else { return };
-        self.queued_acks.push(ack);
-        // The leader has begun again, by a report that knew nothing of what is gathered. Earlier waves alone do not
-        // show that, since the members that cut them finish in any order.
-        let is_repeated = self.refills.fragments.iter().any(|gathered| waves.contains(&gathered.wave));
-        self.refills.wait(cx, !is_repeated && self.gap(last).is_some_and(|(next, _)| next == last + 1));
-        if !is_repeated {
+    /// Gathers old waves for the disk, if it has room for them. They stay a gap until the record is synced.
+    pub(super) fn accept_refill(&mut self, cx: &Context, fragments: Vec<Fragment>, blob_fragments: Vec<BlobFragment>) {
+        if !fragments.is_empty() && self.admits_refill(cx, &fragments, &blob_fragments) {
             self.refills.gather(fragments, blob_fragments);
         }
     }
 
-    pub(super) fn admits_refill(
-        &mut self,
-        cx: &Context,
-        fragments: &[Fragment],
-        blob_fragments: &[BlobFragment],
-    ) -> bool {
+    fn admits_refill(&mut self, cx: &Context, fragments: &[Fragment], blob_fragments: &[BlobFragment]) -> bool {
         let ((bytes, until), queued) = (measure(fragments, blob_fragments), self.queue_bytes + self.refills.bytes);
         let unsynced = queued + self.appending.as_ref().map_or(0, |append| append.at.len as usize);
         self.budget.awaits_sinks = !self.has_room_for_refill(cx, unsynced + bytes);

@@ -5,7 +5,7 @@ use crate::scenario::node_named;
 use crate::time::{MILLISECOND, Micros};
 use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_core::{DiskRange, Piece, Status, StoredFragment, Version};
+use wavefront_core::{DiskRange, Piece, Status, StoredFragment};
 
 /// The disks are read again no sooner than this, and later in proportion to their bytes.
 const REST: Micros = 200 * MILLISECOND;
@@ -38,12 +38,7 @@ impl World<'_> {
         let replicas = status.nodes.iter().filter(|it| it.replica).filter_map(|it| node_named(&it.name));
         let claim = (Vec::from_iter(replicas), status.can_lose);
         let is_owed = !self.health.doomed && self.health.sinks_are_owed_history() && status.can_lose > 0;
-        // Version 5 does not know of each blob that a node has missed, or of each wave that has two codes.
-        if !is_owed
-            || status.cluster_version < Some(Version(6))
-            || claim == history.audited.0
-            || now < history.audited.1
-        {
+        if !is_owed || claim == history.audited.0 || now < history.audited.1 {
             return;
         }
         // A replica may not know yet that it is one of the minority, and one without room leaves history to the others.

@@ -117,7 +117,6 @@ fn machine_that_has_shed() -> (Machine, Wave) {
     let mut machine = Machine { grant: Some(unowed_through(Wave::MAX)), ..Machine::with_history() };
     machine.room = Some(machine.bytes() / 5 * 6);
     let (mut cx, mut store) = machine.start(2);
-    cx.bus.set_version(Version::FIVE);
     for wave in 5001.. {
         machine.write(&mut cx, &mut store, wave);
         machine.pass(&mut cx, &mut store, 1);
@@ -213,7 +212,7 @@ fn a_refill_does_not_take_the_room_of_what_is_owed() {
     for tick in 0..30 * SECOND {
         machine.pass(&mut cx, &mut store, 1);
         let old = (1..=50).map(|wave| fragment(50 * (tick % 90) + wave)).collect();
-        store.accept_refill(&cx, old, vec![], (Term::default(), tick));
+        store.accept_refill(&cx, old, vec![]);
         machine.serve(&mut cx, &mut store);
     }
     assert!(machine.bytes() > all && store.has_room(&cx));

@@ -48,7 +48,7 @@ fn a_blob_that_comes_in_a_later_cut_does_not_complete_the_first() {
     store.advance_checkpoint(1);
     let (code, index) = (Code::by_slot(2), Some(2));
     let (block, blob) = (Fragment { code, index, ..naming(1) }, BlobFragment { code, index, ..blob_fragment(1) });
-    store.accept_refill(&cx, vec![block], vec![blob], (Term::default(), 2));
+    store.accept_refill(&cx, vec![block], vec![blob]);
     (2..3000).for_each(|wave| machine.write(&mut cx, &mut store, wave));
     assert_eq!(store.state.inventory.recut, [1].into());
     assert_eq!(machine.start(2).1.state.inventory.recut, [1].into());
@@ -65,7 +65,7 @@ fn rot_upon_rot_leaves_no_history_twice() {
         assert!(has_what_it_says(&mut machine, &mut cx, &mut store));
         let (first, last) = store.gap(0).unwrap();
         let (fragments, blobs) = (first..=last).map(|wave| (naming(wave), blob_fragment(wave))).unzip();
-        store.accept_refill(&cx, fragments, blobs, (Term::default(), round));
+        store.accept_refill(&cx, fragments, blobs);
         machine.pass(&mut cx, &mut store, 2 * SECOND);
     }
     assert!(machine.bytes() < before + before / 16, "{} after {before}", machine.bytes());
