@@ -14,6 +14,7 @@ mod lanes;
 mod lateness;
 mod live_nodes;
 mod meters;
+mod narrow_codes;
 mod open;
 mod overload;
 mod own_reactors;

@@ -1,7 +1,7 @@
 //! Where the history's repair meets the leader's other parts: the roster, the checkpoints and the status.
 
 use super::coverage::{CoverageRoll, CoverageRow};
-use super::{Backfill, can_take, history_k};
+use super::{Backfill, can_take, narrowing};
 use crate::context::Context;
 use crate::control::Leader;
 use crate::control::members::peers::Peer;
@@ -36,21 +36,37 @@ impl Leader {
         let changed = self.checkpoints.blobs_from(self.membership.latest_change()) - 1;
         let changed = if crate::types::planted!(cx, OldBlobsNotRenewed) { 0 } else { changed };
         let floor = self.checkpoints.floor();
-        let k_max = history_k(roster, peers).unwrap_or(roster.k_max());
+        let k_max = roster.k_max().min(self.backfill.history_k.unwrap_or(usize::MAX));
         CoverageRoll {
             rows: roster.members.iter().map(row).collect(),
             first: self.checkpoints.kept() + 1,
             last: floor.max(changed).min(told_through),
             awaited_from: if self.membership.is_waiting { floor + 1 } else { Wave::MAX },
             steady_from: self.membership.joint_since.map_or(roster.steady_from(), |it| self.checkpoints.blobs_from(it)),
-            k: roster.code_k(|_, member| peers.is_up(member.id)).min(k_max) as u16,
+            k: self.new_cut_k(cx, k_max) as u16,
             k_max: k_max as u16,
             has_leaver: roster.members.iter().any(|it| it.draining),
             audit: audit.1,
         }
     }
 
+    /// A member that has only just fallen silent gets its fragment later, and costs the others no room.
+    fn new_cut_k(&self, cx: &Context, k_max: usize) -> usize {
+        self.membership.roster.code_k(|_, member| self.peers.is_expected(cx, member.id)).min(k_max)
+    }
+
+    /// Whether every disk takes the history once more, in a code of at most this `k`.
+    fn has_room_to_narrow(&self, cx: &Context, k_max: usize) -> bool {
+        let widest = self.peers.up().map(|(_, peer)| peer.widest_k).fold(1, usize::max);
+        // A new cut must halve the bytes of whole copies.
+        let k = Some(self.new_cut_k(cx, k_max)).filter(|&k| k > 2).unwrap_or(1);
+        widest <= k_max || self.fits_recut_beside_sinks([widest, k])
+    }
+
     pub(in crate::control) fn review_history(&mut self, cx: &mut Context) {
+        let wanted = narrowing::wanted_k(cx, &self.membership.roster, &self.peers);
+        self.backfill.history_k =
+            narrowing::next_k(self.backfill.history_k, wanted, |k| self.has_room_to_narrow(cx, k));
         self.backfill.take_news(cx, self.membership.is_waiting || self.backfill.judged.0.has_leaver);
         let Backfill { stocks, settling, .. } = &mut self.backfill;
         let have_told = |wave| stocks.iter().all(|(&id, stock)| stock.through >= wave || !self.peers.is_up(id));

@@ -132,7 +132,7 @@ impl Leader {
             resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },
             first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
             awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up()),
-            history_k: crate::control::backfill::history_k(roster, &self.peers),
+            history_k: self.backfill.history_k,
             renewal_bytes: self.room.renewal_bytes,
             warnings: Warnings {
                 footings: self.peers.footings(cx, |id, peer| {

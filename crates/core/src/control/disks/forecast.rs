@@ -199,6 +199,14 @@ impl Leader {
         }
     }
 
+    /// Whether each member that is up has room for what named sinks are owed in a second code. It takes the `k` of both.
+    pub(in crate::control) fn fits_recut_beside_sinks(&self, ks: [usize; 2]) -> bool {
+        let fits = |disk: &DiskReport| fits_drain(disk, 0, [1; 2], Some(ks.map(|k| k as u64)), false);
+        self.peers.up().all(|(id, _)| {
+            self.retention.disk(id).is_some_and(|disk| disk.dropped_through > self.checkpoints.kept() || fits(&disk))
+        })
+    }
+
     /// Evictions stop at this size, since fewer members would lack the room for their shares of the state.
     pub(in crate::control) fn members_min_for_room(&self, cx: &Context) -> usize {
         let roster = &self.membership.roster;

@@ -92,7 +92,7 @@ impl StripeCensus {
             let presence = match peer {
                 Some(peer) if peer.is_up() && failing.contains(&id) => Presence::Failing,
                 Some(peer) if peer.is_up() => Presence::Up,
-                Some(peer) if peer.is_gone(cx) || cx.since(peer.health.heard_us) > LASTING_US => Presence::Gone,
+                Some(peer) if !peer.is_expected(cx) => Presence::Gone,
                 _ => Presence::Down,
             };
             let incarnation = peer.map_or(member.incarnation, |peer| peer.incarnation);

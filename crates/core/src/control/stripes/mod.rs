@@ -54,6 +54,7 @@ pub struct Stripes {
     judgement: Judgement,
     /// What that rests on, unless more than the members has changed since, and when it was made.
     judged: Option<Roll>,
+    was_calm: bool,
     judged_us: Micros,
     has_news: bool,
     seals: Seals,
@@ -81,6 +82,7 @@ impl Stripes {
             next_side: None,
             judgement: Judgement::default(),
             judged: None,
+            was_calm: false,
             judged_us: 0,
             has_news: false,
             seals: Seals::default(),
@@ -178,11 +180,12 @@ impl Stripes {
     /// With `may_wait`, a large catalog is judged again only after a while. That is like a report that comes late.
     fn judge(&mut self, cx: &Context, roll: &Roll, (is_calm, may_wait): (bool, bool)) {
         let is_resting = may_wait && cx.since(self.judged_us) < self.needed.len() as Micros * JUDGING_US_PER_CODING;
-        if self.judged.as_ref().is_some_and(|judged| judged == roll || is_resting) {
+        if self.judged.as_ref().is_some_and(|judged| (judged == roll && self.was_calm == is_calm) || is_resting) {
             return;
         }
         (self.judgement, self.judged, self.judged_us) =
             (Judgement::new(&self.needed, roll), Some(roll.clone()), cx.mono_us());
+        self.was_calm = is_calm;
         self.recoding.review(self.written.as_ref().unwrap_or(&self.saved), roll, is_calm);
         if self.doubt.is_none() && roll.0.iter().all(|row| !row.is_up() || row.listing.is_some()) {
             self.inherited.0.clear();
@@ -243,6 +246,19 @@ impl Stripes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_end_of_a_change_has_the_stripes_judged_again() {
+        let (mut cx, roll) = (Context::for_tests(), Roll::default());
+        let mut stripes =
+            Stripes::new(&cx, Term::default(), (&Checkpoint::for_tests(10, vec![]), 20), &Peers::default());
+        let were_judged = [false, false, true, true].map(|is_calm| {
+            cx.now.mono_us += 1;
+            stripes.judge(&cx, &roll, (is_calm, true));
+            stripes.judged_us == cx.mono_us()
+        });
+        assert_eq!(were_judged, [true, false, true, false]);
+    }
 
     #[test]
     fn stripes_that_are_given_up_are_condemned_without_a_checkpoint() {
