@@ -3,7 +3,6 @@
 use super::{Node, problems, status};
 use crate::log::footing::own_footing;
 use crate::protocol::view::{ClusterState, Footing};
-use crate::types::Version;
 use crate::types::roster::Member;
 use crate::types::timeout::PROMISE;
 use crate::types::{Micros, Now, Refusal, Status};
@@ -119,7 +118,7 @@ impl Node {
     /// The leader knows whether what this node lacks is covered, once it has heard what that is.
     pub(super) fn own_footing(&self) -> Footing {
         let is_excused = |it: &ClusterState| it.view.footing(self.cx.me) == Footing::Whole;
-        let is_told = self.cx.bus.version() >= Version::SIX && !self.store.has_fresh_damage(&self.cx);
+        let is_told = !self.store.has_fresh_damage(&self.cx);
         match own_footing(&self.cx, &self.store, self.follower.marks.kept) {
             Footing::Refilling if is_told && self.follower.cluster_state.as_ref().is_some_and(is_excused) => {
                 Footing::Whole

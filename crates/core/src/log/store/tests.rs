@@ -78,6 +78,13 @@ impl Machine {
         machine
     }
 
+    /// A folder of format 5 does not tell which of a segment's neighbours rest on it.
+    fn without_ties(waves: u64) -> Self {
+        let mut machine = Machine { tail_waves: Some(10), version: Some(Version::FIVE), ..Machine::default() };
+        machine.run(1, waves);
+        machine
+    }
+
     fn run(&mut self, incarnation: u64, waves: u64) {
         let (mut cx, mut store) = self.start(incarnation);
         (1..=waves).for_each(|wave| self.write(&mut cx, &mut store, wave));
@@ -368,8 +375,7 @@ fn check_that_only_the_refill_counts(mut machine: Machine, (mut cx, mut store): 
 
 #[test]
 fn the_neighbours_of_a_damaged_segment_stay_given_up_after_a_restart() {
-    let mut sound = Machine { tail_waves: Some(10), ..Machine::default() };
-    sound.run(1, 5398);
+    let sound = Machine::without_ties(5398);
     // The newest has a neighbour that goes on growing, and that a start reads in full.
     for damaged in [20, *sound.segments.keys().last().unwrap()] {
         let mut machine = sound.clone();
@@ -420,7 +426,7 @@ fn the_stretches_of_a_refill_may_come_in_any_order() {
 
 #[test]
 fn a_refilled_neighbour_stays_while_a_later_block_names_its_blob() {
-    let (mut machine, key) = (Machine::with_history(), Key { until: 5900, id: 1 });
+    let (mut machine, key) = (Machine::without_ties(5000), Key { until: 5900, id: 1 });
     let (mut cx, mut store) = machine.start(2);
     machine.write(&mut cx, &mut store, 5001);
     machine.keep_blob(&mut cx, &mut store, key);
