@@ -35,6 +35,7 @@ impl Catalog {
             born_in: 0,
             naming: Default::default(),
             keeps_names: false,
+            holds_keys: name == "plan",
             takes_estimates: merge != Merge::Sum,
             per: None,
             id: SignalId(id),

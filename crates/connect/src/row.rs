@@ -149,12 +149,14 @@ impl Row {
         let value = if json.is_null() && at_ms.is_some() && merge != Merge::Sum {
             None
         } else {
-            let admitted = match (typed(&json, &source.value_type), json.as_str()) {
-                (Value::Json(_), Some(text)) if source.naming.values.is_some() => {
-                    let mapped = AnyKey::mapped(text).map_err(anyhow::Error::msg);
-                    mapped.inspect(|(_, name)| value_name.clone_from(name)).map(|(int, _)| Value::Int(int))
+            let admitted = match json.as_str().filter(|_| source.holds_keys).map(|text| AnyKey::mapped(text.trim())) {
+                Some(Ok((_, Some(name)))) if source.naming.values.is_none() => Err(anyhow!(name.unasked_for())),
+                Some(Ok((key, name))) => {
+                    value_name = name;
+                    Ok(Value::Int(key))
                 }
-                (value, _) => catalog.admit(source, value),
+                Some(Err(cause)) => Err(anyhow!(cause)),
+                None => catalog.admit(source, typed(&json, &source.value_type)),
             };
             Some(match &route.value {
                 Some(field) => admitted.with_context(|| describe(field, &json))?,

@@ -129,7 +129,7 @@ pub use types::local_time::offsets_of;
 pub use types::members::Members;
 pub use types::names::{AnyKey, KeyName, Labels, NameTaken, Naming, key_of};
 #[doc(hidden)]
-pub use types::names::{Claim, NameCache};
+pub use types::names::{Claim, NameCache, plain_spelling, stands_for_no_key};
 #[doc(hidden)]
 pub use types::price_bar::{BarMark, BarredKeys, PriceBar};
 #[doc(hidden)]

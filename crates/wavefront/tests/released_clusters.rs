@@ -75,6 +75,22 @@ fn assert_has_the_dials(node: &Http, writes: &[Value]) {
     }
 }
 
+/// No new name may be spelled like these.
+fn assert_odd_names_keep_their_keys(node: &Http, dir: &Path) {
+    let (before, file) = (node.values("site/name"), dir.join("odd.csv"));
+    let names = Vec::from_iter(before["site/name"]["keys"].as_object().unwrap().values().flat_map(Value::as_str));
+    assert!(["NULL", "'007", "Mu\u{308}ller\u{a0}1"].iter().all(|odd| names.contains(odd)));
+    let rows = names.iter().zip(1..).map(|(name, value)| format!("{name},{},{value}\n", MIDNIGHT_MS - 1));
+    fs::write(&file, format!("meter,at_ms,value\n{}", String::from_iter(rows))).unwrap();
+    let import = Command::new(WAVEFRONT).args(["import", "--source", "site/wh", "--http", &node.0]).arg(file).output();
+    assert!(import.as_ref().unwrap().status.success(), "{import:?}");
+    let written = Map::from_iter(names.iter().zip(1..).map(|(&name, value)| (name.into(), json!(value))));
+    assert_eq!(node.values("site/wh")["site/wh"]["keys"], Value::from(written));
+    let save = |names: &[&str]| node.call("POST", "/v1/names", &json!({"space": "site", "names": names}).to_string()).0;
+    assert_eq!([save(&names), save(&["M\u{fc}ller\u{a0}1"]), save(&["null"])], [200, 409, 409]);
+    assert_eq!(node.values("site/name"), before);
+}
+
 impl Fixture {
     fn named(format: u8, name: &str) -> Self {
         let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/data/format-{format}/{name}"));
@@ -181,6 +197,9 @@ impl Fixture {
         self.assert_reaches_the_newest_version(&node, saved);
         assert_eq!(node.call("POST", "/v1/write", &lost[0]["batch"].to_string()).0, 200);
         self.assert_replays(&self.dir.join("export.wfa"), saved.iter());
+        if self.expected.get("names").is_some() {
+            assert_odd_names_keep_their_keys(&node, dir.path());
+        }
     }
 
     fn assert_replays<'a>(&self, export: &Path, writes: impl Iterator<Item = &'a Value>) {

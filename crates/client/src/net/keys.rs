@@ -10,12 +10,13 @@ use wavefront_graph::{AnyKey, Claim, KeyName, Labels, NameCache, NameTaken};
 use wavefront_proto::{ReadNamesRequest, SaveNamesRequest};
 
 const CALLS_AT_ONCE_MAX: usize = 16;
-/// A client is not told when an edit replaces a source of names, so it starts afresh after this long.
+/// An edit may replace a source of names. A client that looks up no signals learns of none, and starts afresh after this long.
 const REMEMBERED_US: Micros = 60_000_000;
 
 /// By key space.
 #[derive(Default)]
 pub(super) struct NameCaches {
+    graph: u64,
     until_us: Micros,
     caches: HashMap<String, NameCache>,
 }
@@ -121,10 +122,17 @@ impl Cluster {
         Ok(names)
     }
 
+    pub(super) fn on_graph(&self, graph: u64) {
+        let mut all = self.name_caches.lock();
+        if all.graph != graph {
+            *all = NameCaches { graph, ..NameCaches::default() };
+        }
+    }
+
     fn with_cache<T>(&self, space: &str, work: impl FnOnce(&mut NameCache) -> T) -> T {
         let mut all = self.name_caches.lock();
         if self.now() >= all.until_us {
-            *all = NameCaches { until_us: self.now() + REMEMBERED_US, caches: HashMap::new() };
+            *all = NameCaches { graph: all.graph, until_us: self.now() + REMEMBERED_US, caches: HashMap::new() };
         }
         work(all.caches.entry(space.into()).or_default())
     }

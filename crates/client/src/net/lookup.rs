@@ -36,6 +36,8 @@ pub struct SignalInfo {
     pub naming: Naming,
     /// It is the source of its key space's names, and cannot be written.
     pub keeps_names: bool,
+    /// It is a source whose values are keys, and no quantities: it has `maps_to`, or is read as a mapping.
+    pub holds_keys: bool,
 }
 
 impl SignalInfo {
@@ -76,6 +78,7 @@ impl Client {
         let request = || ResolveRequest { patterns: patterns.iter().map(ToString::to_string).collect(), with_survey };
         let found = self.cluster.call(|mut stub: Stub| async move { stub.resolve(request()).await }).await?;
         DIRECTORY.lock().add_signals(&found);
+        self.cluster.on_graph(found.graph);
         let describe = |signal: proto::Signal| SignalInfo {
             id: SignalId(signal.number),
             is_source: signal.is_source,
@@ -84,6 +87,9 @@ impl Client {
             takes_estimates: signal.takes_estimates,
             naming: naming(&signal),
             keeps_names: signal.keeps_names,
+            holds_keys: signal.has_maps_to
+                || signal.is_mapping == Some(true)
+                || signal.is_source && !signal.named_values.is_empty(),
             merge: signal.is_source.then(|| signal.merge().into()),
             name: signal.name,
             per: Some(signal.per).filter(|per| !per.is_empty()),

@@ -254,6 +254,14 @@ fn so_does_a_number_in_groups_of_three() {
 }
 
 #[test]
+fn a_mappings_value_is_a_key_and_no_quantity() {
+    let value =
+        |source, text: &str| one("", source, &format!("\"{text}\"")).map(|update| update.value.unwrap().to_string());
+    assert_eq!([value("int", "12E3"), value("plan", "012")], ["12000", "12"].map(|it| Ok(it.into())));
+    assert!(value("plan", "12E3").unwrap_err().contains("is no number"));
+}
+
+#[test]
 fn an_interval_for_a_mapping_is_set_aside() {
     let payload = format!(r#"{{"at": {NOON_MS}, "v": 1}}"#);
     assert!(one("value = 'v'\ntime = 'at'", "plan", &payload).is_ok());

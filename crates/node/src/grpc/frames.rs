@@ -43,6 +43,7 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
             born_in: graph.born_in(id),
             takes_estimates: graph.takes_estimates(id),
             keeps_names: graph.keeps_names(id),
+            has_maps_to: graph.maps_to(id).is_some(),
             named_keys: naming.keys.unwrap_or_default(),
             named_values: naming.values.unwrap_or_default(),
             merge: if graph.is_source(id) { proto::Merge::from(graph.merge(id)).into() } else { 0 },

@@ -77,17 +77,31 @@ pub async fn write(
         (encode(&handle, &program, &caller, &body), program, handle)
     })
     .await;
-    let (Packed { batch, misfit }, claims) = encoded?;
+    let (Packed { batch, misfit }, mut claims, (writer, seq)) = encoded?;
     let holds = Holds::if_asked_for(&handle, &headers);
     let write = async move {
-        handle.save_names(&program, claims).await?;
+        handle.check_names(&program, &mut claims).await?;
+        if !claims.is_empty() && is_next(&handle, &program, &writer, seq).await? {
+            handle.save_names(&program, claims).await?;
+        }
         Ok(naming::explain(in_time(handle.write(batch)).await, misfit)?)
     };
     holds.answer(write).await
 }
 
-/// Also gives the names to save first, which are none if the batch cannot be saved.
-fn encode(handle: &Handle, program: &Program, caller: &Grant, body: &[u8]) -> Result<(Packed, Claims), ApiError> {
+/// Names are saved for good, so only for a batch that its writer may send now. An earlier one gets its answer without them.
+async fn is_next(handle: &Handle, program: &Program, writer: &str, seq: u64) -> Result<bool, Refusal> {
+    // No batch has the number 0, so its refusal tells the next.
+    match in_time(handle.write(program.batch(writer, 0, &[]))).await {
+        Err(Refusal::SequenceGap { expected }) if seq <= expected => Ok(seq == expected),
+        refusal => refusal.map(|_| false),
+    }
+}
+
+/// With the names to save first, which are none if the batch cannot be saved, and its writer and `seq`.
+type Encoded = (Packed, Claims, (String, u64));
+
+fn encode(handle: &Handle, program: &Program, caller: &Grant, body: &[u8]) -> Result<Encoded, ApiError> {
     let WriteJson { writer, seq, updates: named } = parse_body(body)?;
     let writer = caller.writer_name(writer.into());
     Handle::check_batch(&writer, seq, named.len())?;
@@ -112,7 +126,7 @@ fn encode(handle: &Handle, program: &Program, caller: &Grant, body: &[u8]) -> Re
     let names = names.iter().filter(|_| packed.misfit.is_none()).map(|(&source, names)| (source, names));
     let claims = handle.claim(program, names)?;
     METERS.updates.inc_by(if packed.misfit.is_none() { readings as u64 } else { 0 });
-    Ok((packed, claims))
+    Ok((packed, claims, (writer, seq)))
 }
 
 fn parse<'a>(json: &'a UpdateJson, given: &mut Given<'a>, mut each: impl FnMut(Update)) -> Result<(), String> {

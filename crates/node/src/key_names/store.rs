@@ -36,6 +36,12 @@ struct NameWriter {
 #[derive(Default)]
 pub struct Claims(Vec<(SignalId, Claim)>);
 
+impl Claims {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 /// The names that some keys had in one wave.
 #[derive(Default)]
 struct Found {
@@ -85,6 +91,7 @@ impl Handle {
     /// Once this succeeds, each name is its key's for good. If one was taken beforehand, none is saved.
     pub(crate) async fn save_names(&self, program: &Arc<Program>, mut claims: Claims) -> Result<(), NameError> {
         let time_ms = self.check_names(program, &mut claims).await?;
+        self.check_new(program, &claims).await?;
         let updates = claims.0.iter().flat_map(|(source, claim)| claim.names().map(|name| name.update(*source)));
         for updates in Vec::from_iter(updates).chunks(BATCH_UPDATES_MAX) {
             let writer = self.names.writer(time_ms)?;
@@ -96,6 +103,20 @@ impl Handle {
         }
         self.check_names(program, &mut claims).await?;
         claims.0.is_empty().then_some(()).ok_or_else(|| graph_has_changed().into())
+    }
+
+    /// Refuses a name that would be a second key for the same meter.
+    async fn check_new(&self, program: &Arc<Program>, claims: &Claims) -> Result<(), NameError> {
+        for (source, claim) in &claims.0 {
+            let refusal = |name: &KeyName, cause| NameError::Taken { name: name.clone(), cause };
+            claim.names().try_for_each(|name| name.check_new().map_err(|cause| refusal(name, cause)))?;
+            let alike = Vec::from_iter(claim.names().flat_map(|name| name.look_alikes().map(move |it| (name, it))));
+            let found = self.read_names(program, *source, alike.iter().map(|(_, it)| it.key()).collect(), None).await?;
+            if let Some((name, saved)) = alike.iter().find(|(_, it)| found.names.get(&it.key()) == Some(it)) {
+                return Err(refusal(name, name.mistakable_for(saved.as_str())));
+            }
+        }
+        Ok(())
     }
 
     /// Leaves the names whose keys have none. Gives the time of the wave that it has read.

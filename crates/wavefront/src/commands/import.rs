@@ -1,7 +1,7 @@
 //! `wavefront import`.
 
 use super::target::Target;
-use crate::import::{Answers, Content, Edition, Import, ImportOptions, Input, LastLine, Reader, Sheet};
+use crate::import::{Answers, Content, Edition, Import, ImportOptions, Input, LastLine, Reader, SavedNames, Sheet};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use std::io::{self, Write};
@@ -52,8 +52,14 @@ pub fn run(ImportArgs { file, name, play, dry_run, target, options, answers }: I
         }
         let mut checked = progress(100, "{wide_bar} {pos}% checked", |percent| format!("{percent}% checked"))?;
         let show = &mut |share: f64| { if is_large { checked((100.0 * share) as u64) } };
-        let reader = Reader { input: &input, options: &options, signals: &signals, is_played: play, progress: show };
-        let mut sheet = reader.read().with_context(nothing)?;
+        let mut saved_names = SavedNames::default();
+        let mut sheet = loop {
+            let reader = Reader { input: &input, options: &options, signals: &signals, saved_names: &saved_names, is_played: play, progress: show };
+            let sheet = reader.read();
+            if !saved_names.ask(&client).await.with_context(nothing)? {
+                break sheet.with_context(nothing)?;
+            }
+        };
         sheet.left_out.is_cut = is_cut;
         drop((input, checked));
         let all = sheet.update_count();

@@ -1,7 +1,7 @@
 //! Finds the source and the key for what a file calls a meter.
 
 use super::input::{Stored, text_of_bytes};
-use super::names::Names;
+use super::names::{self, Names, SavedNames};
 use super::numbers::Numbers;
 use super::options::{Hashing, ImportOptions, matching};
 use super::{excerpt, parsed, units};
@@ -40,11 +40,16 @@ pub struct Meters<'a> {
     labels: String,
     /// The first meter that has key 0 only for want of another, with its source.
     without_key: Option<(String, &'a str)>,
+    /// The first column that nothing says is a meter.
+    unknown_column: Option<String>,
     /// Whether `--map` and `--key` have matched a meter.
     have_matched: [bool; 2],
     /// The last that was found, with its name and its key's cell.
     last: (Option<Meter<'a>>, String, String),
 }
+
+/// A key, and the text that it is the hash of.
+type HashedKey<'t> = (u64, Option<Cow<'t, str>>);
 
 #[derive(Clone, Default)]
 struct Owners {
@@ -55,7 +60,7 @@ struct Owners {
 }
 
 impl<'a> Meters<'a> {
-    pub fn new(options: &'a ImportOptions, signals: &'a [SignalInfo]) -> Self {
+    pub fn new(options: &'a ImportOptions, signals: &'a [SignalInfo], saved_names: &'a SavedNames) -> Self {
         let signals = signals.iter().map(|signal| (signal.name.as_str(), signal)).collect();
         let (by_lower_name, owners, labels, last) = Default::default();
         Self {
@@ -64,11 +69,12 @@ impl<'a> Meters<'a> {
             by_lower_name,
             stored: Stored::Text,
             are_columns: false,
-            names: Names::default(),
+            names: Names::new(saved_names),
             owners,
             count: 0,
             labels,
             without_key: None,
+            unknown_column: None,
             have_matched: [false; 2],
             last,
         }
@@ -123,29 +129,21 @@ impl<'a> Meters<'a> {
     fn find_in(&mut self, source: &'a SignalInfo, name: &str, key_cell: &str, numbers: Numbers) -> Result<Meter<'a>> {
         let name = name.trim();
         let label = if key_cell.is_empty() { name } else { key_cell };
-        // An apostrophe keeps a spreadsheet from rounding the number behind it.
-        let key_cell = key_cell.strip_prefix('\'').filter(|rest| rest.parse::<u128>().is_ok()).unwrap_or(key_cell);
+        let space = source.naming.keys.as_deref();
+        let key_cell = &*self.names.spelled(space.filter(|_| !self.is_legacy()), key_cell);
         let of_number = || matching(&self.options.key, Some(key_cell).filter(|it| !it.is_empty())?);
         let told_key = matching(&self.options.key, label).or_else(of_number);
-        let is_digits = key_cell.bytes().all(|byte| byte.is_ascii_digit());
         let was_named = self.stored == Stored::Uuid
             || matches!(self.stored, Stored::WideDecimal(_)) && self.options.hash_keys.is_some();
-        let is_too_long = || key_cell.len() > u64::MAX.ilog10() as usize && key_cell.parse::<u64>().is_err();
-        let space = source.naming.keys.as_deref();
-        let is_serial = || {
-            space.is_some()
-                && numbers.whole::<u64>(key_cell).is_err()
-                && matches!(key_cell.parse(), Ok(AnyKey::Name(_)))
-        };
-        let is_named = if is_digits { is_too_long() } else { is_key_name(key_cell) || is_serial() };
-        let is_named = is_named || was_named && !key_cell.is_empty();
+        let number = names::number::<u64>(key_cell, numbers).filter(|_| !was_named);
+        let is_named = number.is_none() && !key_cell.is_empty();
         let [is_mapped, is_keyed] = self.have_matched;
         self.have_matched = [is_mapped || matching(&self.options.map, name).is_some(), is_keyed || told_key.is_some()];
         let mut hashed_text = None;
         let mut hashed = |text| {
-            let found = self.hashed(text, numbers, space.is_some())?;
-            hashed_text = found.and_then(|(_, text)| text);
-            anyhow::Ok(found.map(|(key, _)| key))
+            let (key, text) = self.hashed(text, numbers, space)?.unzip();
+            hashed_text = text.flatten();
+            anyhow::Ok(key)
         };
         let key = match told_key {
             Some(key) => Some(key.key()),
@@ -153,7 +151,7 @@ impl<'a> Meters<'a> {
             None if is_named => Some(hashed(key_cell)?.with_context(|| {
                 format!("the meter {} needs a number: add --key '{key_cell}=1', or --hash-keys", excerpt(key_cell))
             })?),
-            None => parsed(key_cell, "key", |text| numbers.whole(text))?,
+            None => number.map_or(Ok(None), |number| parsed(key_cell, "key", |_| number))?,
         };
         if let Some(per) = source.per.as_ref().filter(|_| key.is_none()) {
             let column = if self.shares_source(name) { "" } else { "give it a column, or " };
@@ -163,7 +161,7 @@ impl<'a> Meters<'a> {
             self.without_key = Some((name.into(), &source.name));
         }
         // 007 may be another meter than 7.
-        let is_padded = key_cell.len() > 1 && key_cell.starts_with('0') && is_digits;
+        let is_padded = key_cell.len() > 1 && key_cell.starts_with('0');
         let own = (name, if is_named || is_padded || told_key.is_some() { key_cell } else { "" });
         let is_new = |owners: &Owners| !owners.by_key.contains_key(&key.unwrap_or(0));
         if (space.is_some() || told_key.is_some()) && self.owners.get(source.id.index()).is_none_or(is_new) {
@@ -171,7 +169,11 @@ impl<'a> Meters<'a> {
                 (Some(name), _, Some(space)) => self.names.add(space, name.clone())?,
                 (Some(name), _, None) => bail!("--key: {}", name.unasked_for()),
                 (None, Some(text), Some(space)) => {
-                    self.names.add_hashed(space, text, self.options.hash_keys.is_some())?
+                    let is_told = self.options.hash_keys.is_some() || matching(&self.options.map, name).is_some();
+                    if self.are_columns && key_cell.is_empty() && !is_told && !self.names.is_saved(Some(space), &text) {
+                        self.unknown_column.get_or_insert_with(|| name.into());
+                    }
+                    self.names.add_hashed(space, &text, self.options.hash_keys.is_some())?
                 }
                 _ => {}
             }
@@ -225,6 +227,14 @@ impl<'a> Meters<'a> {
 
     /// Refuses a meter whose readings would replace those of another file's meter.
     pub fn check_keys(&self) -> Result<()> {
+        if let Some(name) = &self.unknown_column {
+            bail!(
+                "the column {} is no meter that the cluster knows. If it holds something else, say what, as in \
+                 --column '{name}=key' or --column '{name}=value', or leave it out with --ignore '{name}'.\n\
+                 If each such column is a meter, add --hash-keys=names.",
+                excerpt(name)
+            );
+        }
         let Some((name, source)) = &self.without_key else { return Ok(()) };
         bail!(
             "the meter {} has no key in {source:?}, so it could replace the readings of another file's meter.\n\
@@ -259,17 +269,20 @@ impl<'a> Meters<'a> {
         !name.is_empty() && told.is_some_and(|template| !template.contains("{}"))
     }
 
-    /// The key, and the text that it is the hash of. Where 0.4.0 made another key, only the user knows under which of
-    /// the two the meter's readings are.
-    fn hashed<'t>(&self, name: &'t str, numbers: Numbers, has_names: bool) -> Result<Option<(u64, Option<&'t str>)>> {
-        let Some(hashing) = self.options.hash_keys.or(has_names.then_some(Some(Hashing::Names))) else {
+    /// Where 0.4.0 made another key, only the user knows under which of the two the meter's readings are.
+    fn hashed<'t>(&self, name: &'t str, numbers: Numbers, space: Option<&str>) -> Result<Option<HashedKey<'t>>> {
+        let Some(hashing) = self.options.hash_keys.or(space.map(|_| Some(Hashing::Names))) else {
             return Ok(None);
         };
         let bare = Some(units::split(name).0).filter(|bare| self.are_columns && !bare.is_empty()).unwrap_or(name);
-        // A space before its quote has made that part of the cell.
-        let bare = bare.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(bare);
-        let number = Some(bare).filter(|name| !is_key_name(name)).and_then(|name| numbers.whole(name).ok());
-        let key = number.unwrap_or_else(|| key_of(bare));
+        let bare = match space.filter(|_| !self.is_legacy()) {
+            Some(_) => self.names.spelled(space, bare),
+            // A space before its quote has made that part of the cell.
+            None => bare.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(bare).into(),
+        };
+        self.names.check_is_a_meter(space, &bare)?;
+        let number = names::number(&bare, numbers).and_then(Result::ok);
+        let key = number.unwrap_or_else(|| key_of(&bare));
         let legacy = || key_of(legacy_name(name, self.stored).as_deref().unwrap_or(name));
         ensure!(
             hashing.is_some() || key == legacy(),
@@ -278,6 +291,10 @@ impl<'a> Meters<'a> {
         );
         let chosen = if hashing == Some(Hashing::Legacy) { legacy() } else { key };
         Ok(Some((chosen, Some(bare).filter(|_| chosen == key && number.is_none()))))
+    }
+
+    fn is_legacy(&self) -> bool {
+        self.options.hash_keys == Some(Some(Hashing::Legacy))
     }
 }
 

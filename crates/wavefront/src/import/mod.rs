@@ -61,6 +61,7 @@ mod values;
 
 pub use edits::Edition;
 pub use input::{Content, Input};
+pub use names::SavedNames;
 pub use options::ImportOptions;
 pub use run::{Answers, Import};
 pub use sheet::Sheet;
@@ -78,6 +79,7 @@ pub struct Reader<'a, 's> {
     pub options: &'a ImportOptions,
     /// In rising order.
     pub signals: &'s [SignalInfo],
+    pub saved_names: &'a SavedNames,
     /// Each time gets a wave of its own.
     pub is_played: bool,
     /// It is told which share of the file is read.
@@ -108,7 +110,10 @@ impl<'a, 's: 'a> Reader<'a, 's> {
     }
 
     fn begin(&self) -> (meters::Meters<'a>, draft::Draft<'a>) {
-        (meters::Meters::new(self.options, self.signals), draft::Draft::new(self.options, self.is_played))
+        (
+            meters::Meters::new(self.options, self.signals, self.saved_names),
+            draft::Draft::new(self.options, self.is_played),
+        )
     }
 }
 

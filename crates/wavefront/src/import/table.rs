@@ -139,6 +139,11 @@ impl RowTable<'_, '_> {
             if row.has_break() && self.lines_with_readings(&row) > usize::from(!is_heading) {
                 draft.problems.add(row.line, STRAY_QUOTE);
             }
+            if is_title && row.line < header.row.line && !self.options.is_title(row.line) && self.may_map_a_meter(&row)
+            {
+                let cause = "it may be a row or a title: move it below the header, or add --titles";
+                draft.problems.add(row.line, format!("{cause} {}", row.line));
+            }
             if is_heading {
                 draft.titles += u64::from(is_title);
                 continue;
@@ -197,9 +202,9 @@ impl RowTable<'_, '_> {
         let shown_in = |place| Decimal::shown_by(Some(row.cell(place)).filter(|_| is_text(self.stored, place))?);
         let of_value = |column: &Readings| {
             let decimal = shown_in(column.place)?;
-            // A user's type is JSON in any language, and tells nothing of the other numbers.
+            // A key, or the JSON of a user's type, tells nothing of the other numbers.
             let source = self.meters.source(self.meter(row, column).0).ok()?;
-            values::is_number(&source.value_type).then_some(decimal)
+            values::is_quantity(source).then_some(decimal)
         };
         let of_others = || self.header.place(Role::AtMs).and_then(shown_in);
         self.header.readings.iter().find_map(of_value).or_else(of_others)
@@ -210,6 +215,7 @@ impl RowTable<'_, '_> {
         header.readings.iter().filter(|column| !row.cell(column.place).is_empty()).any(|column| {
             let (cell, (name, key)) = (row.cell(column.place), self.meter(row, column));
             let is_value = titles::is_number(cell)
+                || header.is_dated() && self.holds_keys(row, column)
                 || ["float", "bool"].iter().any(|it| values::value(cell, it, self.numbers).is_ok());
             let is_enough =
                 |stamp: Option<Stamp>| stamp.is_some() || !header.is_dated() && self.meters.knows(name, key);
@@ -220,8 +226,10 @@ impl RowTable<'_, '_> {
 
     fn read_row(&mut self, row: &InputRow, draft: &mut Draft) -> Result<()> {
         let header = self.header;
-        let [revisions, keys] =
-            [Role::Revision, Role::Key].map(|role| spelled(self.numbers, self.stored, header.place(role)));
+        let revisions = spelled(self.numbers, self.stored, header.place(Role::Revision));
+        // What the readings show of the file's numbers is no guide to its keys.
+        let told = Numbers { decimal: self.options.decimal, ..self.numbers };
+        let keys = spelled(told, self.stored, header.place(Role::Key));
         ensure!(
             !self.has_only_units(row),
             "this row has units, and no values: remove it, or move them into the header, as in \"value (kWh)\""
@@ -262,16 +270,18 @@ impl RowTable<'_, '_> {
                 excerpt(&meter.source.name)
             );
             let value_type = &meter.source.value_type;
-            let value = match matches!(quality, Quality::Gap | Quality::Withdrawn) || values::is_gap(cell, value_type) {
-                true => None,
-                false => {
-                    let numbers = Numbers {
-                        shift: self.shift(row, column, meter.source, draft)?,
-                        ..spelled(self.numbers, self.stored, Some(column.place))
-                    };
-                    let as_name = |error| self.meters.names.mapped(meter.source, cell).unwrap_or(Err(error)).map(Some);
-                    parsed(cell, "value", |text| values::value(text, value_type, numbers)).or_else(as_name)?
-                }
+            let value = if matches!(quality, Quality::Gap | Quality::Withdrawn) {
+                None
+            } else if meter.source.holds_keys {
+                self.meters.names.mapped(meter.source, cell, spelled(told, self.stored, Some(column.place)))?
+            } else if values::is_gap(cell, value_type) {
+                None
+            } else {
+                let numbers = Numbers {
+                    shift: self.shift(row, column, meter.source, draft)?,
+                    ..spelled(self.numbers, self.stored, Some(column.place))
+                };
+                parsed(cell, "value", |text| values::value(text, value_type, numbers))?
             };
             if let Some(clock) = column.clock.as_ref().filter(|_| value.is_some()) {
                 let is_first = !column.has_clock_again || !self.filled.contains(&clock.as_str());
@@ -306,7 +316,21 @@ impl RowTable<'_, '_> {
     }
 
     fn has_only_units(&self, row: &InputRow) -> bool {
-        self.header.readings.iter().all(|column| units::is_unit(row.cell(column.place)))
+        self.header.readings.iter().all(|it| units::is_unit(row.cell(it.place)) && !self.holds_keys(row, it))
+    }
+
+    fn holds_keys(&self, row: &InputRow, column: &Readings) -> bool {
+        self.meters.source(self.meter(row, column).0).is_ok_and(|source| source.holds_keys)
+    }
+
+    /// Without a time, nothing tells two words of a title from a meter and the name of its group.
+    fn may_map_a_meter(&self, row: &InputRow) -> bool {
+        let is_mapped = |column: &Readings| {
+            let (name, key) = self.meter(row, column);
+            let has_names = self.meters.source(name).is_ok_and(|it| it.holds_keys && it.naming.values.is_some());
+            has_names && !row.cell(column.place).is_empty() && self.meters.knows(name, key)
+        };
+        !self.header.is_dated() && self.header.readings.iter().any(is_mapped)
     }
 
     fn check_named(&self, meter: &str) -> Result<()> {

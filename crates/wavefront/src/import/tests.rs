@@ -30,6 +30,7 @@ pub(super) fn signals() -> Vec<SignalInfo> {
         is_mapping: Some(name == "plan"),
         naming: Default::default(),
         keeps_names: false,
+        holds_keys: name == "plan",
         born_in: 0,
         takes_estimates: name != "events",
         per: matches!(name, "dial" | "plan").then(|| "meter".into()),
@@ -58,7 +59,7 @@ pub(super) fn sheet<'a>(
 ) -> Result<Sheet<'a>> {
     let options = &options(flags)?;
     let input = &Input::new(Content::copy_of(file.as_ref())?, options.encoding)?;
-    Reader { input, options, signals, is_played, progress: &mut |_| {} }.read()
+    Reader { input, options, signals, saved_names: &Default::default(), is_played, progress: &mut |_| {} }.read()
 }
 
 /// A line for each update, and one for each count of values that are not sent.

@@ -3,6 +3,7 @@
 use super::numbers::Numbers;
 use super::simplified;
 use anyhow::{Context, Result, anyhow, bail};
+use wavefront_client::SignalInfo;
 use wavefront_graph::Value;
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
@@ -45,6 +46,10 @@ impl Quality {
 
 pub fn is_number(value_type: &str) -> bool {
     matches!(value_type, "int" | "float")
+}
+
+pub fn is_quantity(source: &SignalInfo) -> bool {
+    is_number(&source.value_type) && !source.holds_keys
 }
 
 pub fn is_gap(text: &str, value_type: &str) -> bool {

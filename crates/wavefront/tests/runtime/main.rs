@@ -27,6 +27,7 @@ mod import;
 mod import_histories;
 mod invoices;
 mod key_spaces;
+mod key_spellings;
 mod keyed_alarms;
 mod keyed_reads;
 mod lagging_node;

@@ -27,13 +27,13 @@ pub fn graph() -> Value {
     })
 }
 
-fn start(nodes: usize) -> (Cluster, Http, Shell) {
+pub fn start(nodes: usize) -> (Cluster, Http, Shell) {
     let cluster = Cluster::of(WAVEFRONT.into(), nodes, Some(&graph()), &[]);
     let (node, shell) = (cluster.node(0), Shell::of(&cluster));
     (cluster, node, shell)
 }
 
-fn reading(key: impl Into<Value>, second: u64, value: i64) -> Value {
+pub fn reading(key: impl Into<Value>, second: u64, value: i64) -> Value {
     json!({"source": "wh", "key": key.into(), "at_ms": AT_MS + 1000 * second, "value": value})
 }
 
@@ -52,12 +52,12 @@ fn save(node: &Http, space: &str, names: &[&str]) -> (u16, Value) {
     node.call("POST", "/v1/names", &json!({"space": space, "names": names}).to_string())
 }
 
-fn keys(node: &Http, signal: &str) -> Value {
+pub fn keys(node: &Http, signal: &str) -> Value {
     node.values(signal)[signal]["keys"].take()
 }
 
 #[track_caller]
-fn is_refused((status, body): (u16, Value), code: &str, cause: &str) {
+pub fn is_refused((status, body): (u16, Value), code: &str, cause: &str) {
     let is_right = body["error"] == code && body["message"].as_str().unwrap().contains(cause);
     assert!(is_right && status == if code == "name_taken" { 409 } else { 400 }, "{status} {body}");
 }
@@ -285,7 +285,11 @@ fn an_import_saves_its_names_first_or_imports_nothing() {
     shell.ok("import feeders.csv --source feeder_of");
     assert_eq!(keys(&node, "feeder_of"), json!({"north": "F-12", "4711-0815": "12/3", "7": -1, RIVALS[0]: "F-12"}));
 
-    shell.ok(&import("wide.csv", &format!("time,north (Wh),south (Wh)\n{time},1,2\n"), "--source wh --unit Wh"));
+    shell.ok(&import(
+        "wide.csv",
+        &format!("time,north (Wh),south (Wh)\n{time},1,2\n"),
+        "--source wh --unit Wh --hash-keys=names",
+    ));
     let rows = format!("meter,time,value\n\"a,b\",{time},4\neast,{time},8\nX,{time},16\n");
     shell.fails(&import("odd.csv", &rows, "--source wh"), "no commas");
     shell.ok("import odd.csv --source wh --hash-keys --key X=west");

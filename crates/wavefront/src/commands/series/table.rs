@@ -109,6 +109,7 @@ mod tests {
             born_in: 0,
             naming: Default::default(),
             keeps_names: false,
+            holds_keys: false,
             takes_estimates: false,
         };
         for (value, expected) in [(Value::Int(5), Type::Int), (Value::Float(0.5), Type::Float)] {
