@@ -332,13 +332,14 @@ paths:
           application/json:
             schema:
               type: object
-              oneOf: [{required: [edit]}, {required: [graph]}]
+              oneOf: [{required: [edit]}, {required: [graph]}, {required: [revert]}]
               additionalProperties: false
               properties:
                 edit: {$ref: "#/components/schemas/Edit"}
                 graph:
                   description: The whole new graph, or the text of its JSON or TOML file.
                   oneOf: [{$ref: "#/components/schemas/Graph"}, {type: string}]
+                revert: {$ref: "#/components/schemas/Count", description: "The id of a change in the log, which is taken back."}
                 dry_run: {type: boolean, default: false, description: Return the plan and change nothing.}
                 base:
                   description: Refuse the change unless the graph in force has this id.
@@ -364,7 +365,9 @@ paths:
                   base: {$ref: "#/components/schemas/Count", description: The id of the graph before.}
                   id: {$ref: "#/components/schemas/Count", description: The id of the new graph.}
                   wave: {$ref: "#/components/schemas/Count", description: The new graph's first wave. A dry run has none.}
-                  edit: {$ref: "#/components/schemas/Edit", description: From a dry run of a whole graph.}
+                  edit:
+                    $ref: "#/components/schemas/Edit"
+                    description: From a dry run of a whole graph. After a dated revert, the removals to send next, without a date.
                   plan:
                     type: object
                     required: [added, removed, replaced, migrated, rewired, retuned, drops_state]

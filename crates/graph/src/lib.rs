@@ -62,6 +62,8 @@ pub use model::graph::dates::{Dated, Errors, Judgement, Kept, PriceForm, Settlem
 pub use model::graph::edited::Edited;
 pub use model::graph::pattern::{PatternSet, pattern_matches};
 #[doc(hidden)]
+pub use model::graph::revert::{Aftermath, PastChange, Revert, Reverting};
+#[doc(hidden)]
 pub use model::graph::sorts::Feed;
 pub use model::graph::spaces::KeySpace;
 #[doc(hidden)]

@@ -4,14 +4,16 @@ use crate::types::{Moment, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
-use wavefront_graph::Edit;
+use wavefront_graph::{Aftermath, Edit, PastChange};
 
 const ENTRIES_MAX: usize = 1_000;
 /// Of the entries' JSON.
 const BYTES_MAX: usize = 1 << 20;
 const EDIT_BYTES_MAX: usize = 64 << 10;
+const AFTERMATH_BYTES_MAX: usize = 256 << 10;
 /// The list's brackets, and the digits of a wave and a time that come after the entry is made.
 const SLACK_BYTES: usize = 64;
+const DAMAGED: &str = "the saved log of changes is damaged";
 
 /// One change, as `GET /v1/graph/log` lists it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +29,9 @@ pub struct LoggedChange {
     /// Both are an [`Edit`], or both are left out for their size.
     pub edit: Option<Box<RawValue>>,
     pub undo: Option<Box<RawValue>>,
+    /// An [`Aftermath`]. Only nodes use it, so clients get the entry without.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub aftermath: Option<Box<RawValue>>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -41,6 +46,19 @@ impl LoggedChange {
     pub(crate) fn edits(edit: &Edit, undo: &Edit) -> (Option<Box<RawValue>>, Option<Box<RawValue>>) {
         let json = |edit| to_raw_value(edit).ok().filter(|json| json.get().len() <= EDIT_BYTES_MAX);
         json(edit).zip(json(undo)).unzip()
+    }
+
+    pub(crate) fn aftermath(aftermath: Aftermath) -> Option<Box<RawValue>> {
+        let json = |it: &Aftermath| to_raw_value(it).ok().filter(|json| json.get().len() <= AFTERMATH_BYTES_MAX);
+        json(&aftermath).or_else(|| json(&aftermath.without_dates()))
+    }
+
+    pub fn parsed(&self) -> Result<PastChange, String> {
+        fn parse<T: serde::de::DeserializeOwned>(json: &Option<Box<RawValue>>) -> Result<Option<T>, String> {
+            json.as_ref().map(|it| serde_json::from_str(it.get())).transpose().map_err(|_| DAMAGED.into())
+        }
+        let (edits, aftermath) = (parse(&self.edit)?.zip(parse(&self.undo)?), parse(&self.aftermath)?);
+        Ok(PastChange { id: self.id, time_ms: self.time_ms, from_ms: self.from_ms, edits, aftermath })
     }
 }
 
@@ -60,7 +78,7 @@ impl ChangeLog {
         }
         let json = zstd::bulk::decompress(&self.compressed, BYTES_MAX).ok();
         let entries = json.and_then(|json| serde_json::from_slice::<Vec<LoggedChange>>(&json).ok());
-        let mut entries = entries.ok_or("the saved log of changes is damaged")?;
+        let mut entries = entries.ok_or(DAMAGED)?;
         if let Some((entry, Moment { wave, time_ms })) = entries.first_mut().zip(self.newest) {
             (entry.wave, entry.time_ms) = (wave, time_ms);
         }
@@ -97,7 +115,8 @@ mod tests {
         (1..=changes).fold(ChangeLog::default(), |log, id| {
             let removal = Edit { remove: vec!["x".repeat(name_bytes)], ..Edit::default() };
             let ((edit, undo), holder) = (LoggedChange::edits(&removal, &Edit::default()), Some("anna".into()));
-            let entry = LoggedChange { id, base: id - 1, wave: 0, time_ms: 0, holder, from_ms: None, edit, undo };
+            let (from_ms, aftermath) = (None, None);
+            let entry = LoggedChange { id, base: id - 1, wave: 0, time_ms: 0, holder, from_ms, edit, undo, aftermath };
             log.with(entry).unwrap().made_in(Moment { wave: 10 * id, time_ms: 1000 * id })
         })
     }

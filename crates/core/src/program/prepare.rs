@@ -151,13 +151,17 @@ impl Prepare {
 fn logged(mut bridge: Bridge, apply: &Apply, holder: Option<String>, log: &ChangeLog) -> Result<Bridge, String> {
     let Bridge { old, new, .. } = &bridge;
     let (edit, from_ms, _) = Graph::unpack_edit(&apply.edit).map_err(|error| error.to_string())?;
-    let (edit, undo) = LoggedChange::edits(&edit, &old.graph.undo_of(&edit, &new.graph));
+    let (undo, aftermath) = old.graph.aftermath_of(&edit, &new.graph);
+    let (edit, undo) = LoggedChange::edits(&edit, &undo);
+    let aftermath = aftermath.filter(|_| edit.is_some()).and_then(LoggedChange::aftermath);
     let (id, base) = (new.edition(), old.edition());
-    bridge.log = Some(log.with(LoggedChange { id, base, wave: 0, time_ms: 0, holder, from_ms, edit, undo })?);
+    bridge.log =
+        Some(log.with(LoggedChange { id, base, wave: 0, time_ms: 0, holder, from_ms, edit, undo, aftermath })?);
     Ok(bridge)
 }
 
-fn check_drops(dropped: &[String], allowed: &[String]) -> Result<(), String> {
+/// Refuses a change that drops a state which none of these patterns names.
+pub fn check_drops(dropped: &[String], allowed: &[String]) -> Result<(), String> {
     let allowed = PatternSet::new(allowed);
     let refused: Vec<&str> = dropped.iter().filter(|name| !allowed.matches(name)).map(String::as_str).collect();
     if refused.is_empty() {

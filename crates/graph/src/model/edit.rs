@@ -1,7 +1,7 @@
 //! A change of a graph that names only what differs.
 
 use crate::model::spec::SpecText;
-use crate::{GraphError, KeySpaceSpec, ReactorSpec, SourceSpec};
+use crate::{GraphError, KeySpaceSpec, ReactorSpec, Reverting, SourceSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use std::collections::BTreeMap;
@@ -30,6 +30,10 @@ pub struct Edit {
     /// These of `reactors` start afresh, though their new kind could take over their state.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub afresh: Vec<String>,
+    /// Only a node sets it, from the log of changes.
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub reverting: Option<Reverting>,
 }
 
 /// Takes inputs out of a reactor's list, and adds others at its end.

@@ -459,3 +459,20 @@ fn a_kind_takes_over_a_state_of_its_shape_unless_it_is_to_start_afresh_or_the_cl
     assert!(!drops(&old, to("scaled_v2", &[])) && drops(&old, to("scaled_v2", &["r"])) && drops(&old, to("dues", &[])));
     assert!(drops(&Arc::into_inner(old).unwrap().under(RuleSet::Five), to("scaled_v2", &[])));
 }
+
+#[test]
+fn no_state_is_copied_against_a_migration() {
+    let kinds = kinds().kind::<Scaled<1>>("euros").kind::<Scaled<10>>("dimes").kind::<Scaled<100>>("cents");
+    let kinds = kinds
+        .migration(|old: Scaled<1>| {
+            Ok(Scaled::<10> { by_key: old.by_key.iter().map(|(key, it)| (key, it * 10)).collect() })
+        })
+        .migration(|old: Scaled<10>| {
+            Ok(Scaled::<100> { by_key: old.by_key.iter().map(|(key, it)| (key, it * 10)).collect() })
+        });
+    let drops = |from, to| {
+        let edit = serde_json::from_value(json!({"reactors": [reactor("r", to, &["meter"], json!({}))]})).unwrap();
+        metered(&kinds, from).edited(&edit).unwrap().plan.drops_state == ["r"]
+    };
+    assert!(!drops("euros", "dimes") && drops("dimes", "euros") && drops("cents", "euros") && drops("euros", "cents"));
+}

@@ -9,11 +9,13 @@ use axum::body::Body;
 use axum::extract::{Extension, State};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use wavefront_core::{Apply, LoggedChange, Program, Refusal, Wave};
+use wavefront_core::{Apply, ChangeLog, LoggedChange, Program, Refusal, Wave};
 use wavefront_graph::guard::isolate;
-use wavefront_graph::{ChangePlan, Edit, Graph, GraphError, GraphSpec};
+use wavefront_graph::{ChangePlan, Edit, Graph, GraphError, GraphSpec, Revert};
 
 const GRAPH_BYTES_MAX: usize = 256 << 20;
+/// A larger request is a graph or an edit, and is parsed only aside.
+const REVERT_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,6 +24,8 @@ struct ChangeJson<'a> {
     #[serde(borrow)]
     graph: Option<&'a RawValue>,
     edit: Option<Edit>,
+    /// The id of a change in the log.
+    revert: Option<u64>,
     from_ms: Option<u64>,
     #[serde(default)]
     dry_run: bool,
@@ -37,7 +41,7 @@ pub struct ChangeReport {
     pub base: u64,
     pub id: u64,
     pub plan: ChangePlan,
-    /// A dry run of a whole graph gives the edit that leads to it.
+    /// A dry run of a whole graph gives the edit that leads to it. A dated revert gives the undated one that must follow.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub edit: Option<Edit>,
     /// The new graph is in force from this wave on. A dry run has none.
@@ -73,15 +77,17 @@ pub async fn show(State(handle): State<Handle>) -> ApiResult {
 
 pub async fn log(State(handle): State<Handle>) -> ApiResult {
     let log = handle.change_log().await?;
-    let json = aside_if(true, move || log.entries().map(|changes| to_json(&ChangeList { changes }))).await;
+    let listed = |entries: Vec<_>| entries.into_iter().map(|it| LoggedChange { aftermath: None, ..it }).collect();
+    let json = aside_if(true, move || log.entries().map(|all| to_json(&ChangeList { changes: listed(all) }))).await;
     Ok(json_response(json.map_err(Refusal::Unavailable)?))
 }
 
 pub async fn change(State(handle): State<Handle>, Extension(caller): Extension<Caller>, body: Body) -> ApiResult {
     let body = read_admins_body(body, GRAPH_BYTES_MAX).await?;
     let program = handle.editable_program().await?;
-    let base = program.clone();
-    let planned = aside_if(true, || isolate(move || plan(&base, &body))).await;
+    let is_revert = body.len() <= REVERT_BYTES_MAX && parse_body::<ChangeJson>(&body)?.revert.is_some();
+    let (base, log) = (program.clone(), if is_revert { handle.change_log().await? } else { ChangeLog::default() });
+    let planned = aside_if(true, || isolate(move || plan(&base, &log, &body))).await;
     let (mut report, planned) = planned.map_err(|stopped| Refusal::Invalid(stopped.to_string()))??;
     if let Some(Planned { apply, has_base, graph }) = planned {
         // No time limit: the leader has its own.
@@ -94,17 +100,47 @@ pub async fn change(State(handle): State<Handle>, Extension(caller): Extension<C
     Ok(json_response(to_json(&report)))
 }
 
-fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<Planned>), ApiError> {
-    let ChangeJson { graph, edit, from_ms, dry_run, base, drop_state } = parse_body(body)?;
-    Patterns::check_count(drop_state.iter().filter(|pattern| pattern.contains('*')).count())?;
-    let mut edit = match (graph, edit) {
-        (Some(whole), None) => {
-            let in_force = program.graph();
-            in_force.edit_to(&in_force.successor(&parse_graph(whole)?).map_err(invalid)?)
-        }
-        (None, Some(edit)) => edit,
-        _ => return Err(Refusal::Invalid("give either `graph` or `edit`".into()).into()),
+type Plan = (ChangeReport, Option<Planned>);
+
+fn plan(program: &Program, log: &ChangeLog, body: &[u8]) -> Result<Plan, ApiError> {
+    let mut request: ChangeJson = parse_body(body)?;
+    Patterns::check_count(request.drop_state.iter().filter(|pattern| pattern.contains('*')).count())?;
+    let in_force = program.graph();
+    let edit = match (request.graph, request.edit.take(), request.revert) {
+        (Some(whole), None, None) => in_force.edit_to(&in_force.successor(&parse_graph(whole)?).map_err(invalid)?),
+        (None, Some(edit), None) => edit,
+        (None, None, Some(id)) => return Ok(plan_revert(program, log, id, request)?),
+        _ => return Err(Refusal::Invalid("give either `graph`, `edit` or `revert`".into()).into()),
     };
+    Ok(plan_edit(program, edit, request)?)
+}
+
+fn plan_revert(program: &Program, log: &ChangeLog, id: u64, request: ChangeJson) -> Result<Plan, Refusal> {
+    let (entries, from_ms) = (log.entries().map_err(Refusal::Unavailable)?, request.from_ms);
+    if entries.iter().any(|entry| entry.base == program.edition()) {
+        return Err(Refusal::Unavailable("the graph has changed".into()));
+    }
+    let log = Result::<Vec<_>, _>::from_iter(entries.iter().map(LoggedChange::parsed)).map_err(Refusal::Unavailable)?;
+    // A repeat is answered by the entry that the first request has made.
+    let made = entries.iter().zip(&log).find(|(entry, _)| Some(entry.base) == request.base && entry.from_ms == from_ms);
+    if let Some(((entry, change), reverted)) = made.zip(log.iter().find(|it| it.id == id))
+        && change.reverts(reverted)
+    {
+        let (plan, edit) = (ChangePlan::default(), reverted.removal_after(from_ms));
+        return Ok((ChangeReport { base: entry.base, id: entry.id, plan, edit, wave: Some(entry.wave) }, None));
+    }
+    let Revert { edit, removal } = program.graph().revert(&log, id, from_ms).map_err(invalid)?;
+    if let Some(removal) = removal.as_ref().filter(|_| !request.dry_run) {
+        let first = program.graph().edited_from(&edit, from_ms).map_err(invalid)?.graph;
+        let dropped = first.edited(removal).map_err(invalid)?.plan.drops_state;
+        wavefront_core::check_drops(&dropped, &request.drop_state).map_err(Refusal::Invalid)?;
+    }
+    let (report, planned) = plan_edit(program, edit, request)?;
+    Ok((ChangeReport { edit: removal, ..report }, planned))
+}
+
+fn plan_edit(program: &Program, mut edit: Edit, request: ChangeJson) -> Result<Plan, Refusal> {
+    let ChangeJson { graph, from_ms, dry_run, base, drop_state, .. } = request;
     let mut edited = program.graph().edited_from(&edit, from_ms).map_err(invalid)?;
     let dropped = edited.graph.takeovers_among(&drop_state);
     if !dropped.is_empty() {

@@ -8,10 +8,11 @@ use anyhow::{Context, Result, anyhow};
 use jiff::civil::DateTime;
 use jiff::tz::{TimeZone, TimeZoneDatabase};
 use jiff::{Span, Timestamp};
+use serde::Serialize;
 use serde_json::{Value, json};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use wavefront_graph::{Edit, GraphSpec};
+use wavefront_graph::GraphSpec;
 use wavefront_node::{ChangeReport, Time};
 
 #[derive(clap::Args)]
@@ -54,7 +55,7 @@ pub fn run(ApplyArgs { file, change }: ApplyArgs, app: &App) -> Result<ExitCode>
         print_outcome(&planned);
     } else {
         let edit = planned.edit.context("the node's answer has no edit")?;
-        print_outcome(&change.send(&mut courier, &edit, from_ms, planned.base)?);
+        print_outcome(&change.send(&mut courier, ("edit", &edit), from_ms, planned.base)?);
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -70,14 +71,47 @@ impl Change {
         self.from.as_deref().map(parse).transpose()
     }
 
-    /// The request for the plan of a `graph` or an `edit`.
-    pub fn dry_run_of(&self, field: &str, change: &impl serde::Serialize, from_ms: Option<u64>) -> Value {
+    /// Makes an `edit` or a `revert`. Plans again if another change came between, unless this one may have taken effect.
+    pub fn make(
+        &self,
+        courier: &mut Courier,
+        field: &str,
+        change: &impl Serialize,
+        from_ms: Option<u64>,
+    ) -> Result<ChangeReport> {
+        let dry_run = self.dry_run_of(field, change, from_ms);
+        let mut planned: ChangeReport = courier.ask("graph", &dry_run)?;
+        if self.dry_run {
+            return Ok(planned);
+        }
+        loop {
+            let base = planned.base;
+            courier.is_in_doubt = false;
+            let error = match self.send(courier, (field, change), from_ms, base) {
+                Err(error) if !courier.is_in_doubt => error,
+                outcome => return outcome,
+            };
+            planned = courier.ask("graph", &dry_run)?;
+            if planned.base == base {
+                return Err(error);
+            }
+        }
+    }
+
+    /// The request for the plan of a change.
+    fn dry_run_of(&self, field: &str, change: &impl Serialize, from_ms: Option<u64>) -> Value {
         json!({field: change, "from_ms": from_ms, "drop_state": self.drop_state, "dry_run": true})
     }
 
     /// With `base`, a copy that comes late does nothing.
-    pub fn send(&self, courier: &mut Courier, edit: &Edit, from_ms: Option<u64>, base: u64) -> Result<ChangeReport> {
-        let request = json!({"edit": edit, "from_ms": from_ms, "base": base, "drop_state": self.drop_state});
+    fn send(
+        &self,
+        courier: &mut Courier,
+        (field, change): (&str, &impl Serialize),
+        from_ms: Option<u64>,
+        base: u64,
+    ) -> Result<ChangeReport> {
+        let request = json!({field: change, "from_ms": from_ms, "base": base, "drop_state": self.drop_state});
         courier.ask("graph", &request).map_err(|error| {
             let text = format!("{error:#}")
                 .replace("name them in drop_state", "name them with --drop-state")
@@ -109,8 +143,13 @@ fn parse_date(text: &str, zone: Option<&TimeZone>, now: Timestamp) -> Result<u64
     moment.parse().map(|Time(at_ms)| at_ms).map_err(|cause: String| anyhow!(cause))
 }
 
+pub fn print_report(report: &ChangeReport) {
+    print!("{}", report.plan);
+    print_outcome(report);
+}
+
 /// What follows the plan.
-pub fn print_outcome(report: &ChangeReport) {
+fn print_outcome(report: &ChangeReport) {
     report.plan.date_lines().for_each(|line| println!("{line}"));
     report.wave.into_iter().for_each(|wave| println!("in force from wave {wave}"));
 }

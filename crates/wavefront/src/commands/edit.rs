@@ -1,13 +1,11 @@
 //! `wavefront edit`.
 
-use super::apply::{Change, print_outcome};
-use anstream::print;
+use super::apply::{Change, print_report};
 use anyhow::{Result, ensure};
 use serde_json::Value;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use wavefront_graph::{Edit, Merge, ReactorSpec, Retune, Rewire, SourceSpec};
-use wavefront_node::ChangeReport;
 
 #[derive(clap::Args)]
 pub struct EditArgs {
@@ -70,29 +68,6 @@ pub fn run(
         edit != Edit::default() || from_ms.is_some(),
         "the edit is empty: name a file, or see --help for the options"
     );
-    let report = make(&edit, from_ms, &change)?;
-    print!("{}", report.plan);
-    print_outcome(&report);
+    print_report(&change.make(&mut change.courier()?, "edit", &edit, from_ms)?);
     Ok(ExitCode::SUCCESS)
-}
-
-/// Plans again if another change came between, unless this one may have taken effect before that.
-fn make(edit: &Edit, from_ms: Option<u64>, change: &Change) -> Result<ChangeReport> {
-    let (mut courier, dry_run) = (change.courier()?, change.dry_run_of("edit", edit, from_ms));
-    let mut planned: ChangeReport = courier.ask("graph", &dry_run)?;
-    if change.dry_run {
-        return Ok(planned);
-    }
-    loop {
-        let base = planned.base;
-        courier.is_in_doubt = false;
-        let error = match change.send(&mut courier, edit, from_ms, base) {
-            Err(error) if !courier.is_in_doubt => error,
-            outcome => return outcome,
-        };
-        planned = courier.ask("graph", &dry_run)?;
-        if planned.base == base {
-            return Err(error);
-        }
-    }
 }

@@ -1,18 +1,15 @@
 //! `wavefront graph log` and `wavefront graph revert`.
 
-use super::apply::{Change, print_outcome};
+use super::apply::{Change, print_report};
 use super::target::Target;
 use crate::courier::Courier;
-use anstream::print;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use jiff::Timestamp;
-use serde_json::json;
 use std::fmt::Write as _;
 use std::io::{self, Write};
 use std::process::ExitCode;
 use wavefront_core::LoggedChange;
-use wavefront_graph::Edit;
-use wavefront_node::{ChangeList, ChangeReport};
+use wavefront_node::ChangeList;
 
 #[derive(clap::Args)]
 pub struct GraphArgs {
@@ -46,12 +43,7 @@ pub fn run(GraphArgs { step }: GraphArgs) -> Result<ExitCode> {
             let text = if json { serde_json::to_string(&list)? + "\n" } else { table(&list.changes)? };
             super::print::finish(io::stdout().write_all(text.as_bytes()))
         }
-        GraphStep::Revert { id, change } => {
-            let report = revert(id, &change)?;
-            print!("{}", report.plan);
-            print_outcome(&report);
-            Ok(ExitCode::SUCCESS)
-        }
+        GraphStep::Revert { id, change } => revert(id, &change).map(|()| ExitCode::SUCCESS),
     }
 }
 
@@ -80,33 +72,17 @@ fn date(from_ms: u64) -> Result<String> {
     Ok(if from_ms == 0 { "always".into() } else { time(from_ms)?.to_string() })
 }
 
-fn revert(id: u64, change: &Change) -> Result<ChangeReport> {
+fn revert(id: u64, change: &Change) -> Result<()> {
     let (from_ms, mut courier) = (change.date_ms()?, change.courier()?);
-    let entry = fetch(&mut courier)?.changes.into_iter().find(|entry| entry.id == id);
-    let entry = entry.with_context(|| format!("the log has no change {id}: `wavefront graph log` lists them"))?;
-    let (edit, undo) = (entry.edit.zip(entry.undo))
-        .with_context(|| format!("change {id} was too large to keep: apply the earlier graph's file instead"))?;
-    if let (Some(held_ms), None) = (entry.from_ms, from_ms) {
-        let held = date(held_ms)?;
-        bail!("change {id} holds from {held}, so give a date: --from {held} takes all of it back");
+    let mut report = change.make(&mut courier, "revert", &id, from_ms)?;
+    let removal = report.edit.take();
+    if change.dry_run {
+        report.plan.removed.extend(removal.iter().flat_map(|it| it.remove.clone()));
     }
-    let undo: Edit = serde_json::from_str(undo.get())?;
-    // Both plans are on one base, and the change names it, so no other can come between.
-    loop {
-        let stale =
-            || format!("change {id} is no longer in force as it was made, so take the later changes back first");
-        let repeat: ChangeReport = match courier
-            .send(|node| node.post("graph", json!({"edit": edit, "dry_run": true}).to_string().as_bytes()))?
-        {
-            (node, Ok(response)) if response.status() == 400 => node.answer(Ok(response)).with_context(stale)?,
-            (node, response) => node.answer(response)?,
-        };
-        ensure!(repeat.plan.is_empty(), "{}. These parts differ from it:\n{}", stale(), repeat.plan.to_string().trim());
-        let planned: ChangeReport = courier.ask("graph", &change.dry_run_of("edit", &undo, from_ms))?;
-        match planned.base == repeat.base {
-            true if change.dry_run => return Ok(planned),
-            true => return change.send(&mut courier, &undo, from_ms, planned.base),
-            false => {}
-        }
+    print_report(&report);
+    if let Some(removal) = removal.filter(|_| !change.dry_run) {
+        let left = || format!("change {id} is taken back, but {} is still to be removed", removal.remove.join(","));
+        print_report(&change.make(&mut courier, "edit", &removal, None).with_context(left)?);
     }
+    Ok(())
 }

@@ -126,3 +126,33 @@ fn a_dated_change_is_taken_back_only_with_a_date_and_then_for_late_readings_too(
     reading(2, 120_000);
     assert_eq!(node.values("scaled"), json!({"scaled": 40}));
 }
+
+#[test]
+fn a_revert_leaves_other_params_and_gives_each_time_its_own_price_back() {
+    let tariff = |price: u64| json!({"name": "flat", "kind": "tariff", "params": {"zone": "UTC", "price": price}});
+    let bill = json!({"name": "bill", "kind": "bill", "inputs": ["price", "kwh"]});
+    let price = |inputs: &[&str]| json!({"name": "price", "kind": "sum", "inputs": inputs});
+    let graph = json!({"sources": [{"name": "kwh"}], "reactors": [tariff(30), price(&["flat"]), bill]});
+    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&graph), &[]);
+    let (node, shell) = (cluster.node(0), Shell::of(&cluster));
+    let now_ms = node.get("/v1/read?signals=kwh")["time_ms"].as_u64().unwrap();
+    let ago = |hours: u64| now_ms - hours * 3_600_000;
+    let dated = |change: Value, hours| edit(&node, &json!({"edit": change, "from_ms": ago(hours)}))["id"].clone();
+    node.try_write(1, json!([8, 4].map(|hours| json!({"source": "kwh", "value": 1, "at_ms": ago(hours)}))));
+    dated(retune("flat", &json!({"price": 35})), 6);
+    let slip = dated(json!({"reactors": [tariff(3)]}), 9);
+    edit(&node, &json!({"edit": retune("flat", &json!({"zone": "Europe/Oslo"}))}));
+    let levy = dated(json!({"sources": [{"name": "levy", "initial": 100}], "reactors": [price(&["flat", "levy"])]}), 5);
+    assert_eq!(node.values("bill"), json!({"bill": 106}));
+
+    shell.fails(&format!("graph revert {levy} --from {}", ago(5)), "--drop-state");
+    assert_eq!(node.values("bill"), json!({"bill": 106}));
+    shell.ok(&format!("graph revert {levy} --from {} --drop-state levy", ago(5)));
+    assert_eq!((node.values("bill"), &log(&node)[0]["edit"]), (json!({"bill": 6}), &json!({"remove": ["levy"]})));
+
+    let revert = json!({"revert": slip, "from_ms": ago(9), "base": log(&node)[0]["id"]});
+    let [first, repeat] = [(); 2].map(|()| edit(&node, &revert));
+    assert_eq!((&first["id"], &first["wave"], log(&node).len()), (&repeat["id"], &repeat["wave"], 7));
+    assert_eq!(node.values("bill"), json!({"bill": 65}));
+    assert!(node.get("/v1/graph").to_string().contains("Europe/Oslo"));
+}

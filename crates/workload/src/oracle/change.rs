@@ -5,7 +5,7 @@ use super::handovers::{first_kept_ms, hand_over};
 use super::kinds::{Model, is_forgotten, is_unknown};
 use super::number::Number;
 use super::rules::Facts;
-use super::rules::definition::{Definition, Listing, Role};
+use super::rules::definition::{Definition, Form, Listing, Role};
 use super::rules::edits::EditDate;
 use super::rules::readings::Meter;
 use super::rules::time::{Moment, Onset};
@@ -155,6 +155,15 @@ impl Oracle {
             && self.goes_by_the_waves(price)
             && graph.find(price).zip(graph.find(part)).is_some_and(is_behind)
             && is_changed(part)
+    }
+
+    /// Whether it is true that a reactor has had other inputs or another kind, so that a change may not fit that time.
+    pub fn confirms_misfit(&self, refusal: &str) -> bool {
+        let Memory::Facts(books) = &self.state.memory else { return false };
+        let Some(id) = refusal.split('"').nth(1).and_then(|name| self.state.graph.find(name)) else { return false };
+        let forms = &books.facts.definitions[id.index()].form;
+        let differs = |then: &Form| (&then.kind, &then.inputs) != (&forms.newest().kind, &forms.newest().inputs);
+        refusal.contains("does not fit the definition") && forms.all().any(differs)
     }
 
     /// Whether a bill's price of this name is, at some time, no formula.

@@ -215,9 +215,10 @@ impl Players {
             let splits_a_period = may_have_other_inputs && refusal.contains("a period keeps its inputs");
             let is_recorded = self.oracle.confirms_price_by_waves(&refusal, plan);
             let is_replacement = is_recorded || self.history.justifies(&refusal, &graph, &edited);
-            return require(is_fair || splits_a_period || is_replacement, || {
-                ("refusal".into(), format!("nothing is forgotten, but in wave {wave}: {refusal}"))
-            });
+            return require(
+                is_fair || splits_a_period || is_replacement || self.oracle.confirms_misfit(&refusal),
+                || ("refusal".into(), format!("nothing is forgotten, but in wave {wave}: {refusal}")),
+            );
         }
         self.plain_oracle.iter_mut().for_each(|oracle| _ = oracle.edit(edit, *from_ms, wave, time).unwrap());
         self.twin = edited_engine(&self.twin, edit, *from_ms, wave, time).unwrap();

@@ -2,7 +2,7 @@
 
 use super::assemble::Assembly;
 use super::births::Births;
-use super::dates::{Annals, Dates, FormerLevels, Handovers, UntracedMarks, Unwired};
+use super::dates::{Annals, Dates, FormerLevels, Handovers, Seatings, UntracedMarks, Unwired};
 use super::departed::Departed;
 use super::lineage::Lineage;
 use super::packed::{NameReader, read_inputs};
@@ -94,6 +94,8 @@ enum Extra {
     Departed(Departed),
     JoinsFloatsEarly,
     Takeovers(Takeovers),
+    /// Follows the dates.
+    Seatings(Seatings),
 }
 
 impl Default for Extras {
@@ -154,6 +156,7 @@ impl Extras {
             watched,
             Some(self.annals.untraced.clone()).filter(|it| !it.is_empty()).map(Extra::Marks),
             Some(self.annals.former_levels.clone()).filter(|it| !it.is_empty()).map(Extra::FormerLevels),
+            Some(self.annals.seatings()).filter(|it| !it.is_empty()).map(Extra::Seatings),
             tenures,
             formers,
             prices,
@@ -194,6 +197,7 @@ impl Extras {
                 Extra::NewlyWatched(all) => Arc::get_mut(&mut extras.annals).expect("they are new").newly_watched = all,
                 Extra::Marks(all) => Arc::get_mut(&mut extras.annals).expect("they are new").untraced = all,
                 Extra::FormerLevels(all) => Arc::get_mut(&mut extras.annals).expect("they are new").former_levels = all,
+                Extra::Seatings(all) => Arc::get_mut(&mut extras.annals).expect("they are new").set_seatings(all),
                 Extra::TypedByAmounts(setups) => extras.typed_by_amounts = setups,
                 Extra::UpgradedTo(rule_set) => extras.lineage.upgraded_to = Some(rule_set),
                 Extra::Births(births) => extras.births = births,

@@ -5,14 +5,14 @@
 use super::alarms::Doubted;
 use super::assemble::Assembly;
 use super::codec::Extras;
-use super::dates::Namings;
+use super::dates::{Namings, Overwritten};
 use super::order::{self, DUPLICATE, params_text};
 use super::spaces::{Spaces, space_refusal};
 use super::tables::Lists;
 use super::{Graph, alarms};
 use crate::types::error::excerpt;
 use crate::types::zones::Atlas;
-use crate::{ChangePlan, Edit, GraphError, Retune, Rewire, RuleSet, SignalId, Sort, SourceSpec};
+use crate::{ChangePlan, Edit, GraphError, Retune, Reverting, Rewire, RuleSet, SignalId, Sort, SourceSpec};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -72,7 +72,8 @@ impl Graph {
     /// The edit that gave this graph, in a form from which every program makes the same, whatever its time zones.
     #[doc(hidden)]
     pub fn pack_edit(&self, edit: &Edit) -> Vec<u8> {
-        let text = serde_json::to_string(edit).expect("an edit is JSON");
+        let mut text = serde_json::to_string(edit).expect("an edit is JSON");
+        text.extend(edit.reverting.iter().map(|it| serde_json::to_string(it).expect("a record is JSON")));
         let mut bytes = postcard::to_stdvec(&(text, self.edited_from_ms())).expect("text encodes");
         Extras::of_zones(self.zones.clone()).append_to(&mut bytes);
         bytes
@@ -92,8 +93,7 @@ impl Graph {
     #[doc(hidden)]
     pub fn unpack_edit(bytes: &[u8]) -> Result<(Edit, Option<u64>, &[u8]), GraphError> {
         let unpacked = postcard::take_from_bytes::<(&str, _)>(bytes).ok();
-        let unpacked =
-            unpacked.and_then(|((text, from_ms), rest)| Some((serde_json::from_str(text).ok()?, from_ms, rest)));
+        let unpacked = unpacked.and_then(|((text, from_ms), rest)| Some((parse_packed(text)?, from_ms, rest)));
         unpacked.ok_or_else(|| GraphError::new("the edit is damaged"))
     }
 
@@ -102,6 +102,15 @@ impl Graph {
     pub fn is_made_by_another(&self, packed: &[u8]) -> bool {
         self.lineage.made_by.is_some_and(|hash| hash != xxhash_rust::xxh3::xxh3_64(packed))
     }
+}
+
+/// A revert has a second JSON object after its edit's.
+fn parse_packed(text: &str) -> Option<Edit> {
+    let mut edits = serde_json::Deserializer::from_str(text).into_iter::<Edit>();
+    let (edit, rest) = (edits.next()?.ok()?, &text[edits.byte_offset()..]);
+    let reverting: Option<Reverting> = if rest.is_empty() { None } else { Some(serde_json::from_str(rest).ok()?) };
+    let is_sound = reverting.iter().flat_map(|it| &it.overwritten).all(Overwritten::is_in_order);
+    is_sound.then_some(Edit { reverting, ..edit })
 }
 
 impl<'a> EditDraft<'a> {
@@ -226,17 +235,42 @@ impl<'a> EditDraft<'a> {
         Ok(())
     }
 
-    /// What the edit's `rewire` and `retune` say, in the ids of the new graph.
-    fn namings(&self, new: &Graph) -> Namings {
-        let (mut namings, id) = (Namings::new(), |name| new.find(name).expect("the edit is checked"));
+    /// What the edit's `rewire` and `retune` say, in the ids of the new graph. Without a date, only what they change counts.
+    fn namings(&self, new: &Graph, from_ms: Option<u64>) -> Namings {
+        let (old, mut namings, id) = (self.old, Namings::new(), |name| new.find(name).expect("the edit is checked"));
+        // A revert with a record dates nothing but what its change has overwritten.
+        let is_dated = from_ms.is_some() && self.overwritten().is_none();
         for Rewire { name, remove, add, replace } in &self.edit.rewire {
-            let inputs = remove.iter().chain(add).chain(replace.keys()).chain(replace.values());
-            namings.entry(id(name)).or_default().inputs.extend(inputs.filter_map(|it| new.find(it)));
+            let read = old.find(name).filter(|&it| !old.is_source(it)).map_or(&[][..], |it| old.inputs(it));
+            let is_change =
+                |was: &str| old.rule_set() >= RuleSet::Seven && old.find(was).is_some_and(|it| read.contains(&it));
+            let counts = |(was, _): &(&String, _)| is_dated || is_change(was);
+            let pairs = Vec::from_iter(replace.iter().filter(counts));
+            if is_dated || !pairs.is_empty() {
+                let mentions = namings.entry(id(name)).or_default();
+                mentions.replaced.extend(pairs.into_iter().filter_map(|(was, it)| Some((was.clone(), new.find(it)?))));
+            }
+            if let Some(mentions) = namings.get_mut(&id(name)).filter(|_| is_dated) {
+                let inputs = remove.iter().chain(add).chain(replace.keys()).chain(replace.values());
+                mentions.inputs.extend(inputs.filter_map(|it| new.find(it)));
+                mentions.added.extend(add.iter().filter_map(|it| new.find(it)));
+                mentions.removed.extend(remove.iter().cloned());
+            }
         }
-        for Retune { name, params } in &self.edit.retune {
-            namings.entry(id(name)).or_default().params.extend(params.keys().cloned());
+        let retunes = if is_dated { &self.edit.retune[..] } else { &[] };
+        let is_repeat = !retunes.is_empty()
+            && (old.edited_from_ms() == from_ms && old.lineage.made_by.is_some())
+            && !old.is_made_by_another(&old.pack_edit(self.edit));
+        for Retune { name, params } in retunes {
+            let mentions = namings.entry(id(name)).or_default();
+            mentions.params.extend(params.keys().cloned());
+            mentions.is_repeat = is_repeat;
         }
         namings
+    }
+
+    fn overwritten(&self) -> Option<&'a Overwritten> {
+        self.edit.reverting.as_ref()?.overwritten.as_ref()
     }
 
     fn retune(&mut self, Retune { name, params }: &Retune) -> Result<(), GraphError> {
@@ -355,13 +389,13 @@ impl<'a> EditDraft<'a> {
         let graph = assembly.finish()?.with_lineage(old.lineage).with_takeovers_after(old, self.edit);
         graph.check_kinds_are_in_force()?;
         alarms::check(&graph, &unset)?;
-        let namings = self.namings(&graph);
+        let namings = self.namings(&graph, from_ms);
         let namesake = |number: u32| Some(SignalId(number)).filter(|id| id.index() < old.len());
         let namesakes: Vec<_> = numbers.into_iter().map(namesake).collect();
         graph.check_wirings(Some(old))?;
         let mut graph = match old.rule_set().is_past() {
             true => graph.traced_after(old, &namesakes)?,
-            false => graph.dated_after(old, &namesakes, from_ms, &namings),
+            false => graph.dated_after(old, &namesakes, from_ms, &namings, self.overwritten()),
         };
         let (dates, mends_from_ms) = (graph.edit_dates(None), graph.mends_from_ms());
         let plan = ChangePlan { dates, mends_from_ms, ..old.plan_by(&graph, &namesakes) };
@@ -369,6 +403,7 @@ impl<'a> EditDraft<'a> {
         let graph = graph.with_remembering_after(old, &namesakes).with_births_after(old, &namesakes, &plan);
         graph.check_untraced(old, &plan)?;
         graph.check_retired_prices()?;
+        from_ms.map_or(Ok(()), |from_ms| graph.check_misfits(from_ms))?;
         let graph = graph.with_departed_after(old);
         let is_listed = |id: SignalId| namesakes[id.index()].is_none_or(|was| self.entries.contains_key(&was.0));
         graph.check_keyed_prices(&unset)?;

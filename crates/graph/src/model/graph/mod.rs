@@ -27,6 +27,7 @@ pub(crate) mod partition;
 mod paths;
 pub mod pattern;
 mod remembering;
+pub mod revert;
 mod rewiring;
 mod section;
 mod select;

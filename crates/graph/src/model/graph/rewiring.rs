@@ -22,6 +22,11 @@ impl Kind {
         Ok(rewired)
     }
 
+    /// Whether some place in its list has a meaning of its own.
+    pub(super) fn has_places(&self) -> bool {
+        self.traits.has_places || self.codec.is_authors() || self.ports.len() > 1
+    }
+
     /// Among that many inputs, the places that all mean the same.
     pub(super) fn free_places(&self, inputs: usize) -> Range<usize> {
         match self.ports.iter().position(|port| port.is_list) {

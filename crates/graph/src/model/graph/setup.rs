@@ -187,11 +187,6 @@ impl Setup {
         !self.has_state() && self.kind.ports.iter().all(|port| port.reads_value)
     }
 
-    /// Whether some place in its list has a meaning of its own.
-    pub(super) fn has_places(&self) -> bool {
-        self.kind.traits.has_places || self.has_own_kind() || self.kind.ports.len() > 1
-    }
-
     pub(super) fn takes_floats(&self) -> bool {
         self.kind.ports.iter().any(|port| port.value_type == f64::TYPE)
     }

@@ -12,7 +12,11 @@ impl Graph {
         let names = edit.reactors.iter().map(|it| &it.name).filter(|name| !afresh.contains(name));
         let pairs = names.filter_map(|name| self.find(name).zip(old.find(name)));
         let is_alike = |&(id, was): &_| self.setup(id).migration_from(old.shape(was)).is_some_and(|it| it.is_copy);
-        self.takeovers = pairs.filter(|it| old.rule_set() >= RuleSet::Six && is_alike(it)).map(|(id, _)| id).collect();
+        let means_the_same = |&(id, was): &_| {
+            old.rule_set() < RuleSet::Seven || !self.kinds.are_told_apart(&old.setup(was).kind, &self.setup(id).kind)
+        };
+        let alike = pairs.filter(|it| old.rule_set() >= RuleSet::Six && is_alike(it) && means_the_same(it));
+        self.takeovers = alike.map(|(id, _)| id).collect();
         self
     }
 

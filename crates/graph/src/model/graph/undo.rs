@@ -1,6 +1,6 @@
 //! Works out the edit that takes another back.
 
-use crate::{Edit, Graph, Retune, Rewire, SignalId};
+use crate::{Edit, Graph, Retune, Rewire, RuleSet, SignalId};
 use serde_json::{Map, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,6 +40,36 @@ impl Graph {
         undo
     }
 
+    /// The edit with only the inputs and params that differ, in place of each whole reactor that keeps its state.
+    pub(super) fn narrowed(&self, mut edit: Edit, new: &Graph) -> Edit {
+        for spec in std::mem::take(&mut edit.reactors) {
+            match self.narrowing(new, &spec.name) {
+                Some((rewire, retune)) => {
+                    edit.rewire.retain(|it| it.name != spec.name);
+                    edit.rewire.extend(rewire);
+                    edit.retune.extend(retune);
+                }
+                None => edit.reactors.push(spec),
+            }
+        }
+        edit
+    }
+
+    fn narrowing(&self, new: &Graph, name: &str) -> Option<(Option<Rewire>, Option<Retune>)> {
+        let (was, id) = self.find(name).filter(|&was| !self.is_source(was)).zip(new.find(name))?;
+        let (before, after) = (self.reactor_spec(was), new.reactor_spec(id));
+        ((&before.kind, &before.per) == (&after.kind, &after.per)).then_some(())?;
+        let [then, now] = [before.params, after.params].map(serde_json::from_value::<Option<Map<_, _>>>);
+        let (then, now) = (then.ok()?.unwrap_or_default(), now.ok()?.unwrap_or_default());
+        // A `retune` takes null for the lack of a param.
+        then.values().chain(now.values()).all(|value| !value.is_null()).then_some(())?;
+        let changed = then.keys().chain(now.keys()).filter(|&key| then.get(key) != now.get(key));
+        let params = Map::from_iter(changed.map(|key| (key.clone(), now.get(key).cloned().unwrap_or_default())));
+        let retune = (!params.is_empty()).then(|| Retune { name: name.to_owned(), params });
+        let by_sets = new.rewire_back(id, self, was, &[]).ok();
+        Some((by_sets.or_else(|| replacing(name, &before.inputs, &after.inputs).map(Some))?, retune))
+    }
+
     fn retune_back(&self, was: SignalId, params: &[&String]) -> Option<Retune> {
         let former = (!params.is_empty()).then(|| self.reactor_spec(was).params)?;
         let params =
@@ -61,7 +91,8 @@ impl Graph {
         }
         let (had, has) = (BTreeSet::from_iter(&before), BTreeSet::from_iter(&after));
         if had.len() < before.len() || has.len() < after.len() {
-            return Err(Tangled);
+            let back = replacing(self.name(was), &after, &before).filter(|_| self.rule_set() >= RuleSet::Seven);
+            return back.map(Some).ok_or(Tangled);
         }
         let pairs = rewires.iter().flat_map(|it| &it.replace).map(|(old, new)| (new.as_str(), old.as_str()));
         let replace = BTreeMap::from_iter(pairs.filter(|(new, old)| has.contains(new) && !has.contains(old)));
@@ -83,6 +114,18 @@ impl Graph {
         let replace = replace.into_iter().map(|(new, old)| (new.to_owned(), old.to_owned())).collect();
         Ok(Some(Rewire { name: self.name(was).to_owned(), remove: owned(remove), add: owned(add), replace }))
     }
+}
+
+/// The rewiring that only puts new inputs in the places of others, if one leads from the first list to the second.
+fn replacing(name: &str, before: &[impl AsRef<str>], after: &[impl AsRef<str>]) -> Option<Rewire> {
+    let pairs = || before.iter().map(AsRef::as_ref).zip(after.iter().map(AsRef::as_ref));
+    let replace = BTreeMap::from_iter(pairs().filter(|(old, new)| old != new));
+    let (had, successor) = (BTreeSet::from_iter(pairs().map(|(old, _)| old)), |old| *replace.get(old).unwrap_or(&old));
+    let leads_there = before.len() == after.len() && pairs().all(|(old, new)| successor(old) == new);
+    (leads_there && replace.values().all(|new| !had.contains(new))).then(|| {
+        let replace = replace.iter().map(|(&old, &new)| (old.to_owned(), new.to_owned())).collect();
+        Rewire { name: name.to_owned(), replace, ..Rewire::default() }
+    })
 }
 
 /// Only the whole list of inputs can say it, as when one of them was listed twice.

@@ -39,6 +39,20 @@ impl Kinds {
         found
     }
 
+    /// Whether registered migrations lead from either kind to the other. Their fields then have other meanings.
+    pub(crate) fn are_told_apart(&self, one: &Kind, other: &Kind) -> bool {
+        let leads = |first: &Kind, last: &Kind| {
+            let mut reached = vec![first.rust_type];
+            while let Some((_, to, _)) =
+                self.0.migrations.iter().find(|(from, to, _)| reached.contains(from) && !reached.contains(to))
+            {
+                reached.push(*to);
+            }
+            reached[1..].contains(&last.rust_type)
+        };
+        leads(one, other) || leads(other, one)
+    }
+
     fn timelines(&self, old: &Kind, new: &Kind) -> Option<Conversion> {
         let types = |kind: &Kind| {
             let types = kind.ports.iter().filter(|port| port.reads_past).map(|port| port.value_type);

@@ -1,11 +1,13 @@
 //! Cases that users met around an edit, each with its right value.
 
+mod by_name;
 mod corrections;
 mod forgotten;
 mod levels;
 mod moves;
 mod prices;
 mod set_back;
+mod timelines;
 mod unknowns;
 
 use crate::rig::{Rig, reactor};
@@ -19,6 +21,11 @@ const NOW: u64 = 1_799_236_800_000;
 
 fn plain(name: &str, kind: &str, inputs: &[&str]) -> Json {
     reactor(name, kind, inputs, json!(null))
+}
+
+/// It shows the amounts of a running total, which go by their dates.
+fn this_month(name: &str, total: &str) -> Json {
+    reactor(name, "so_far", &[total], json!({"zone": "UTC", "period": "month"}))
 }
 
 /// Each call is a wave, a second after the last.

@@ -1,11 +1,14 @@
 //! From when each part of an edit holds.
 
+mod by_name;
+
 use super::Facts;
 use super::definition::{Definition, Form, Listing, PricePart, Role, Rule};
 use super::stateless::Stateless;
 use super::time::{Onset, Steps};
 use crate::oracle::number::Number;
 use crate::oracle::{is_float, params, standard_kind};
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use wavefront_graph::{Data, Graph, Merge, RuleSet, SignalId, Value};
@@ -34,6 +37,7 @@ impl Facts {
     pub fn define(&mut self, graph: &Graph, id: SignalId, date: EditDate, is_added: bool) {
         let (new, kind) = (self.timeless(graph, id), standard_kind(graph, id));
         let namesakes = self.namesakes_of_set_inputs(graph, id, is_added);
+        let names = self.names_of_inputs(graph, id);
         let was_lost = |input: &SignalId| self.definitions.get(input.index()).is_some_and(|it| it.was_lost);
         let lost = Vec::from_iter(graph.inputs(id).iter().copied().filter(was_lost));
         let (form, old) = (new.form.newest().clone(), &mut self.definitions[id.index()]);
@@ -66,7 +70,13 @@ impl Facts {
                     old.form.amend(date.onset(), |then| with_plan(then, place, plan));
                 }
             } else if before != form {
-                old.form.amend(date.onset(), |then| patched(then, [&before, &form], &namesakes, kind, new.is_float));
+                let history = old.form.clone();
+                old.form.amend(date.onset(), |then| {
+                    match graph.rule_set() >= RuleSet::Seven && form.rule.is_formula() {
+                        true => by_name::patched(then, &form, &history, &names).unwrap_or_else(|| form.clone()),
+                        false => patched(then, [&before, &form], &namesakes, kind, new.is_float),
+                    }
+                });
             }
             if let Some(price) = old.price.as_mut().filter(|price| *price.newest() != form.inputs[0]) {
                 price.set(date.onset(), form.inputs[0]);
@@ -128,6 +138,13 @@ impl Facts {
         let times = |list: &[SignalId], input| list.iter().filter(|&it| it == input).count();
         let set = Vec::from_iter(old.iter().chain(new).filter(|it| times(old, *it) != times(new, *it)).map(name));
         forms.all().flat_map(|form| &form.inputs).filter(|it| set.contains(&name(it))).copied().collect()
+    }
+
+    /// Of all inputs that the reactor has had.
+    fn names_of_inputs(&self, graph: &Graph, id: SignalId) -> BTreeMap<SignalId, String> {
+        let former = self.definitions[id.index()].form.all().flat_map(|form| &form.inputs);
+        let named = |&input: &SignalId| Some((input, self.definitions.get(input.index())?.name.clone()));
+        former.chain(graph.inputs(id)).filter_map(named).collect()
     }
 
     fn timeless(&self, graph: &Graph, id: SignalId) -> Definition {
@@ -223,7 +240,12 @@ impl Facts {
         };
         for listing in listings.iter_mut().filter(|listing| listing.input.index() < graph.len()) {
             let weights = wanted.remove(&listing.input).unwrap_or_default();
-            if *listing.weights.newest() != weights {
+            let is_reweighed = graph.rule_set() >= RuleSet::Seven && listing.weights.newest().len() == weights.len();
+            if *listing.weights.newest() != weights && is_reweighed {
+                let while_wired =
+                    |then: &Cow<'static, [Number]>| if then.is_empty() { then.clone() } else { weights.clone().into() };
+                listing.weights.amend(onset(listing.input), while_wired);
+            } else if *listing.weights.newest() != weights {
                 listing.weights.set(onset(listing.input), weights.into());
             }
         }

@@ -1,12 +1,15 @@
 //! Carries a graph's annals over to the graph that an edit makes of it, and notes what the edit changes.
 
+mod by_name;
 mod mending;
 mod namesakes;
 mod relinking;
+mod restoring;
+mod wording;
 
 use super::chronicle::{Amendment, Chronicle, PricePart, Reseating, Timeless, amended_params, with_prices};
 use super::steps::Succession;
-use super::{Annals, Dates, Errors, Latest, UNLISTED, Upgrade};
+use super::{Annals, Dates, Errors, Latest, Overwritten, UNLISTED, Upgrade};
 use crate::{Data, Graph, RuleSet, SignalId, Tracking, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +18,19 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct Mentions {
     pub inputs: BTreeSet<SignalId>,
     pub params: BTreeSet<String>,
+    /// How it names the inputs. Those that it takes out may be no signals of the new graph.
+    pub added: BTreeSet<SignalId>,
+    pub removed: BTreeSet<String>,
+    pub replaced: BTreeMap<String, SignalId>,
+    /// The latest edit was this one, with the same date.
+    pub is_repeat: bool,
+}
+
+impl Mentions {
+    /// Whether a param with an entry for each input is named for all of them, if none differs.
+    fn restates(&self, param: &str) -> bool {
+        self.params.contains(param) && self.inputs.is_empty() && self.removed.is_empty() && !self.is_repeat
+    }
 }
 
 pub(crate) type Namings = BTreeMap<SignalId, Mentions>;
@@ -39,6 +55,8 @@ struct DateAmending<'a> {
     /// Those of them that were formulas, and the signals so far whose definitions the edit sets. See [`namesakes`].
     retired_formulas: BTreeSet<SignalId>,
     redefined: BTreeSet<SignalId>,
+    /// Of the change that the edit reverts.
+    restored: Option<&'a Overwritten>,
     annals: Annals,
 }
 
@@ -50,8 +68,10 @@ impl Graph {
         namesakes: &[Option<SignalId>],
         from_ms: Option<u64>,
         namings: &Namings,
+        restored: Option<&Overwritten>,
     ) -> Self {
         let (mut amending, unnamed) = (DateAmending::new(old, &self, namesakes, from_ms), Mentions::default());
+        amending.restored = restored;
         amending.note_losses();
         amending.carry_inherited_prices();
         amending.note_successors();
@@ -60,7 +80,7 @@ impl Graph {
         amending.annals.former_levels = self.former_levels_after(old, namesakes, |was| amending.heir(was));
         amending.annals.newly_watched = self.newly_watched_after(old, &amending.predecessors);
         for id in self.ids() {
-            let naming = namings.get(&id).filter(|_| from_ms.is_some());
+            let naming = namings.get(&id);
             if naming.is_some() || !amending.is_untouched(id) {
                 amending.amend(id, naming.unwrap_or(&unnamed));
             }
@@ -106,8 +126,19 @@ impl<'a> DateAmending<'a> {
             uncarried: Vec::new(),
             retired_formulas: BTreeSet::new(),
             redefined: BTreeSet::new(),
+            restored: None,
             annals,
         }
+    }
+
+    /// Version 6 goes by places, and takes the present definition where that fails.
+    fn goes_by_name(&self) -> bool {
+        self.new.rule_set() >= RuleSet::Seven
+    }
+
+    /// An edit without a date comes after this.
+    fn last_edit_ms(&self) -> u64 {
+        self.old.settlement().map_or(0, |it| it.time_ms)
     }
 
     fn heir(&self, was: SignalId) -> Option<SignalId> {
@@ -218,8 +249,9 @@ impl<'a> DateAmending<'a> {
             let has_record = self.price_heir(replaced).is_some();
             let then =
                 self.parts_without_state(replaced, if has_record { &PricePart::Opaque } else { &PricePart::Gone });
-            (before.definition, amendment.definition) =
-                self.if_changed(then, Succession::always(self.new.present_part(id)));
+            let restored = self.restored_parts(id, &then);
+            let amended = restored.unwrap_or_else(|| Succession::always(self.new.present_part(id)));
+            (before.definition, amendment.definition) = self.if_changed(then, amended);
             self.note_redefined(id);
             before.errors = if has_record { self.old.dated().errors(replaced) } else { self.drop_facts(id, replaced) };
         }
@@ -230,7 +262,8 @@ impl<'a> DateAmending<'a> {
         if let Some(was) = self.wired_as(id).filter(|_| !self.new.is_source(id)) {
             let (measures, now) = (self.old.dated().measures(was), self.new.present_measure(id));
             let then = self.old.present_measure(was);
-            let amended = measures.map(|own| own.amended(&then, &now, &naming.params));
+            let restored = self.restored_measures(id, &measures);
+            let amended = restored.unwrap_or_else(|| measures.map(|own| own.amended(&then, &now, &naming.params)));
             (before.measure, amendment.measure) = self.if_changed(measures, amended);
         }
         if amendment != (Amendment { goes_by_the_wave: amendment.goes_by_the_wave, ..Amendment::default() }) {
@@ -279,8 +312,15 @@ impl<'a> DateAmending<'a> {
         for (input, steps) in past {
             let seats = now.remove(&input).unwrap_or_default();
             let named_ms = amendment.date(from_ms).filter(|_| naming.inputs.contains(&input));
-            let is_in_force =
-                *steps.latest() == seats && (named_ms.is_none() || steps.end_of(|it| *it != seats) <= named_ms);
+            let (wire, own) = ((id, input), (&steps, &seats[..]));
+            let reseated = || self.goes_by_name().then(|| self.reseated(wire, own, naming))?;
+            let later = self.restored_seats(wire, own, naming).or_else(reseated);
+            let is_in_force = match &later {
+                Some(later) => {
+                    steps.spliced([amendment.date(from_ms).unwrap_or(self.last_edit_ms()); 2], later) == steps
+                }
+                None => *steps.latest() == seats && (named_ms.is_none() || steps.end_of(|it| *it != seats) <= named_ms),
+            };
             if !is_in_force || steps.varies() || seats.is_empty() {
                 before.seats.insert(input, steps);
             }
@@ -292,7 +332,7 @@ impl<'a> DateAmending<'a> {
                     (Timeless::Yes, Some(was)) if self.new.rule_set() >= RuleSet::Five => Timeless::IfUnused(was),
                     (timeless, _) => timeless,
                 };
-                amendment.seats.push(Reseating { input, seats, timeless });
+                amendment.seats.push(Reseating { input, seats, timeless, steps: later.filter(Succession::varies) });
             }
         }
     }
@@ -327,11 +367,14 @@ impl<'a> DateAmending<'a> {
             UNLISTED => price,
             _ => self.price_heir(price).unwrap_or_else(|| self.part_id(price)),
         };
-        let before = old.map(|prices| prices.iter().map(&mut carry).collect());
+        let before = old.map(|prices| Vec::from_iter(prices.iter().map(&mut carry)));
         let (kept, added) = now.split_at(now.len().min(before.latest().len()));
         let lengthened =
             |own: &Vec<_>| Some(with_prices(&by_place(own, before.latest(), kept, naming)?, kept.len(), added));
-        let amended = before.map(|own| lengthened(own).unwrap_or_else(|| now.clone()));
+        let amended = self.restored_prices(id, &before).unwrap_or_else(|| match self.goes_by_name() {
+            true => before.map(|own| self.relisted([own, before.latest(), &now], naming)).ending_with(now.clone()),
+            false => before.map(|own| lengthened(own).unwrap_or_else(|| now.clone())),
+        });
         let is_known = |own: &&Vec<SignalId>| {
             let mut retired = own.iter().filter_map(|price| price.index().checked_sub(self.new.len()));
             self.annals.latest != Latest::Mending || retired.all(|it| !self.annals.retired[it].is_empty())
@@ -352,10 +395,12 @@ impl<'a> DateAmending<'a> {
         });
         let (then, now) = (before.latest(), self.new.present_part(id));
         let is_unchanged = *then == now && naming.inputs.is_empty() && naming.params.is_empty();
-        let amended = before.map(|own| match is_unchanged {
-            true => own.clone(),
-            false => self.merged(id, [own, then, &now], naming).unwrap_or_else(|| now.clone()),
-        });
+        let amended = match self.restored_parts(id, &before) {
+            Some(restored) => restored,
+            None if is_unchanged && (naming.removed.is_empty() || !self.goes_by_name()) => before.clone(),
+            None if self.goes_by_name() => self.reworded(id, &before, naming),
+            None => before.map(|own| self.merged(id, [own, then, &now], naming).unwrap_or_else(|| now.clone())),
+        };
         let amended = self.renewed_parts(id, amended);
         if !is_unchanged || amended != before {
             self.note_redefined(id);
@@ -374,7 +419,7 @@ impl<'a> DateAmending<'a> {
         });
         let ((params, own, own_hash), (params_then, then, _), (params_now, now, _)) = (own?, then?, now?);
         let params = amended_params([params, params_then, params_now], &naming.params)?;
-        let inputs = match setup.has_places() {
+        let inputs = match setup.kind.has_places() {
             true => by_place(own, then, now, naming)?,
             false => {
                 let times = |list: &[SignalId], input: &SignalId| list.iter().filter(|it| *it == input).count();
@@ -442,13 +487,8 @@ impl<'a> DateAmending<'a> {
         if was == UNKNOWN {
             return Succession::always(PricePart::Gone);
         }
-        self.old.dated().parts(was).map(|part| {
-            let mut part = part.clone();
-            if let PricePart::Reactor { inputs, .. } = &mut part {
-                inputs.iter_mut().for_each(|input| *input = self.part_id(*input));
-            }
-            part
-        })
+        let parts = self.old.dated().parts(was);
+        parts.map(|part| part.with_inputs(|inputs| inputs.iter().map(|&input| self.part_id(input)).collect()))
     }
 
     /// What is left of a signal that has been removed or replaced. `opaque` stands for times that only the waves told.

@@ -83,6 +83,9 @@ pub(super) struct Reseating {
     pub input: SignalId,
     pub seats: Vec<Seat>,
     pub timeless: Timeless,
+    /// Its seats over time, if they are not the same from the edit's date on. Version 6 had none.
+    #[serde(skip)]
+    pub steps: Option<Succession<Vec<Seat>>>,
 }
 
 /// Whether a wiring holds for all times.
@@ -127,6 +130,27 @@ impl Measure {
     }
 }
 
+impl PricePart {
+    pub(super) fn inputs(&self) -> &[SignalId] {
+        if let Self::Reactor { inputs, .. } = self { inputs } else { &[] }
+    }
+
+    pub(super) fn with_inputs(&self, convert: impl FnOnce(&[SignalId]) -> Vec<SignalId>) -> Self {
+        let mut part = self.clone();
+        if let Self::Reactor { inputs, .. } = &mut part {
+            *inputs = convert(inputs);
+        }
+        part
+    }
+}
+
+impl Reseating {
+    /// As it would be if the edit's date were 0.
+    pub fn later(&self) -> Succession<Vec<Seat>> {
+        self.steps.clone().unwrap_or_else(|| Succession::always(self.seats.clone()))
+    }
+}
+
 impl Timeless {
     pub fn condition(self) -> Option<SignalId> {
         if let Self::IfUnused(was) = self { Some(was) } else { None }
@@ -156,9 +180,9 @@ impl Amendment {
         }
         let (mut after, from_ms) =
             (before.clone(), self.date(from_ms).map_or([settlement.date_ms(), settlement.time_ms], |it| [it; 2]));
-        for Reseating { input, seats, timeless } in &self.seats {
+        for reseating @ Reseating { input, seats, timeless, .. } in &self.seats {
             let from_ms = if timeless.holds(settlement) { [0; 2] } else { from_ms };
-            let steps = after.seats.remove(input).map(|it| it.spliced(from_ms, &Succession::always(seats.clone())));
+            let steps = after.seats.remove(input).map(|it| it.spliced(from_ms, &reseating.later()));
             after.seats.extend(steps.filter(|it| it.varies() || seats.is_empty()).map(|it| (*input, it)));
         }
         splice(&mut after.measure, from_ms, &self.measure);

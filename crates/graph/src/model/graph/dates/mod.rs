@@ -11,9 +11,11 @@ mod forebears;
 mod former_levels;
 mod forms;
 mod levels;
+mod misfits;
 pub(crate) mod moves;
 mod needs;
 mod outages;
+mod overwritten;
 mod recorded;
 mod restating;
 mod set_back;
@@ -31,6 +33,8 @@ pub(super) use bearers::Handovers;
 pub(super) use former_levels::FormerLevels;
 pub use forms::{Errors, PriceForm, Spell, Term};
 pub use needs::Kept;
+pub(super) use needs::date;
+pub(super) use overwritten::Overwritten;
 pub use shown::EditDate;
 pub(super) use untraced::UntracedMarks;
 pub(crate) use unwired::{Lapse, Unwired};
@@ -124,7 +128,13 @@ pub(crate) struct Annals {
     pub(super) untraced: UntracedMarks,
     #[serde(skip)]
     pub(super) former_levels: FormerLevels,
+    /// It is not stored, since an edit is judged before it is sent.
+    #[serde(skip)]
+    misfits: misfits::Misfits,
 }
+
+/// By reactor and input, the [steps](Reseating::steps) of the latest edit.
+pub(super) type Seatings = BTreeMap<(SignalId, SignalId), Succession<Vec<chronicle::Seat>>>;
 
 /// What led to a graph.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -218,6 +228,17 @@ impl Annals {
         self.latest == Latest::Founding
     }
 
+    pub(super) fn seatings(&self) -> Seatings {
+        let all = self.amendments.iter().flat_map(|(&id, it)| it.seats.iter().map(move |it| (id, it)));
+        all.filter_map(|(id, it)| Some(((id, it.input), it.steps.clone()?))).collect()
+    }
+
+    pub(super) fn set_seatings(&mut self, mut seatings: Seatings) {
+        for (&id, amendment) in &mut self.amendments {
+            amendment.seats.iter_mut().for_each(|it| it.steps = seatings.remove(&(id, it.input)));
+        }
+    }
+
     /// Whether ones that were decoded can be used with that graph.
     pub(super) fn fits(&self, graph: &Graph) -> bool {
         fn holds<T: Clone + PartialEq>(steps: &Option<Succession<T>>, test: impl Fn(&T) -> bool) -> bool {
@@ -246,7 +267,7 @@ impl Annals {
         }) && self.amendments.iter().all(|(id, it)| {
             exists(id)
                 && parts_fit(id, &it.measure, &it.prices, &it.definition)
-                && it.seats.iter().all(|reseating| is_edge(&reseating.input, id))
+                && it.seats.iter().all(|reseating| is_edge(&reseating.input, id) && holds(&reseating.steps, |_| true))
         }) && (graph.len()..graph.len() + self.retired.len()).all(is_defined)
             && self.lost.iter().chain(self.left_tracks.iter().map(|(id, _)| id)).all(exists)
             && self.unwired.keys().chain(&self.newly_watched).all(|id| exists(id) && !graph.is_source(*id))

@@ -109,6 +109,7 @@ impl Graph {
     ) -> Result<Judgement, GraphError> {
         self.check_unwired_pasts(old)?;
         let time = time.into();
+        self.check_misfits(self.edited_from_ms().unwrap_or(self.moment_ms(time)))?;
         let reach_ms = |was| {
             let all = old.origins([was].into_iter()).into_iter().chain([was]);
             all.map(|id| kept(id).dated_until_ms).max().unwrap_or(0)
@@ -376,8 +377,16 @@ impl Graph {
             Needed::Unknowable(reason) if self.edited_from_ms().is_none() => {
                 Some(format!("{reason}: {}", advice(time)))
             }
+            Needed::Unknowable(REMOVED_PRICE) if self.rule_set() >= RuleSet::Seven && self.removes_a_price() => {
+                Some(format!("{REMOVED_PRICE}: disconnect that first, and remove it in a later edit"))
+            }
             Needed::Unknowable(reason) => Some(format!("{reason}: {UNDATED}")),
         }
+    }
+
+    /// Whether the latest edit removes a source of some price, and adds none of that name.
+    fn removes_a_price(&self) -> bool {
+        self.dates.annals.leaving.keys().any(|&part| self.find(self.part_name(part)).is_none())
     }
 
     fn each_need(&self, old: &Graph, clock_ms: u64, mut each: impl FnMut(Need)) {
@@ -453,6 +462,6 @@ impl Dated<'_> {
     }
 }
 
-pub(super) fn date(at_ms: u64) -> jiff::Timestamp {
+pub(in crate::model::graph) fn date(at_ms: u64) -> jiff::Timestamp {
     jiff::Timestamp::from_millisecond(at_ms as i64).unwrap_or(jiff::Timestamp::MAX)
 }

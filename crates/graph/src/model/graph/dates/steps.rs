@@ -1,6 +1,8 @@
 //! Something that changes at some times, and holds in between.
 
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 /// Each value with the time from which it holds, rising. The first holds from 0, and neighbours differ.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -106,15 +108,45 @@ impl<T: Clone + PartialEq> Succession<T> {
 
     /// The end of the last stretch with such a value.
     pub fn end_of(&self, is_such: impl Fn(&T) -> bool) -> Option<u64> {
-        self.both()
-            .flat_map(DatedSteps::stretches)
-            .filter(|(.., value)| is_such(value))
-            .map(|(_, until_ms, _)| until_ms)
-            .max()
+        self.times_of(is_such).map(|times| times.end).max()
     }
 
-    pub fn map(&self, mut convert: impl FnMut(&T) -> T) -> Self {
-        Self::new(self.dated.map(&mut convert), self.undated.as_ref().map(|steps| steps.map(convert)))
+    /// The stretches with such a value.
+    pub fn times_of(&self, is_such: impl Fn(&T) -> bool) -> impl Iterator<Item = Range<u64>> {
+        self.both().flat_map(DatedSteps::stretches).filter(move |it| is_such(it.2)).map(|it| it.0..it.1)
+    }
+
+    pub fn map<U: Clone + PartialEq>(&self, mut convert: impl FnMut(&T) -> U) -> Succession<U> {
+        Succession::new(self.dated.map(&mut convert), self.undated.as_ref().map(|steps| steps.map(convert)))
+    }
+
+    /// What `join` makes of the two values of each time.
+    pub fn zip<O, U>(&self, other: &Succession<O>, join: impl Fn(&T, &O) -> U) -> Succession<U>
+    where
+        O: Clone + PartialEq,
+        U: Clone + PartialEq,
+    {
+        let zip = |axis| {
+            let (ours, theirs) = (self.by(axis), other.by(axis));
+            let times = BTreeSet::from_iter(ours.0.iter().map(|it| it.0).chain(theirs.0.iter().map(|it| it.0)));
+            DatedSteps::of(times.into_iter().map(|at_ms| (at_ms, join(ours.at(at_ms).0, theirs.at(at_ms).0))))
+        };
+        let are_apart = self.undated.is_some() || other.undated.is_some();
+        Succession::new(zip(Axis::Clocks), are_apart.then(|| zip(Axis::WaveTime)))
+    }
+
+    /// With this value in place of the last.
+    pub fn ending_with(&self, last: T) -> Self {
+        let last_ms = |axis| self.by(axis).0.last().map_or(0, |step| step.0);
+        self.spliced([Axis::Clocks, Axis::WaveTime].map(last_ms), &Self::always(last))
+    }
+
+    /// With the value of that time for all earlier times too.
+    pub fn as_from(&self, from_ms: u64) -> Self {
+        let cut = |steps: &DatedSteps<T>| {
+            DatedSteps::of(steps.0.iter().map(|(at_ms, it)| (if *at_ms > from_ms { *at_ms } else { 0 }, it.clone())))
+        };
+        Self::new(cut(&self.dated), self.undated.as_ref().map(cut))
     }
 
     /// These before that time, which is given on each [`Axis`], and the `later` ones from then on.

@@ -80,7 +80,8 @@ impl Graph {
     /// Refuses the latest edit if it rests on the time before such a replacement.
     pub(super) fn check_unwired_pasts(&self, old: &Graph) -> Result<(), GraphError> {
         let (annals, dated) = (&self.dates.annals, self.dated_in(Era::Unsettled));
-        let wires_more = annals.amendments.values().flat_map(|it| &it.seats).any(|it| !it.seats.is_empty());
+        let wires_more =
+            annals.amendments.values().flat_map(|it| &it.seats).any(|it| it.later().values().any(|it| !it.is_empty()));
         for (&id, &replaced_ms) in annals.unwired.iter().take_while(|_| self.edited_from_ms().is_some()) {
             let Some((was, replaced_ms)) = old.find(self.name(id)).zip(replaced_ms) else { continue };
             let restating = dated.restating();

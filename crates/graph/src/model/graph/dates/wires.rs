@@ -109,6 +109,11 @@ impl Dated<'_> {
         self.graph.seats_by(id, self.chronicle(id))
     }
 
+    /// `None` if the reactor has never had that input.
+    pub(super) fn seating(self, id: SignalId, input: SignalId) -> Option<Succession<Vec<Seat>>> {
+        self.seats(id).remove(&input)
+    }
+
     pub(super) fn measures(self, reactor: SignalId) -> Succession<Measure> {
         self.graph.measures_by(reactor, self.chronicle(reactor))
     }

@@ -41,8 +41,7 @@ impl DateAmending<'_> {
     }
 
     fn if_it_matters<T: Clone + PartialEq>(&self, steps: Succession<T>, renew: impl Fn(&T) -> T) -> Succession<T> {
-        // An edit without a date comes after the last one.
-        let from_ms = self.annals.from_ms.unwrap_or(self.old.settlement().map_or(0, |it| it.time_ms));
+        let from_ms = self.annals.from_ms.unwrap_or(self.last_edit_ms());
         let matters = !self.redefined.is_empty() && steps.end_of(|it| renew(it) != *it) > Some(from_ms);
         if matters { steps.map(renew) } else { steps }
     }
@@ -98,7 +97,11 @@ impl Graph {
 
 impl Dated<'_> {
     /// The parts of the reader's prices after a time, each with the times from and until which it is one.
-    fn parts_read(self, reader: SignalId, from_ms: u64) -> BTreeSet<(SignalId, u64, u64)> {
+    pub(in crate::model::graph::dates) fn parts_read(
+        self,
+        reader: SignalId,
+        from_ms: u64,
+    ) -> BTreeSet<(SignalId, u64, u64)> {
         let during = |times: &Range<u64>, (from_ms, until_ms): (u64, u64), parts: &[SignalId]| {
             let (from_ms, until_ms) = (from_ms.max(times.start), until_ms.min(times.end));
             let listed = parts.iter().filter(|&&part| part != UNLISTED && from_ms < until_ms);
