@@ -6,9 +6,11 @@ Temporary folders stay if KEEP is set. All other traces of a script end with it.
 import atexit
 import glob
 import http.client
+import itertools
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -22,12 +24,17 @@ from contextlib import closing, suppress
 from typing import Any, NoReturn, TypeVar
 
 T = TypeVar("T")
+Answer = tuple[int, Any]
 
 PROGRAM = os.path.abspath(next((word for word in sys.argv[1:] if not word.startswith("--")), ""))
 CONTROL = "--control" in sys.argv
+# That of a cluster of this release, once its upgrade is finished.
+VERSION = 7
 # A node that is started under these words ends even if its script is killed.
 TIED = ("setpriv", "--pdeathsig", "KILL")
 BREAKS = (OSError, http.client.HTTPException)
+# The commands whose late copies `as_of` keeps from taking effect.
+FENCED = re.compile(r"/v1/(sinks/[^/?]+(/commit)?|drain|dismiss)")
 
 _processes: list[subprocess.Popen[Any]] = []
 _folders: list[str] = []
@@ -117,6 +124,13 @@ def kill(processes: Iterable[subprocess.Popen[Any]]) -> None:
         process.wait()
 
 
+def pause(process: subprocess.Popen[Any]) -> None:
+    """Returns once all its threads stand. On busy cores, they can answer a request that is sent after the signal."""
+    process.send_signal(signal.SIGSTOP)
+    if process.returncode is None:
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+
 def start_node(
     program: str,
     name: str,
@@ -175,14 +189,49 @@ def exchange(
     return answer.status, answer.read()
 
 
-def call(address: str, method: str, path: str, body: object = None, timeout: float = 5) -> tuple[int, Any]:
-    """The status and the JSON, or 0 and the cause."""
+def call(address: str, method: str, path: str, body: object = None, timeout: float = 5) -> Answer:
+    """Sends a request once. Gives the status and the JSON, or 0 and the cause."""
     try:
         with connect(address, timeout) as link:
             status, text = exchange(link, method, path, body)
         return status, json.loads(text)
     except (*BREAKS, ValueError) as error:
         return 0, {"error": repr(error)}
+
+
+def ask(
+    addresses: Iterable[str], method: str, path: str, body: object = None, seconds: float = 30, timeout: float = 10
+) -> Answer:
+    """Repeats a request as docs/http.md says, on one node after the other. Gives the final answer, or the last.
+
+    A command gets an `as_of` and an edit a `base`, so that a copy which was given up on does nothing later.
+    """
+    addresses, end = list(addresses), time.monotonic() + seconds
+    if method != "GET" and FENCED.fullmatch(path):
+        path += "?as_of=0"
+    if path == "/v1/graph" and isinstance(body, dict) and "base" not in body:
+        base = ask(addresses, "GET", path, None, seconds, timeout)[1].get("id")
+        # The first releases have no ids.
+        body = body if base is None else body | {"base": base}
+    answer: Answer = 0, {"error": "no node runs"}
+    for address in itertools.cycle(addresses):
+        code, said = answer = call(address, method, path, body, timeout)
+        if code == 409 and said["error"] == "outdated":
+            path = re.sub(r"as_of=\d+", f"as_of={said['as_of']}", path)
+        elif code not in (0, 429, 503):
+            break
+        if time.monotonic() > end:
+            break
+        time.sleep(0.04)
+    return answer
+
+
+def must(addresses: Iterable[str], method: str, path: str, body: object = None, **limits: float) -> Any:
+    """As `ask`, for a step without which the script cannot go on. Gives the JSON."""
+    code, answer = ask(addresses, method, path, body, **limits)
+    if code != 200:
+        raise CannotRun(f"{method} {path[:80]} got {code} {answer}")
+    return answer
 
 
 def subscription(address: str, query: str, timeout: float) -> Iterator[tuple[int, Any]]:

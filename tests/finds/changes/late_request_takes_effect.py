@@ -16,26 +16,34 @@ def test() -> int:
     for _ in range(3):
         c.ready()
         leader, wave = c.leader(), c.write(("meter", 1))["wave"]
-        paused, ask = (leader + 1) % 3, lambda *request: c.must(*request, nodes=[leader])
+        paused, rest = (leader + 1) % 3, [leader, (leader + 2) % 3]
+        ask = lambda *request: c.must(*request, nodes=rest)
         if "--drop" in sys.argv:
+            frames = lambda: c.frames(leader, "signals=meter&sink=billing&empty=true")
+            first_frame = lambda: next((it for it in frames() if "refused" not in it), None)
             request = "DELETE", f"/v1/sinks/billing?as_of={wave}", None
             renew = lambda: ask("POST", "/v1/sinks/billing/commit", {"wave": wave})
-            is_there = lambda: "snapshot" not in next(c.frames(leader, "signals=meter&sink=billing&empty=true"))
+            is_there = lambda: "snapshot" not in until(first_frame, 30, "a frame")
         else:
             base = {"base": ask("GET", "/v1/graph")["id"]}
             request = "POST", "/v1/graph", json.dumps({"edit": {"remove": ["billed"]}, "drop_state": ["*"], **base})
-            renew = lambda: c.must_edit(reactors=[TOTAL], nodes=[leader])
-            is_there = lambda: "billed" in c.read(nodes=[leader])
+            renew = lambda: c.must_edit(reactors=[TOTAL], nodes=rest)
+            is_there = lambda: "billed" in c.read(nodes=rest)
         c.pause(paused)
         late = http.client.HTTPConnection("127.0.0.1", c.http[paused], timeout=40)
         late.request(*request)
         ask(*request)
         renew()
         c.resume(paused)
-        print("the late copy got", late.getresponse().read())
-        if not is_there():
-            break
-    return judge("what was made anew is there", True, is_there())
+        answer = late.getresponse()
+        print("the late copy got", answer.status, answer.read())
+        if judge(
+            "the late copy is refused, and what was made anew is there",
+            (True, True),
+            (answer.status != 200, is_there()),
+        ):
+            return 1
+    return 0
 
 
 main(test)

@@ -1,7 +1,7 @@
 """Edits change a source's merge while nodes pause and restart, one of them of the release before. One node refuses a batch, and a
 paused one then saves its earlier sending. The connector must go on, and count each reading once. It depends on timing.
 
-Needs paho-mqtt, mosquitto and WAVEFRONT_0_5_0. In the control all nodes are of this release.
+Needs paho-mqtt, mosquitto and WAVEFRONT_0_6_0. In the control all nodes are of this release.
 """
 
 import random
@@ -18,7 +18,7 @@ def graph(edits: int) -> dict:
 
 def test(lab: Lab) -> bool:
     broker, new = Mosquitto(lab), lab.wavefront
-    lab.wavefront = new if lab.control else os.environ["WAVEFRONT_0_5_0"]
+    lab.wavefront = new if lab.control else os.environ["WAVEFRONT_0_6_0"]
     cluster, lab.wavefront = Cluster(lab, graph(0)), new
     for node in cluster.nodes[1:]:
         node["command"][0] = new

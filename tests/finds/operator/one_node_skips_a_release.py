@@ -25,7 +25,7 @@ def test(program: str, control: bool) -> str | None:
     upgrade(cluster, program)
     cluster.write("w", 3, {"source": "a", "value": 1})
     got = (cluster.read()["a"], node.status()["cluster_version"])
-    return None if got == (8, 6) else f"the value and the version are {got}"
+    return None if got == (8, VERSION) else f"the value and the version are {got}"
 
 
 main(test)

@@ -31,7 +31,7 @@ def scenario() -> int:
     cluster.write([update("wh", 0, cluster.now() - 1000, key=7)])
     if not CONTROL:
         daily = keyed("day", "close", ["bill"], zone="UTC", period="day")
-        cluster.call("POST", "/v1/graph", json.dumps({"edit": {"reactors": [daily]}}))
+        cluster.call("POST", "/v1/graph", {"edit": {"reactors": [daily]}})
     cluster.write([update("price", 3, cluster.now() - DAY)])
     time.sleep(1)
     rows = cluster.call("GET", f"/v1/series?signal=month&key=7&from_ms={START - 3 * DAY}&to_ms={START}")["rows"]

@@ -12,7 +12,7 @@ def scenario() -> int:
     today = cluster.now() // DAY * DAY
     cluster.write([update("dial", 0, today - DAY), update("dial", 100, today)])
     edit = {"reactors": [reactor("net", "sum", ["used"])]}
-    cluster.call("POST", "/v1/graph", json.dumps({"edit": edit, "from_ms": 0}))
+    cluster.call("POST", "/v1/graph", {"edit": edit, "from_ms": 0})
     cluster.write([update("dial", 110, today + 1)])
     values = cluster.read()
     return verdict(("all", 110, values["all"]), ("days", 100, values["days"].get("amount", values["days"])))

@@ -20,7 +20,7 @@ def scenario() -> int:
     cluster.ready()
     time.sleep(2)
     edit = {"reactors": [reactor("w", "window", ["new"], ms=HOUR), reactor("bill", "bill", ["q", "use"])]}
-    print(cluster.call("POST", "/v1/graph", json.dumps({"edit": edit})))
+    print(cluster.call("POST", "/v1/graph", {"edit": edit}))
     time.sleep(0.3)
     cluster.write([update("new", 100, cluster.now()), update("use", 100, cluster.now())])
     values = cluster.read()

@@ -30,7 +30,7 @@ def scenario() -> int:
             cluster.write([update("use", -1234.567, day + HOUR)])
     else:
         edit = {"retune": [{"name": "fee/0", "params": {"weights": [0.21]}}]}
-        cluster.call("POST", "/v1/graph", json.dumps({"edit": edit, "from_ms": 0}))
+        cluster.call("POST", "/v1/graph", {"edit": edit, "from_ms": 0})
         cluster.write([update("use", 0.0, day + HOUR)])
     rows = cluster.call("GET", f"/v1/series?signal=days&from_ms={day}&to_ms={day + DAY}")["rows"]
     return verdict(("the day", 0, rows[0]["amount"]))

@@ -24,7 +24,7 @@ def scenario() -> int:
     cluster = Cluster(GRAPH, clock=START + 60 * HOUR)
     cluster.write([update("dial", value, START + hour * HOUR) for hour, value in DIAL])
     print("before the edit:", cluster.read("daily"))
-    cluster.call("POST", "/v1/graph", json.dumps({"edit": {"rewire": [{"name": "daily", "replace": {"all": "used"}}]}}))
+    cluster.call("POST", "/v1/graph", {"edit": {"rewire": [{"name": "daily", "replace": {"all": "used"}}]}})
     cluster.offset_s += 86_400
     cluster.restart(0, 1, 2)
     cluster.ready()

@@ -18,8 +18,7 @@ def test(control: bool) -> "str | None":
     c = Cluster(10, [], prepare=small_disk(DISK))
     percents = lambda: [c.used(i) * 100 // DISK for i in c.members]
     held = c.write("w", 1, [{"source": "acc", "value": 1}])["wave"]
-    if c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": held})[0] != 200:
-        raise CannotRun("no commit")
+    c.commit("billing", held)
     seq = 1
     while max(percents()) < (30 if control else PERCENT):
         seq += 1

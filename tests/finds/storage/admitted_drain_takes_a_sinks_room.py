@@ -27,8 +27,7 @@ def test(control: bool) -> "str | None":
     c = Cluster(NODES, ["evict_after_s=3"] if EVENT == "evict" else [], books, prepare=small_disk(DISK))
     percents = lambda: [c.used(i) * 100 // DISK for i in c.members]
     held = c.write("w", 1, [{"source": "x", "value": 1}])["wave"]
-    if c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": held})[0] != 200:
-        raise CannotRun("no commit")
+    c.commit("billing", held)
     seq = 1
     while sorted(percents())[NODES // 2] < (8 if control and EVENT == "plain" else PERCENT):
         rows = [

@@ -18,8 +18,7 @@ def test(control: bool) -> "str | None":
     c = Cluster(NODES, ["evict_after_s=3"] if EVENT == "evict" else [], prepare=small_disk(DISK))
     percents = lambda: [c.used(i) * 100 // DISK for i in c.members]
     held = c.write("w", 1, [{"source": "acc", "value": 1}])["wave"]
-    if c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": held})[0] != 200:
-        raise CannotRun("no commit")
+    c.commit("billing", held)
     read = lambda: c.request(0, "GET", f"/v1/read?signals=v/acc&wave={held}", timeout=10)
     seq, more = 1, 0 if control else int(os.environ.get("MORE", 100))
     while (is_low := max(percents()) < (60 if control else 70)) or more:

@@ -16,8 +16,7 @@ def attempt(control: bool) -> "str | None":
     c = Cluster(5, [f"history_disk_bytes={BUDGET}"])
     used = lambda: [c.used(i) * 100 // BUDGET for i in c.members]
     first = c.write("w", 1, [{"source": "acc", "value": 1}])["wave"]
-    if c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": first})[0] != 200:
-        raise CannotRun("no commit")
+    c.commit("billing", first)
     seq = 1
     while max(used()) < 20:
         seq += 1

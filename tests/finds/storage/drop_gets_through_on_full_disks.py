@@ -17,8 +17,7 @@ DISK = 2 << 20
 def test(control: bool) -> "str | None":
     c = Cluster(3, prepare=small_disk(DISK))
     held = c.write("w", 1, [{"source": "acc", "value": 1}])["wave"]
-    if c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": held})[0] != 200:
-        raise CannotRun("no commit")
+    c.commit("billing", held)
     seq = 1
     while c.used(0) < DISK // 3:
         seq += 1

@@ -16,8 +16,7 @@ def test(control: bool) -> "str | None":
     c = Cluster(11, ["evict_after_s=3"], prepare=small_disk(DISK))
     percents = lambda: [c.used(i) * 100 // DISK for i in c.members]
     held = c.write("w", 1, [{"source": "acc", "value": 1}])["wave"]
-    if c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": held})[0] != 200:
-        raise CannotRun("no commit")
+    c.commit("billing", held)
     read = lambda: c.request(0, "GET", f"/v1/read?signals=v/acc&wave={held}", timeout=10)
     for seq in range(1, 1 if control else BATCHES + 1):
         rows = [{"source": f"k/{seq % 4}", "key": seq * 5000 + k, "value": random.getrandbits(44)} for k in range(5000)]

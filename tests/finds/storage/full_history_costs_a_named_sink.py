@@ -51,8 +51,7 @@ def untold_loss(c: Cluster, wave: int) -> "str | None":
 def with_a_limit(control: bool) -> "str | None":
     c = Cluster(3, [] if control else ["history_disk_bytes=2000000"])
     first = c.write("w", 1, [{"source": "acc", "value": 1}])["wave"]
-    if c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": first}, timeout=10)[0] != 200:
-        raise CannotRun("no commit")
+    c.commit("billing", first)
     for seq in range(2, 200):
         if not c.write("w", seq, [{"source": "acc", "value": random.getrandbits(40)} for _ in range(10000)], 10):
             return f"expected: writes go first. Got: batch {seq} is refused"

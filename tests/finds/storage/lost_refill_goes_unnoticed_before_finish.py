@@ -38,7 +38,7 @@ def test(control: bool) -> "str | None":
         c.start(i)
     whole(c)
     held = c.write("first", 1, [{"source": "acc", "value": 0}])["wave"]
-    assert c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": held})[0] == 200
+    c.commit("billing", held)
     for seq in range(1, 21):
         last = c.write("w", seq, [{"source": "acc", "value": random.getrandbits(36)} for _ in range(15000)])["wave"]
         for _ in range(80):

@@ -38,7 +38,7 @@ def test(control):
         },
     )
     first = c.write("w", 1, [{"source": "k", "value": 1}])["wave"]
-    assert c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": first})[0] == 200
+    c.commit("billing", first)
     for seq in range(2, 12):
         c.write(
             "w",

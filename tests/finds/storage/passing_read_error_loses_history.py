@@ -24,7 +24,7 @@ def test(control):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     c = Cluster(3, prepare=few_files if TRIGGER == "crowd" else failing_disk)
     first = c.write("w", 1, [{"source": "acc", "value": 1}])["wave"]
-    assert c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": first})[0] == 200
+    c.commit("billing", first)
     waves = [
         c.write("w", seq, [{"source": "acc", "value": random.getrandbits(40)} for _ in range(20000)])["wave"]
         for seq in range(2, 160)

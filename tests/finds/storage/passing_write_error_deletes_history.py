@@ -11,7 +11,7 @@ from lib import *
 def test(control):
     c = Cluster(3, prepare=failing_disk)
     first = c.write("w", 1, [{"source": "acc", "value": 1}])["wave"]
-    assert c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": first})[0] == 200
+    c.commit("billing", first)
     for seq in range(2, 230):
         c.write("w", seq, [{"source": "acc", "value": random.getrandbits(40)} for _ in range(20000)])
     sleep(1)

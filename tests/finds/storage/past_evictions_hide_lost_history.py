@@ -20,8 +20,7 @@ def test(control: bool) -> "str | None":
     c = Cluster(3 if control else 5, settings, prepare=small_disk(DISK))
     percents = lambda: [c.used(i) * 100 // DISK for i in c.members]
     held = c.write("w", 1, [{"source": "acc", "value": 1}])["wave"]
-    if c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": held})[0] != 200:
-        raise CannotRun("no commit")
+    c.commit("billing", held)
     for i in c.members[3:]:
         c.kill(i), c.members.remove(i)
         if c.whole(30) is None:

@@ -18,8 +18,7 @@ def test(control: bool) -> "str | None":
     disk = 24 << 20
     c = Cluster(3, [], GRAPH, prepare=small_disk(disk))
     first = c.write("a", 1, [{"source": "alarm", "value": 1}])["wave"]
-    if c.request(0, "POST", "/v1/sinks/pager/commit", {"wave": first})[0] != 200:
-        raise CannotRun("no commit")
+    c.commit("pager", first)
     sink = socket.create_connection(("127.0.0.1", c.ports[0][1]))
     sink.sendall(b"GET /v1/subscribe?signals=alarm&sink=pager HTTP/1.1\r\nHost: localhost\r\n\r\n")
     owed, refusal = None, None

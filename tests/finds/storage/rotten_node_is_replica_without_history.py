@@ -17,7 +17,7 @@ HARM = os.environ.get("HARM", "drop")
 def test(control):
     c = Cluster(3)
     first = c.write("w", 1, [{"source": "acc", "value": 1}])["wave"]
-    assert c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": first})[0] == 200
+    c.commit("billing", first)
     updates, seq = json.dumps([{"source": "acc", "value": random.getrandbits(40)} for _ in range(50000)]), 1
     while len(c.segments(0)) < 12 and seq < 5000:
         code = c.request(

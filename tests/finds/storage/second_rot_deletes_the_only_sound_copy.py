@@ -47,7 +47,7 @@ def test(control: bool) -> "str | None":
         log(f"n{i} lost {path[-14:]}. Gone: {gone}. New: {new}. can_lose:", c.status(i)["can_lose"])
 
     last = c.write("first", 1, [{"source": "acc", "value": 0}])["wave"]
-    assert c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": last})[0] == 200
+    c.commit("billing", last)
     for seq in range(1, 21):
         updates = [{"source": "acc", "value": random.getrandbits(36)} for _ in range(15000)]
         total += sum(it["value"] for it in updates)

@@ -45,8 +45,7 @@ def test(control: bool) -> "str | None":
     command = [c.program, "backup", c.dir + "/backup", "--http", f"127.0.0.1:{c.ports[0][1]}"]
     subprocess.run(command, check=True, capture_output=True, timeout=30)
     held = c.status(0)["saved_wave"]
-    if c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": held})[0] != 200:
-        raise CannotRun("no commit")
+    c.commit("billing", held)
 
     def write_until(most: int) -> str:
         "Ends when so many percent are in use, or writes have been refused for a second."

@@ -13,8 +13,7 @@ own_mounts()
 def test(control: bool) -> "str | None":
     c = Cluster(3, prepare=small_disk(24 << 20))
     held = c.write("w", 1, [{"source": "acc", "value": 1}])["wave"]
-    if c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": held})[0] != 200:
-        raise CannotRun("no commit")
+    c.commit("billing", held)
     seq = 1
     while c.used(0) < 6 << 20:
         seq += 1
