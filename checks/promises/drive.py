@@ -37,9 +37,11 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
     first = session.insist(f"/v1/read?signals={everything}")[1]
     if first["values"]["grid/count"] or first["values"]["version"]:
         raise SystemExit("the cluster has been written to: found a new one")
+    # Its time is judged from the first write on, so its program must be running by then.
+    timed = sinks.python_apart(session, wish := Wish(("grid/*", "own/*", "extra/*")))
     lasting = [
         start("rust", sinks.lasting, sinks.rust, Wish(tuple(everything.split(",")), after=first["wave"])),
-        start("python", sinks.lasting, sinks.python_apart, Wish(("grid/*", "own/*", "extra/*"))),
+        start("python", sinks.lasting, lambda *_: timed, wish),
         start("drowsy", sinks.lasting, partial(sinks.python_apart, naps=True), Wish(("feeder/*",))),
         start("watch", sinks.lasting, sinks.watch, Wish(("own/*", "huge/*", "*/alarm"), every_wave=False)),
     ]

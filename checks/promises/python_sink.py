@@ -27,4 +27,5 @@ def _follow(addresses: list[str], patterns: list[str], nap_seed: int | None) -> 
 
 
 if __name__ == "__main__":
+    print("loaded", flush=True)
     _follow(**json.loads(sys.argv[1]))

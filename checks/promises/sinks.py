@@ -49,7 +49,11 @@ def watch(session: Session, wish: Wish) -> Stream:
 def python_apart(session: Session, wish: Wish, naps: bool = False) -> Stream:
     """In a process of its own, so that its timing is not that of the checker's many threads. It cannot commit."""
     job = {"addresses": session.addresses, "patterns": wish.patterns, "nap_seed": session.seed if naps else None}
-    return Pipe(session.spawn([sys.executable, "-m", python_sink.__name__, json.dumps(job)], "reader"))
+    child = session.spawn([sys.executable, "-m", python_sink.__name__, json.dumps(job)], "reader")
+    assert child.stdout
+    # It returns once the interpreter has loaded its modules, which can take seconds.
+    child.stdout.readline()
+    return Pipe(child)
 
 
 class Python:
