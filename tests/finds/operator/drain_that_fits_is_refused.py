@@ -11,21 +11,20 @@ def test(program, control):
     cluster = Cluster(program, 3, [f"memory_bytes={400 if control else 300}000000"]).found(Crowd.GRAPH)
     crowd = Crowd(cluster)
     while crowd.seq < int(os.environ.get("BATCHES", 72)):
-        if not crowd.add(15):
+        if crowd.add(15):
+            continue
+        # Busy cores leave more memory resident, so the nodes may be full before that many.
+        if "memory" not in crowd.answer.get("message", ""):
             raise CannotRun(crowd.answer)
+        break
     time.sleep(10)
     print("before:", crowd.megabytes(), crowd.levels())
     code, said = cluster.command("drain", "n2")
     cluster.nodes[2].stop()
-    fit = code and until(lambda: [len(it["cells"]) for it in cluster.nodes[0].status()["nodes"]][:2] == [13, 13], 30)
+    cells = lambda: [len(it["cells"]) for it in cluster.must("GET", "/v1/status")["nodes"]]
+    fit = code and until(lambda: cells()[:2] == [13, 13], 30)
     time.sleep(5)
-    print(
-        said,
-        "\nafter:",
-        crowd.megabytes(),
-        crowd.levels(),
-        [len(it["cells"]) for it in cluster.nodes[0].status()["nodes"]],
-    )
+    print(said, "\nafter:", crowd.megabytes(), crowd.levels(), cells())
     return fit and set(crowd.levels()) == {"ample"}, "a drain", said
 
 
