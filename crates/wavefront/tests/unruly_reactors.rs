@@ -70,6 +70,39 @@ fn a_replay_that_differs_is_refused() {
     assert_eq!(read("plain").1["values"], json!({"plain": 7}));
 }
 
+#[derive(Default, Serialize, Deserialize)]
+struct Ponders(u64);
+
+impl Reactor for Ponders {
+    type Inputs = Input<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        std::thread::sleep(std::time::Duration::from_millis(50 * input.update_count()));
+        self.0 += input.update_count();
+        Ok(self.0 as i64)
+    }
+}
+
+fn many_batches_in_one_wave_use_up_no_time_out() {
+    const WRITERS: u64 = 64;
+    let graph =
+        json!({"sources": [{"name": "in"}], "reactors": [{"name": "count", "kind": "ponders", "inputs": ["in"]}]});
+    let cluster = Cluster::of(std::env::current_exe().unwrap(), 3, Some(&graph), &["fixed_tick_us=200000"]);
+    let node = &cluster.node(0);
+    std::thread::scope(|scope| {
+        for writer in 0..WRITERS {
+            let batch = json!({"writer": format!("w{writer}"), "seq": 1, "updates": [{"source": "in", "value": 1}]});
+            scope.spawn(move || {
+                eventually("a receipt", || (node.call("POST", "/v1/write", &batch.to_string()).0 == 200).then_some(()))
+            });
+        }
+    });
+    let read = || Some(node.call("GET", "/v1/read?signals=count", "")).filter(|(status, _)| *status == 200);
+    assert_eq!(eventually("the count", read).1["values"]["count"], WRITERS);
+}
+
 fn recurse(depth: i64) -> i64 {
     // It allocates, so that the overflow is likely to strike inside the allocator.
     let held = black_box(vec![depth]);
@@ -78,9 +111,10 @@ fn recurse(depth: i64) -> i64 {
 
 fn main() -> ExitCode {
     if std::env::args().nth(1).as_deref() == Some("node") {
-        return App::new().kind::<Unruly>("unruly").kind::<Peeks>("peeks").main();
+        return App::new().kind::<Unruly>("unruly").kind::<Peeks>("peeks").kind::<Ponders>("ponders").main();
     }
     a_replay_that_differs_is_refused();
+    many_batches_in_one_wave_use_up_no_time_out();
     let mut sources: Vec<_> = (0..=6).map(|n| json!({"name": format!("order/{n}")})).collect();
     // A kind without state can pass on only the growth of a running total.
     sources[6]["merge"] = "sum".into();

@@ -138,7 +138,7 @@ impl Job {
             manners: task.manners(),
             is_patient: task.is_patient(),
             patience_beside_runs: task.patience_beside_runs(),
-            progress: Arc::new(Progress { outlook: task.outlook(), ..Progress::default() }),
+            progress: Arc::new(Progress::new(task.outlook())),
             work: Box::new(move |progress, work_ns| Box::new(Finished::<T>(task.run(progress, work_ns)))),
             kinds,
         }

@@ -1,5 +1,7 @@
 //! One cell's reactors: a wave's share and frames go in, and a record of what changed comes out.
 
+mod surge;
+
 use super::record::WaveRecord;
 use crate::program::cell_state::{ChangedStates, Freezer, Opened, Sizes};
 use crate::program::codec::{self, News};
@@ -14,6 +16,7 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use surge::Surge;
 use wavefront_graph::{
     Blueprint, Engine, Extract, Forerunner, FrozenKeys, KeyMap, SeriesQuery, SetAside, SignalId, SignalState, Slot,
     Unsaved, Value,
@@ -40,6 +43,7 @@ pub struct Cell {
     fresh: Vec<SignalId>,
     /// The next wave repeats them, unless it quarantines their reactors.
     starts: Vec<ReactorStart>,
+    surge: Surge,
     /// Whether it runs any code that did not come with Wavefront.
     pub has_own_kinds: bool,
     /// Whether nothing in its graph needs a watchdog.
@@ -107,6 +111,7 @@ impl CellBlueprint {
             parts: vec![vec![]; part.downstream.len() + 3],
             fresh,
             starts,
+            surge: Surge::default(),
             has_own_kinds,
             is_harmless: !has_own_kinds && !program.graph().has_authors_code(),
             program,
@@ -200,7 +205,7 @@ impl Cell {
         let [downstream @ .., dated, reactors, sources] = &mut self.parts[..] else {
             unreachable!("there are three at least")
         };
-        progress.wave.store(wave, Relaxed);
+        progress.begin(wave, self.surge.timeouts());
         let disputed = std::mem::take(&mut self.starts).iter().find(|it| it.differs_here(graph)).map(|it| it.reactor);
         self.engine.run(&mut |signal, value| {
             if graph.is_source(signal) {
@@ -215,6 +220,7 @@ impl Cell {
                 codec::put_change(&mut downstream[part], signal, value);
             }
         });
+        self.surge.on_ran(progress.was_quick());
         for (signal, change) in self.engine.passed_on() {
             if self.has_own_kinds {
                 let start = dated.len();
@@ -252,6 +258,9 @@ impl Cell {
                 continue;
             };
             write_run(&mut self.engine, run.updates, |place| Some(slots[place]));
+            if !self.is_harmless {
+                self.surge.on_batch(run.route);
+            }
         }
     }
 }

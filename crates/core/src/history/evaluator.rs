@@ -12,7 +12,6 @@ use crate::protocol::state::Found;
 use crate::types::{Progress, Wave};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use wavefront_graph::{Engine, Graph, KeyMap, Passed, SetAside, SignalId, SignalState, Slot, Table, Value};
 
 const WORK_NS_PER_WAVE: u64 = 200;
@@ -279,14 +278,17 @@ impl Evaluator {
         }
         bench.work_ns += WORK_NS_PER_WAVE;
         self.engine.begin(block.wave, block.time());
+        let mut batches = 0_u64;
         for run in batch::entries(&block.batches).flat_map(|entry| batch::runs(entry.runs)) {
             let Some(slots) = self.feeds.get(run.route as usize).filter(|slots| !slots.is_empty()) else { continue };
             bench.work_ns += WORK_NS_PER_BYTE * run.updates.len() as u64;
             write_run(&mut self.engine, run.updates, |place| slots[place]);
+            batches += 1;
         }
         import(&mut self.engine, news);
         let graph = self.graph().clone();
-        bench.progress.wave.store(block.wave, Relaxed);
+        // A replay is patient, so this leaves a time-out for each batch.
+        bench.progress.begin(block.wave, batches.div_ceil(crate::context::job::PATIENCE).max(1));
         self.deltas.clear();
         self.engine.run(&mut |signal, value| {
             self.deltas.extend(matches!(value, Value::Keys(_)).then(|| (signal, value.clone())));

@@ -3,7 +3,7 @@
 #![expect(clippy::disallowed_types, reason = "a watchdog reads the outlook from its own thread")]
 
 use super::Wave;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use wavefront_graph::{Graph, SignalId};
 
@@ -20,12 +20,38 @@ impl Outlook {
 /// Where a job is, for a watchdog on another thread.
 #[derive(Default)]
 pub struct Progress {
-    pub(crate) wave: AtomicU64,
+    wave: AtomicU64,
+    extra_timeouts: AtomicU64,
+    is_slow: AtomicBool,
     pub(crate) key_bytes: AtomicU64,
-    pub(crate) outlook: Option<Arc<Outlook>>,
+    outlook: Option<Arc<Outlook>>,
 }
 
 impl Progress {
+    pub(crate) fn new(outlook: Option<Arc<Outlook>>) -> Self {
+        Self { outlook, ..Self::default() }
+    }
+
+    pub(crate) fn begin(&self, wave: Wave, timeouts: u64) {
+        self.wave.store(wave, Relaxed);
+        self.extra_timeouts.store(timeouts - 1, Relaxed);
+        self.is_slow.store(false, Relaxed);
+    }
+
+    /// How many time-outs a run in this wave may take, for the number of its batches.
+    pub fn timeouts(&self) -> u64 {
+        1 + self.extra_timeouts.load(Relaxed)
+    }
+
+    /// A run in this wave may take half of a time-out.
+    pub fn on_slow_run(&self) {
+        self.is_slow.store(true, Relaxed);
+    }
+
+    pub(crate) fn was_quick(&self) -> bool {
+        !self.is_slow.load(Relaxed)
+    }
+
     pub fn wave(&self) -> Wave {
         self.wave.load(Relaxed)
     }

@@ -67,6 +67,13 @@ pub trait Probe: Send + 'static {
         0
     }
 
+    /// See [`Progress::timeouts`].
+    fn timeouts(&self) -> u64 {
+        1
+    }
+
+    fn on_slow_run(&self) {}
+
     /// See [`Progress::is_unwanted`].
     fn is_unwanted(&self, _: SignalId) -> bool {
         false
@@ -103,6 +110,14 @@ impl Probe for (JobId, Arc<Progress>) {
 
     fn wave(&self) -> Wave {
         self.1.wave()
+    }
+
+    fn timeouts(&self) -> u64 {
+        self.1.timeouts()
+    }
+
+    fn on_slow_run(&self) {
+        self.1.on_slow_run()
     }
 
     fn is_unwanted(&self, reactor: SignalId) -> bool {
@@ -316,10 +331,15 @@ impl<P: Probe> Worker<P> {
             return None;
         };
         let beside_us = beside_runs.map(|patience| timeout_us.saturating_mul(patience));
-        let limits = Limits { run_us: timeout_us.saturating_mul(*for_runs), state_us: beside_us, setup_us: beside_us };
+        let run_us = timeout_us.saturating_mul(for_runs.saturating_mul(probe.timeouts()));
+        let limits = Limits { run_us, state_us: beside_us, setup_us: beside_us };
         self.watchdog.has_low_priority = manners.is_some_and(|manners| manners.yields);
         let was_held_up = self.is_held_up(timeout_us);
         let Some((call, stop)) = self.watchdog.look((&self.watched.guard, watch), elapsed_us, limits) else {
+            // A run has begun up to one look before it is first seen, and may end up to one after the last.
+            if self.watchdog.seen_for_us > 0 && self.watchdog.seen_for_us + 2 * WATCH_EVERY_US > timeout_us / 2 {
+                probe.on_slow_run();
+            }
             if !was_held_up && self.is_held_up(timeout_us) && watch.look()?.activity == Some(Activity::State) {
                 tracing::warn!(event = %"state_slow", "the state of {} is slow to save or restore", watch.subject());
             }
