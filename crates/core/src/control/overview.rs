@@ -3,6 +3,7 @@
 use super::checkpoints::Checkpoints;
 use super::members::membership::Membership;
 use super::members::peers::Peers;
+use super::runners::arrivals::Arrivals;
 use super::runners::builds::Builds;
 use super::sequencing::pace::Pace;
 use super::sequencing::replicator::Replicator;
@@ -22,6 +23,7 @@ pub struct Overview<'a> {
     pub membership: &'a Membership,
     pub peers: &'a Peers,
     pub builds: &'a Builds,
+    pub arrivals: &'a Arrivals,
     /// Each cell's runners.
     pub assignments: &'a [Vec<NodeId>],
 }
@@ -40,6 +42,7 @@ macro_rules! overview {
             membership: &$leader.membership,
             peers: &$leader.peers,
             builds: &$leader.builds,
+            arrivals: &$leader.placement.arrivals,
             assignments: &$leader.placement.assignments,
         }
     };

@@ -18,6 +18,9 @@ const NEWCOMERS_PER_POLL: usize = 64;
 const RECOVERY_TIME_MAX: Micros = 60 * SECOND;
 /// How long a cluster that lost most of its disks is watched for wrong answers.
 const DOOMED_WATCH: Micros = 5 * SECOND;
+/// Placement has settled once no runner has started for this long. A node is taken for slow for 5 s, so a move that is
+/// called off is begun again by then.
+const REST: Micros = 7 * SECOND;
 /// How often the operator repeats a command that has had no effect.
 const OPERATOR_INTERVAL: Micros = 4 * SECOND;
 /// A machine that takes up to this many times as long over everything excuses nothing.
@@ -90,6 +93,8 @@ impl World<'_> {
 
     fn while_calm(&mut self, since: Micros) {
         let waited = self.stage.now - since;
+        // Those go on after the last fault, and each is a cause for moves.
+        let has_stalls = self.scenario.machines.stall_ms[1] > 0.0;
         if waited > 0 && self.stage.now.is_multiple_of(OPERATOR_INTERVAL) {
             self.with_clients(|clients, env| clients.commit_sinks_at_risk(env));
         }
@@ -108,6 +113,12 @@ impl World<'_> {
             if waited > RECOVERY_TIME_MAX && !is_excused {
                 let message =
                     format!("{} s after the last fault, {open}; {}", seconds(waited), self.health.duty.describe());
+                self.stage.violate(Promise::Recovers, message);
+            }
+        } else if self.stage.now < self.runner_started_at + REST && !has_stalls {
+            let finished_at = *self.finished_at.get_or_insert(self.stage.now);
+            if self.runner_started_at > (since + RECOVERY_TIME_MAX).max(finished_at) {
+                let message = format!("{} s after the last fault, runners are still started", seconds(waited));
                 self.stage.violate(Promise::Recovers, message);
             }
         } else {

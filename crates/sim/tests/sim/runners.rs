@@ -67,3 +67,15 @@ fn a_lone_member_needs_no_learner_to_confirm_its_outputs() {
     let sweep = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap()).check(0..20);
     assert_eq!(sweep.reached["struck_on_node_readmitted"].seeds, 20);
 }
+
+#[test]
+fn a_zone_that_returns_gets_cells_again_and_placement_settles() {
+    let path = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/placement/zone-returns.toml");
+    let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::load(&path).unwrap());
+    for seed in 0..2 {
+        let report = simulation.run(seed, Watch { until: Some(59.9), ..Watch::default() }).unwrap();
+        let returned = Vec::from_iter(report.statuses[0].nodes.iter().filter(|node| node.zone == "c"));
+        assert!(returned.len() == 2 && returned.iter().all(|node| !node.cells.is_empty()), "{returned:?}");
+    }
+    simulation.check(0..1);
+}

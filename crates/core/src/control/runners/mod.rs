@@ -1,5 +1,6 @@
 //! Which nodes run each cell, how they start, and when a reactor is stopped.
 
+pub mod arrivals;
 mod blame;
 pub mod builds;
 mod enrolment;

@@ -103,14 +103,16 @@ impl Moving {
 
     /// Starts to move large cells back to the nodes that have returned.
     pub fn bring_home(&mut self, shapes: &mut [CellShape], hosts: &[Host], assignments: &mut [Vec<NodeId>]) {
-        let is_back = |it: &mut LostRunner| hosts.iter().any(|host| host.id == it.home && !host.draining);
-        for LostRunner { cell, home, stand_in, .. } in self.absences.extract_if(.., is_back) {
-            let runners = &mut assignments[cell];
-            if runners.contains(&stand_in) && !runners.contains(&home) {
+        // A move may be called off, so an absence lasts until its stand-in has gone.
+        self.absences.retain(|&LostRunner { cell, home, stand_in, .. }| {
+            let (runners, is_back) = (&mut assignments[cell], hosts.iter().any(|it| it.id == home && !it.draining));
+            if is_back && runners.contains(&stand_in) && !runners.contains(&home) {
                 runners.push(home);
+                shapes[cell].stand_ins.retain(|&other| other != stand_in);
                 shapes[cell].stand_ins.push(stand_in);
             }
-        }
+            !is_back || runners.contains(&stand_in)
+        });
     }
 
     /// Takes the assignments before and after a placement.
