@@ -62,6 +62,13 @@ impl Courier {
         }
     }
 
+    /// A refusal of the last attempt says nothing of an earlier one.
+    pub fn with_doubt(&self, refusal: String) -> anyhow::Error {
+        let doubt =
+            if self.is_in_doubt { "\nAn earlier attempt had no answer, and may have taken effect." } else { "" };
+        anyhow::anyhow!("{refusal}{doubt}")
+    }
+
     fn post(&mut self, route: &str, body: &Value) -> Result<(Remote, Result<Response<Body>, ureq::Error>)> {
         let body = body.to_string();
         self.send(|node| node.post(route, body.as_bytes()))

@@ -70,7 +70,7 @@ pub async fn read(
     caller.check_read(patterns.iter())?;
     let wave = past::wave(&handle, WaveOrTime::either(wave, at)?).await?;
     let handle = handle.on_behalf_of(&caller);
-    let keys = names::keys(&handle, &patterns, keys.as_deref()).await?;
+    let keys = names::keys(&handle, &patterns, keys.as_deref(), wave.is_some()).await?;
     let (_, read) = parts::read(&handle, patterns, keys, wave).await?;
     let frame = match read.through(sieve).await {
         Read::Whole(frame) => frame,
@@ -94,7 +94,7 @@ pub async fn subscribe(
     caller.check_read(patterns.iter())?;
     let quiet_ms = if empty { u64::from(resumed.hides_empty_frames) } else { QUIET_MS_MAX };
     let handle = handle.on_behalf_of(&caller);
-    let keys = names::keys(&handle, &patterns, keys.as_deref()).await?;
+    let keys = names::keys(&handle, &patterns, keys.as_deref(), start != wavefront_core::Start::Snapshot).await?;
     let opened = handle.subscribe(patterns, keys, start, quiet_ms, sieve).await?;
     let at_once = if opened.1.program.graph().has_names() { FRAMES_NAMED_AT_ONCE } else { 1 };
     let mut subscription = opened.0.quiet_after(resumed.quiet_after);

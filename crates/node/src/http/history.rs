@@ -51,7 +51,9 @@ pub async fn explain(
 ) -> ApiResult {
     let Query(ExplainQuery { signal, key, wave, through, at }) = query?;
     let (program, handle) = (handle.program()?, handle.on_behalf_of(&caller));
-    let key = names::key(&handle, [signal.as_str()], key.as_deref()).await?;
+    let (patterns, is_past) =
+        (crate::selecting::Patterns::new(vec![signal.clone()])?, wave.is_some() || through.is_some() || at.is_some());
+    let key = names::numbers(&handle, &patterns, Vec::from_iter(key.as_deref()), is_past).await?.pop();
     let inquiry = match (wave, WaveOrTime::either(through, at)?) {
         (Some(_), Some(_)) => return Err(Refusal::Invalid("give only one of wave, through and at".into()).into()),
         (Some(wave), None) => Inquiry::Explain { signal, key, wave },

@@ -49,9 +49,15 @@ fn not_numbers() -> ApiError {
     ApiError::malformed("keys must be whole numbers from 0 on, separated by commas")
 }
 
-/// The numbers of a query's `keys`, which it asks of the matching signals.
-pub async fn keys(handle: &Handle, patterns: &Patterns, keys: Option<&str>) -> Result<Vec<u64>, ApiError> {
-    numbers(handle, patterns, Vec::from_iter(keys.iter().flat_map(|keys| keys.split(',')))).await
+/// The numbers of a query's `keys`, which it asks of the matching signals. One that `is_past` may mean signals that
+/// have since been removed, or have lost their keys.
+pub async fn keys(
+    handle: &Handle,
+    patterns: &Patterns,
+    keys: Option<&str>,
+    is_past: bool,
+) -> Result<Vec<u64>, ApiError> {
+    numbers(handle, patterns, Vec::from_iter(keys.iter().flat_map(|keys| keys.split(','))), is_past).await
 }
 
 /// The same for its one `key`.
@@ -61,19 +67,25 @@ pub async fn key(
     key: Option<&str>,
 ) -> Result<Option<u64>, ApiError> {
     let Some(key) = key else { return Ok(None) };
-    Ok(numbers(handle, &Patterns::new(signals.into_iter().map(String::from).collect())?, vec![key]).await?.pop())
+    Ok(numbers(handle, &Patterns::new(signals.into_iter().map(String::from).collect())?, vec![key], false).await?.pop())
 }
 
-async fn numbers(handle: &Handle, patterns: &Patterns, texts: Vec<&str>) -> Result<Vec<u64>, ApiError> {
+pub async fn numbers(
+    handle: &Handle,
+    patterns: &Patterns,
+    texts: Vec<&str>,
+    is_past: bool,
+) -> Result<Vec<u64>, ApiError> {
     if let Ok(numbers) = texts.iter().map(|text| text.parse()).collect() {
         return Ok(numbers);
     }
-    if !handle.program()?.graph().has_names() && !handle.fresh_program().await?.graph().has_names() {
+    let is_past = is_past && handle.program()?.generation() > 0;
+    if !is_past && !handle.program()?.graph().has_names() && !handle.fresh_program().await?.graph().has_names() {
         return Err(ApiError::malformed(format!("{}, since no key space has names", not_numbers().body.message)));
     }
     let keys = texts.into_iter().map(str::parse).collect::<Result<Vec<AnyKey>, _>>().map_err(Refusal::Invalid)?;
-    let selection = selecting::select(handle, patterns.clone(), false).await?;
-    Ok(key_names::numbers(handle, &selection.program, selection.signals.iter().copied(), &keys).await?)
+    let selection = selecting::select(handle, patterns.clone(), is_past).await?;
+    Ok(key_names::numbers(handle, &selection.program, selection.signals.iter().copied(), &keys, is_past).await?)
 }
 
 /// An answer of one piece, with names for its keys.

@@ -86,12 +86,13 @@ pub async fn numbers(
     program: &Arc<Program>,
     signals: impl IntoIterator<Item = SignalId>,
     keys: &[AnyKey],
+    is_past: bool,
 ) -> Result<Vec<u64>, NameError> {
     if let Some(name) = keys.iter().find_map(AnyKey::name) {
         let graph = program.graph();
         let spaces = std::collections::BTreeSet::from_iter(signals.into_iter().filter_map(|id| graph.per(id)));
         let sources = Vec::from_iter(spaces.into_iter().filter_map(|space| graph.name_source(space).ok()));
-        if sources.is_empty() {
+        if sources.is_empty() && !is_past {
             handle.stand_by(program, Err(Refusal::Invalid(name.unasked_for()))).await?
         }
         let names = sources.into_iter().map(|source| (source, keys.iter().filter_map(AnyKey::name)));

@@ -116,9 +116,7 @@ impl Change {
             let text = format!("{error:#}")
                 .replace("name them in drop_state", "name them with --drop-state")
                 .replace("with `replace`", "with --replace OLD NEW REACTOR");
-            let doubt =
-                if courier.is_in_doubt { "\nAn earlier attempt had no answer, and may have taken effect." } else { "" };
-            anyhow::anyhow!("{text}{doubt}")
+            courier.with_doubt(text)
         })
     }
 }

@@ -42,7 +42,8 @@ pub fn run(UpgradeArgs { step: UpgradeStep::Finish(target) }: UpgradeArgs) -> Re
     // Without a leader, a node's list of the others' programs may be old.
     let versions = status.cluster_version.zip(newest).filter(|_| status.leader.is_some());
     let (present, newest) = versions.context("the cluster has no leader: `wavefront status` tells why")?;
-    courier.ask::<IgnoredAny>("upgrade", &serde_json::json!({ "version": newest }))?;
+    let outcome = courier.ask::<IgnoredAny>("upgrade", &serde_json::json!({ "version": newest }));
+    outcome.map_err(|refusal| courier.with_doubt(format!("{refusal:#}")))?;
     match newest > present {
         true => println!("the cluster is now at version {newest}"),
         false => println!("the cluster is at version {newest}, and no node's program has a later one"),

@@ -235,6 +235,20 @@ fn edits_keep_names_until_their_source_is_dropped() {
 }
 
 #[test]
+fn the_past_of_a_removed_signal_is_read_by_name() {
+    let (_cluster, node, shell) = start(1);
+    let first = write(&node, 1, json!([reading("north", 0, 5)]));
+    write(&node, 2, json!([reading("north", 1, 2)]));
+    shell.ok("edit --remove most");
+    shell.ok("edit --remove feeder/used --drop-state feeder/used");
+    shell.ok("edit --remove used --drop-state used");
+    let read = node.get(&format!("/v1/read?signals=used&keys=north&wave={first}"));
+    assert_eq!(read["values"]["used"]["keys"], json!({"north": 5}));
+    let frame = node.subscribe(&format!("signals=wh,used&keys=north&after={first}")).frame();
+    assert_eq!(frame["values"]["used"]["changed"], json!({"north": 7}), "{frame}");
+}
+
+#[test]
 fn commands_take_and_print_names_that_stay_text_in_a_spreadsheet() {
     let (_cluster, node, shell) = start(1);
     let (at, times) = ("--at 2026-01-01T00:00:00Z", "--from 2026-01-01T00:00:00Z --to 2026-01-01T00:00:01Z");

@@ -129,7 +129,8 @@ impl<T: Copy + PartialEq> Queue<T> {
         }
         let now_us = cx.mono_us();
         let overdue = self.working.extract_if(.., |_, pending| pending.sent_us + BEHIND.base_us < now_us);
-        self.unsent.extend(overdue.map(|(_, pending)| Pending { since_us: now_us, ..pending }));
+        // A node that has stood still asks no more for a client that has long gone elsewhere.
+        self.unsent.extend(overdue.map(|(_, it)| Pending { since_us: it.sent_us + BEHIND.base_us, ..it }));
         let patience_us = GIVE_UP_US + cx.bus.net.slack.load_us();
         let late = std::iter::from_fn(|| self.unsent.pop_front_if(|pending| pending.since_us + patience_us < now_us));
         late.inspect(|pending| self.bytes[pending.lane] -= pending.question.entries().len()).collect()
