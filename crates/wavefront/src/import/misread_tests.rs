@@ -298,6 +298,7 @@ fn no_nem12_record_vanishes_in_a_quote_or_as_a_title() {
 /// A search of all for each would take minutes.
 #[test]
 fn many_columns_and_many_unknown_meters_take_no_time() {
+    super::sort::SPILLS_EARLY.set(false);
     let like = signals().swap_remove(2);
     let source = |id| SignalInfo { id: SignalId(id), name: format!("m{id}"), ..like.clone() };
     let (signals, began) = (Vec::from_iter((0..100_000).map(source)), Instant::now());

@@ -14,11 +14,24 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
-/// Unit tests spill with a few rows.
-const CHUNK_BYTES: usize = if cfg!(test) { 2 << 10 } else { 32 << 20 };
+const CHUNK_BYTES: usize = 32 << 20;
 /// A reader has a buffer for each.
 const RUNS_MAX: usize = if cfg!(test) { 4 } else { 1024 };
 const THREADS_MAX: usize = 2;
+
+#[cfg(test)]
+thread_local! {
+    /// Unit tests spill with a few rows, unless they are about speed: each spill waits for the scheduler.
+    pub static SPILLS_EARLY: std::cell::Cell<bool> = const { std::cell::Cell::new(true) };
+}
+
+fn chunk_bytes() -> usize {
+    #[cfg(test)]
+    if SPILLS_EARLY.get() {
+        return 2 << 10;
+    }
+    CHUNK_BYTES
+}
 
 /// It has up to 16 words of 8 bytes.
 pub trait Item: Copy + Send + TryFromBytes + IntoBytes + Immutable + 'static {
@@ -63,7 +76,7 @@ impl<T: Item> Sorter<T> {
     #[inline]
     pub fn push(&mut self, item: T) {
         self.sorted.chunk.push(item);
-        if self.sorted.chunk.len() == CHUNK_BYTES / size_of::<T>() {
+        if self.sorted.chunk.len() == chunk_bytes() / size_of::<T>() {
             self.failure = self.failure.take().or_else(|| self.spill().err());
             self.sorted.chunk.clear();
         }
@@ -132,7 +145,7 @@ impl<T: Item> Sorted<T> {
         let start = encoder.flush(scratch)?.start;
         while let Some(item) = cursor.next()? {
             encoder.push(item);
-            if encoder.len() >= CHUNK_BYTES {
+            if encoder.len() >= chunk_bytes() {
                 encoder.flush(scratch)?;
             }
         }
