@@ -133,8 +133,9 @@ impl Facts {
             self.amounts(id, None, stretch, |key, amount, is_gone| spread(key, amount, is_gone, stretch, cuts, each));
         } else if definition.price.is_some() {
             let cuts = |ms| cuts(ms).min(self.next_price_change(id, ms, stretch.scope));
+            let mut prices = self.good_prices(id, stretch.scope);
             self.weighted_inputs(id, stretch, &cuts, &mut |part| {
-                each(part.times(self.good_price(id, part.at, stretch.scope).unwrap_or(Number::ZERO)));
+                each(part.times(prices.at(part.at).unwrap_or(Number::ZERO)));
             });
         } else if definition.divides() {
             self.quotient(id, stretch, cuts, each);
@@ -148,8 +149,9 @@ impl Facts {
         let mut sums = BTreeMap::<u64, Number>::new();
         if self.definitions[bill.index()].has_met_a_failure.load(Relaxed) {
             let cuts = |ms| self.next_price_change(bill, ms, Scope::All).min((ms / QUARTER_MS + 1) * QUARTER_MS);
+            let mut prices = self.good_prices(bill, Scope::All);
             self.weighted_inputs(bill, Stretch::ALL, &cuts, &mut |part| {
-                if !part.value.is_zero() && self.good_price(bill, part.at, Scope::All).is_none() {
+                if !part.value.is_zero() && prices.at(part.at).is_none() {
                     *sums.entry(part.at.date_ms / QUARTER_MS).or_default() += part.value;
                 }
             });

@@ -7,6 +7,7 @@ use super::stateless::Stateless;
 use super::time::{Moment, NEVER, Steps};
 use crate::oracle::number::Number;
 use crate::oracle::revised::Scope;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use wavefront_graph::limits::FORMULA_SIGNALS_MAX;
 use wavefront_graph::{Merge, SignalId};
@@ -18,30 +19,52 @@ fn is_expression(rule: &Rule) -> bool {
     matches!(rule, Rule::Stateless(Stateless::Formula(_)))
 }
 
+/// A bill's prices, while the facts stay as they are.
+pub struct GoodPrices<'a> {
+    facts: &'a Facts,
+    bill: SignalId,
+    scope: Scope,
+    /// Where the search has ended that went through a moment. All amounts in a run of errors go the same way.
+    after_errors: BTreeMap<Moment, Option<Number>>,
+}
+
+impl GoodPrices<'_> {
+    /// The price of this moment, or else the next good one. Until there is one, an amount costs nothing.
+    /// `None` if it meets an error for which no later price stands in.
+    pub fn at(&mut self, mut at: Moment) -> Option<Number> {
+        let Self { facts, bill, scope, .. } = *self;
+        let (lends_to_dated, mut passed) = (Some(at.is_dated()), Vec::new());
+        let price = loop {
+            if let Some(price) = facts.price(bill, at, scope) {
+                break Some(price);
+            }
+            if facts.is_final_error(*facts.price_signals(bill).at(at), at, scope) {
+                facts.definitions[bill.index()].has_met_a_failure.store(true, Relaxed);
+                break None;
+            }
+            let update = facts.next_update(bill, scope, |update| at.sees(update));
+            let edit = Some(facts.next_definition(bill, at)).filter(|&ms| ms != NEVER).map(Moment::dated);
+            let Some(next) = update.into_iter().chain(edit).min() else { break Some(Number::ZERO) };
+            // A calendar stays as far from the time as it was for the amount.
+            let date_ms = next.time_ms.wrapping_add(at.date_ms).wrapping_sub(at.time_ms);
+            at = Moment { date_ms, is_before_waves: next.is_dated(), lends_to_dated, ..next };
+            if let Some(&price) = self.after_errors.get(&at) {
+                break price;
+            }
+            passed.push(at);
+        };
+        self.after_errors.extend(passed.into_iter().map(|at| (at, price)));
+        price
+    }
+}
+
 impl Facts {
     fn price_signals(&self, bill: SignalId) -> &Steps<SignalId> {
         self.definitions[bill.index()].price.as_ref().expect("it is a bill")
     }
 
-    /// The price of this moment, or else the next good one. Until there is one, an amount costs nothing.
-    /// `None` if it meets an error for which no later price stands in.
-    pub fn good_price(&self, bill: SignalId, mut at: Moment, scope: Scope) -> Option<Number> {
-        let lends_to_dated = Some(at.is_dated());
-        loop {
-            if let Some(price) = self.price(bill, at, scope) {
-                return Some(price);
-            }
-            if self.is_final_error(*self.price_signals(bill).at(at), at, scope) {
-                self.definitions[bill.index()].has_met_a_failure.store(true, Relaxed);
-                return None;
-            }
-            let update = self.next_update(bill, scope, |update| at.sees(update));
-            let edit = Some(self.next_definition(bill, at)).filter(|&ms| ms != NEVER).map(Moment::dated);
-            let Some(next) = update.into_iter().chain(edit).min() else { return Some(Number::ZERO) };
-            // A calendar stays as far from the time as it was for the amount.
-            let date_ms = next.time_ms.wrapping_add(at.date_ms).wrapping_sub(at.time_ms);
-            at = Moment { date_ms, is_before_waves: next.is_dated(), lends_to_dated, ..next };
-        }
+    pub fn good_prices(&self, bill: SignalId, scope: Scope) -> GoodPrices<'_> {
+        GoodPrices { facts: self, bill, scope, after_errors: BTreeMap::new() }
     }
 
     /// No amount before the result has waited for a price that this wave changes at that time.
@@ -60,7 +83,7 @@ impl Facts {
         }
         // A formula may fail at every other update, or at all. Going through all amounts for each would take minutes.
         let is_free =
-            |at| [Scope::Old, Scope::All].iter().all(|&it| self.good_price(bill, at, it) == Some(Number::ZERO));
+            |at| [Scope::Old, Scope::All].iter().all(|&it| self.good_prices(bill, it).at(at) == Some(Number::ZERO));
         if moments(last_ms).into_iter().all(is_free) {
             return changed_ms;
         }
