@@ -98,6 +98,10 @@ impl RunnerOrders {
         }
     }
 
+    pub fn has(&self, asker: Scanner) -> bool {
+        self.0.contains_key(&asker)
+    }
+
     pub fn forget(&mut self, asker: Scanner) {
         self.0.remove(&asker);
     }

@@ -291,7 +291,9 @@ impl Cells {
                 }
             }
             ScanRequest::Page { cell, wave, place } => {
-                if !self.extracts.on_wanted(cx, (asker, cell), Some(wave), place) {
+                // A twin that lags has yet to set its share aside, and is asked again.
+                let is_coming = self.runners.get(&cell).is_some_and(|runner| runner.orders.has(asker));
+                if !self.extracts.on_wanted(cx, (asker, cell), Some(wave), place) && !is_coming {
                     cx.send(asker.0, Message::Scanned(asker.1, cell, ScanReply::Lost));
                 }
             }

@@ -318,7 +318,7 @@ impl Node {
         match self.cut_off() {
             Some(refusal) => {
                 self.sinks.refuse_all(&mut self.cx, &refusal);
-                self.inquiries.refuse_all(&mut self.cx, &refusal);
+                self.inquiries.on_cut_off(&mut self.cx, &refusal);
             }
             None => self.serve(|sinks, _, around| sinks.tick(around)),
         }
@@ -341,7 +341,11 @@ impl Node {
             }
             return self.cx.reply(id, Reply::Done);
         }
-        if let Some(refusal) = self.cut_off().filter(|_| !(self.are_waves_held() && request.is_for_a_sink())) {
+        let needs_waves = match &request {
+            Request::Inquire(inquiry) => !self.inquiries.continues_scan(inquiry),
+            _ => !(request.is_for_a_sink() && self.are_waves_held()),
+        };
+        if let Some(refusal) = self.cut_off().filter(|_| needs_waves) {
             let is_write = matches!(request, Request::Write(_) | Request::WriteMany(_));
             let refusal = if is_write && self.lacks_disks() { Refusal::OutOfDisk } else { refusal };
             return self.cx.reply(id, Reply::Refused(refusal));

@@ -258,8 +258,13 @@ impl Inquiries {
         self.open.contains_key(&token) || self.scans.has(token) || matches!(answer, Answer::Near(_))
     }
 
-    pub fn refuse_all(&mut self, cx: &mut Context, refusal: &Refusal) {
-        self.scans.refuse_all(cx, refusal);
+    /// Whether it is about a scan that has begun.
+    pub fn continues_scan(&self, inquiry: &Inquiry) -> bool {
+        matches!(inquiry, &(Inquiry::GoOn(token) | Inquiry::Keep(token) | Inquiry::GiveUp(token)) if self.scans.has(token))
+    }
+
+    pub fn on_cut_off(&mut self, cx: &mut Context, refusal: &Refusal) {
+        self.scans.refuse_unsettled(cx, refusal);
         let requests = std::mem::take(&mut self.open).into_values().filter_map(|case| case.request);
         requests.for_each(|request| cx.reply(request, Reply::Refused(refusal.clone())));
     }

@@ -187,8 +187,10 @@ impl Scans {
         found.into_iter().for_each(|token| self.end(cx, token, None));
     }
 
-    pub fn refuse_all(&mut self, cx: &mut Context, refusal: &Refusal) {
-        Vec::from_iter(self.0.keys().copied()).into_iter().for_each(|token| self.end(cx, token, Some(refusal.clone())));
+    /// The others are of a saved wave, and need no leader to go on.
+    pub fn refuse_unsettled(&mut self, cx: &mut Context, refusal: &Refusal) {
+        let unsettled = self.0.values().filter(|scan| !scan.is_settled).map(|scan| scan.id.token);
+        Vec::from_iter(unsettled).into_iter().for_each(|token| self.end(cx, token, Some(refusal.clone())));
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, token: u64, answer: Answer) {

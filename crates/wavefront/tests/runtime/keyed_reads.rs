@@ -1,6 +1,7 @@
 //! Reads and subscriptions of signals with `per`.
 
-use crate::common::{Cluster, Http, WAVEFRONT, run};
+use crate::common::{Cluster, Http, WAVEFRONT, eventually, run};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::Read;
@@ -117,6 +118,30 @@ fn a_read_that_has_begun_outlasts_a_runner_and_an_edit() {
     let mut copy = Copy::default();
     copy.take(&[serde_json::from_slice(&text).unwrap()]).check(METERS);
     assert_eq!(copy.all as u64, METERS);
+}
+
+#[test]
+fn a_read_that_has_begun_outlasts_a_time_without_waves() {
+    const METERS: u64 = 300_000;
+    let cluster = Cluster::of(WAVEFRONT.into(), 3, Some(&graph(1_000_000)), &[]);
+    let node = cluster.node(0);
+    (0..METERS / 75_000).for_each(|nth| _ = add(&node, nth + 1, nth * 75_000..(nth + 1) * 75_000));
+    let ((_, mut body), mut text) = (node.open("GET", "/v1/read?signals=*", ("accept", "*/*"), ""), vec![0; 100]);
+    body.read_exact(&mut text).unwrap();
+    let tell_others = |signal| {
+        for other in &cluster.nodes()[1..] {
+            kill_process(Pid::from_raw(other.pid as i32).unwrap(), signal).unwrap();
+        }
+    };
+    tell_others(Signal::STOP);
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+    eventually("a new read's refusal", || {
+        let answer = agent.get(format!("http://{}/v1/read?signals=all", node.0)).call();
+        matches!(answer, Err(ureq::Error::StatusCode(503))).then_some(())
+    });
+    tell_others(Signal::CONT);
+    body.read_to_end(&mut text).unwrap();
+    Copy::default().take(&[serde_json::from_slice(&text).unwrap()]).check(METERS);
 }
 
 #[test]
