@@ -11,7 +11,7 @@ use crate::protocol::message::{Answer, Message, Question};
 use crate::protocol::scan::{Order, ScanId, ScanPage, ScanPlace, ScanReply, ScanRequest, Sought};
 use crate::protocol::stream::{Course, Producer};
 use crate::protocol::{Reply, RequestId};
-use crate::types::timeout::{GIVE_UP_US, OPERATION_US, RETRY, Retry};
+use crate::types::timeout::{GIVE_UP_US, LASTING_US, OPERATION_US, RETRY, Retry};
 use crate::types::{Micros, NodeId, Refusal, Wave};
 use bytes::Bytes;
 use rand::Rng;
@@ -306,6 +306,8 @@ impl Scan {
 
     fn ask(&mut self, Surroundings { cx, cluster_state, .. }: &mut Surroundings) -> Result<(), Option<Refusal>> {
         let (view, wave, is_exact) = (&cluster_state.view, self.wave.unwrap_or(0), self.is_exact);
+        // Runners that only seem to be down keep their shares for so long.
+        let may_wait = self.is_settled && cx.since(self.answered_us) < LASTING_US;
         for source in self.sources.iter_mut().filter(|source| source.page.is_none()) {
             let (Some(place), cell) = (source.next, source.cell) else { continue };
             let is_due = source.asked.as_mut().is_none_or(|asked| asked.try_again(cx.mono_us(), cx.allow(RETRY)));
@@ -329,7 +331,8 @@ impl Scan {
             };
             // One that is silent now may be the only one left later.
             let up = || source.nodes.iter().filter(|&&node| !source.has_begun() || view.is_up(node));
-            if up().count() <= usize::from(source.is_compared) && source.has_begun() {
+            let holders = if may_wait { source.nodes.len() } else { up().count() };
+            if holders <= usize::from(source.is_compared) && source.has_begun() {
                 return Err(Some(unavailable("the nodes that held the wave of this read are gone")));
             }
             let has_answered =
