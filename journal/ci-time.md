@@ -153,3 +153,15 @@ Ten folders each had their own code to start nodes, find ports, remove anchors, 
 One class for all was not tried: it would have changed every script. The two scripts of `restart` start their nodes themselves, as containers and from images.
 
 The longest test of the simulator is one seed, 530000991. The oracle's prices take it seven minutes on one core, so no CI run can end sooner until those are faster.
+
+## The keyed check beside the scripts
+CI took 70 minutes: builds until 880 s, the simulator and the tests of real processes until 2,010, `keyed` until 3,118, and then the scripts. No check was dropped or made smaller, and the whole run was not timed again.
+
+- **`keyed` is long by its design.** It goes through 30 faults one after another, most with an outage of 6 s and a repair. In a run of nine, the nodes kept 1.7 cores busy and the checker 0.3, and judging the record was a sixth of the time.
+  So it now has eight cores, and the scripts run on the others meanwhile. They share the disk. Those nine faults kept their limits on four cores beside compilers, the closest with 1.99 s against 2.
+- **The scripts about storage** run two to a set of cores. All 82 gave their verdicts with six on four cores, beside compilers. So did the 364 that judge only values, with nine.
+  Of the other 123, with three, three missed a limit on time, and passed with the cores to themselves. One pool now serves all kinds, so no kind waits for the last script of another.
+- **The oracle** no longer takes [seven minutes for one seed](bugs/the-oracle-sought-each-price-anew.md).
+- **Not done:** starting the scripts that judge only values beside the simulator. It would save about 100 s, and add load to the tests of real processes.
+
+We expect 50 to 55 minutes. The builds and the simulator are 34 of them, and are bound by the processors.
