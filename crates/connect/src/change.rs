@@ -4,6 +4,7 @@ use crate::Connector;
 use crate::aside::Entry;
 use crate::keyed::Keyed;
 use crate::message::Message;
+use crate::names::add_names;
 use crate::retry::patiently;
 use anyhow::Result;
 use serde_json::Value as Json;
@@ -16,6 +17,8 @@ use wavefront_graph::{Members, Value};
 pub const CHANGES_AT_ONCE_MAX: usize = 100_000;
 const SIGNALS_PER_READ: usize = 64;
 const READ_ATTEMPTS_MAX: u32 = 3;
+/// Many readers of JSON round a number from here on.
+const ROUNDED_KEY_MIN: u64 = 1 << 53;
 
 /// What became of one signal, or one key of a keyed signal, in one wave.
 pub struct Change<'a> {
@@ -25,6 +28,8 @@ pub struct Change<'a> {
     pub key_name: Option<KeyName>,
     /// As JSON. None if it was removed.
     pub value: Option<Cow<'a, str>>,
+    /// The same with names, if it holds keys that have them.
+    pub named_value: Option<String>,
     /// The keys that the signal had before this wave are gone.
     pub clears_keys: bool,
     /// The signal is known to have been keyed in the wave before.
@@ -53,8 +58,8 @@ pub fn changes<'a>(previous: Option<&Frame>, frames: &'a [Frame]) -> Result<Vec<
                 Some(_) => is_keyed(frame, other) && is_new(),
                 None => is_keyed(previous.unwrap_or(frame), other),
             });
-            let (key, key_name) = (None, None);
-            Change { frame, signal, key, key_name, value, clears_keys: false, was_keyed, is_erased: false, moves_key }
+            let (key, key_name, named_value, clears_keys, is_erased) = (None, None, None, false, false);
+            Change { frame, signal, key, key_name, value, named_value, clears_keys, was_keyed, is_erased, moves_key }
         };
         changes.extend(frame.removed.iter().map(|signal| Change { clears_keys: true, ..of(signal, None) }));
         for (signal, value) in frame.iter() {
@@ -81,7 +86,7 @@ pub fn changes<'a>(previous: Option<&Frame>, frames: &'a [Frame]) -> Result<Vec<
             members.sort_unstable_by_key(|&(key, _)| key);
             changes.extend(members.into_iter().map(|(key, json)| {
                 let value = (json.get() != "null").then(|| with_period(signal, json.get().into()));
-                Change { key: Some(key), key_name: None, value, moves_key: false, ..like }
+                Change { value, ..like.of_key(key) }
             }));
         }
     }
@@ -119,23 +124,9 @@ pub async fn with_moved_keys<'a>(connector: &Connector, changes: Vec<Change<'a>>
             continue;
         };
         let (frame, is_removed) = (change.frame, change.value.is_none());
-        let moved = Change {
-            signal,
-            key: Some(key),
-            key_name: None,
-            value: None,
-            clears_keys: false,
-            moves_key: false,
-            ..change
-        };
+        let moved = Change { signal, ..change.of_key(key) };
         all.push(change);
-        all.extend(is_removed.then_some(Change {
-            key_name: None,
-            value: None,
-            is_erased: true,
-            moves_key: true,
-            ..moved
-        }));
+        all.extend(is_removed.then_some(Change { is_erased: true, moves_key: true, ..moved.of_key(key) }));
         if is_keyed(frame, signal) && !read.contains_key(&(frame.wave, signal)) {
             let present = read_before(connector, vec![signal], frame.wave + 1).await?;
             let values = self::changes(None, present.as_slice())?
@@ -146,7 +137,7 @@ pub async fn with_moved_keys<'a>(connector: &Connector, changes: Vec<Change<'a>>
         let value = read.get_mut(&(frame.wave, signal)).and_then(|values| values.remove(&Some(key)));
         all.extend(value.map(|value| Change { value, ..moved }));
     }
-    if read.is_empty() { Ok(all) } else { crate::names::add_names(&connector.client, all).await }
+    if read.is_empty() { Ok(all) } else { add_names(&connector.client, all).await }
 }
 
 /// Adds a change for each key that went with all others, where a broker's consumers would otherwise keep it.
@@ -161,13 +152,16 @@ pub async fn with_old_keys<'a>(
     let loses_keys =
         |change: &&Change| change.clears_keys && change.was_keyed && (is_plain(change) || broker == OldKeys::Retained);
     let losses: Vec<_> = changes.iter().filter(loses_keys).map(|change| (change.frame.wave, change.signal)).collect();
-    let mut old_keys: HashMap<_, Vec<u64>> = HashMap::new();
+    let mut old_keys: HashMap<_, Vec<_>> = HashMap::new();
     for losses in losses.chunk_by(|one, next| one.0 == next.0).flat_map(|losses| losses.chunks(SIGNALS_PER_READ)) {
         let (wave, signals) = (losses[0].0, losses.iter().map(|&(_, signal)| signal));
         let Some(before) = read_before(connector, signals.collect(), wave).await? else { continue };
-        for old in self::changes(None, std::slice::from_ref(&before))? {
+        for old in add_names(&connector.client, self::changes(None, std::slice::from_ref(&before))?).await? {
             if old.clears_keys || old.key.is_some() {
-                old_keys.entry((wave, old.signal.to_owned())).or_default().extend(old.key);
+                old_keys
+                    .entry((wave, old.signal.to_owned()))
+                    .or_default()
+                    .extend(old.key.map(|key| (key, old.key_name)));
             }
         }
     }
@@ -176,20 +170,12 @@ pub async fn with_old_keys<'a>(
     for &(wave, signal) in unlisted {
         let unsent = changes.iter().filter(|it| it.signal == signal && it.frame.wave < wave).filter_map(|it| it.key);
         let keys: BTreeSet<_> = retained.iter().filter(|it| it.0 == signal).map(|it| it.1).chain(unsent).collect();
-        old_keys.insert((wave, signal.into()), keys.into_iter().collect());
+        old_keys.insert((wave, signal.into()), keys.into_iter().map(|key| (key, None)).collect());
     }
     let mut all = Vec::with_capacity(changes.len());
     for change in changes {
         let keys = change.clears_keys.then(|| old_keys.remove(&(change.frame.wave, change.signal.into()))).flatten();
-        let gone = |key| Change {
-            key: Some(key),
-            key_name: None,
-            value: None,
-            clears_keys: false,
-            is_erased: !is_plain(&change),
-            moves_key: false,
-            ..change
-        };
+        let gone = |(key, key_name)| Change { key_name, is_erased: !is_plain(&change), ..change.of_key(key) };
         all.extend(keys.into_iter().flatten().map(gone));
         all.push(change);
     }
@@ -216,6 +202,17 @@ async fn read_before(Connector { client, .. }: &Connector, signals: Vec<&str>, w
 }
 
 impl<'a> Change<'a> {
+    /// The removal of one of its signal's keys, in its wave.
+    fn of_key(&self, key: u64) -> Self {
+        let (key, key_name, value, named_value) = (Some(key), None, None, None);
+        Self { key, key_name, value, named_value, clears_keys: false, moves_key: false, ..*self }
+    }
+
+    /// As a read shows it.
+    pub fn shown_value(&self) -> Option<&str> {
+        self.named_value.as_deref().or(self.value.as_deref())
+    }
+
     /// The same change, as part of another frame of its wave.
     #[cfg(feature = "mqtt")]
     pub fn within(self, frame: &'a Frame) -> Self {
@@ -234,17 +231,26 @@ impl<'a> Change<'a> {
 
     pub fn json_of(&self, (wave, time_ms): (u64, u64)) -> String {
         let signal = Json::from(self.signal);
-        let key = self.key.map(|key| format!(r#""key":{key},"#)).unwrap_or_default();
+        let key = match self.key {
+            Some(key @ ROUNDED_KEY_MIN..) => format!(r#""key":{key},"key_text":"{key}","#),
+            Some(key) => format!(r#""key":{key},"#),
+            None => String::new(),
+        };
         let key =
             key + &self.key_name.as_ref().map(|name| format!(r#""key_name":{},"#, name.to_value())).unwrap_or_default();
-        let rest = self.value.as_ref().map_or(r#""removed":true"#.into(), |value| format!(r#""value":{value}"#));
+        let rest = self.shown_value().map_or(r#""removed":true"#.into(), |value| format!(r#""value":{value}"#));
         format!(r#"{{"signal":{signal},{key}"wave":{wave},"time_ms":{time_ms},{rest}}}"#)
     }
 
     /// For a value that the broker can never take.
     pub fn set_aside(&self, connector: &Connector, topic: &str, cause: impl ToString) -> Result<()> {
         let message = Message { topic: topic.into(), payload: self.json().into(), ..Message::default() };
-        connector.config.aside_file().append(&[Entry::new(&message, vec![cause.to_string()])])
+        connector.config.aside_file().append(&[Entry::new(&message, vec![cause.to_string()])])?;
+        // A count of the counter's own change would never end.
+        if connector.config.set_aside_counter.as_deref() != Some(self.signal) {
+            connector.dropped.add_one();
+        }
+        Ok(())
     }
 }
 

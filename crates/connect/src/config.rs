@@ -40,7 +40,7 @@ pub struct Config {
     #[serde(default)]
     pub(crate) server: String,
     url: Option<String>,
-    bearer_file: Option<PathBuf>,
+    pub(crate) bearer_file: Option<PathBuf>,
     pub(crate) database: Option<String>,
     pub(crate) username: Option<String>,
     password_file: Option<PathBuf>,
@@ -260,7 +260,8 @@ impl fmt::Display for Config {
         self.routes.iter().try_for_each(|route| writeln!(text, "in: {route}"))?;
         let Some(out) = &self.out else { return Ok(()) };
         let tables = || format!("{}.latest{}", self.name, if out.history { " and its history" } else { "" });
-        let target = out.topic.as_ref().map(Template::to_string).or(self.url.clone()).unwrap_or_else(tables);
+        let hook = self.url.as_ref().map(|_| "its `url`".into());
+        let target = out.topic.as_ref().map(Template::to_string).or(hook).unwrap_or_else(tables);
         writeln!(text, "out: {:?} to {target}", out.signals)
     }
 }
@@ -343,6 +344,12 @@ mod tests {
         for rest in ["trusted_network = true", "[tls]", "[librdkafka]\n'security.protocol' = 'SASL_SSL'"] {
             load(Kafka, &login(rest)).unwrap();
         }
+    }
+
+    #[test]
+    fn a_check_does_not_print_a_webhooks_path() {
+        let config = load(Webhook, "name = 'a'\nurl = 'https://b.invalid/secret'\n[out]\nsignals = ['a']").unwrap();
+        assert!(config.to_string().contains("b.invalid:443") && !config.to_string().contains("secret"));
     }
 
     #[test]

@@ -15,23 +15,33 @@ use wavefront_graph::Value;
 const RUN_BYTES: usize = 512 << 10;
 const ITEM_BYTES: usize = 24;
 const COMMIT_EVERY: Duration = Duration::from_secs(1);
+/// A connector that has found no snapshot begun has offered its own within this time.
+const OFFER_TAKES_MAX: Duration = Duration::from_secs(2);
 
 pub struct Feed<'a> {
     connector: &'a Connector,
     out: &'a Out,
+    run_bytes: usize,
 }
 
 /// Where a feed begins.
 pub enum Start {
     /// After the last commit, or else with a snapshot.
     Committed,
+    /// The same, where another connector with this name may start too. Both then send the same snapshot.
+    Shared,
     After(u64),
     Snapshot,
 }
 
 impl<'a> Feed<'a> {
     pub fn new(connector: &'a Connector, out: &'a Out) -> Self {
-        Self { connector, out }
+        Self { connector, out, run_bytes: RUN_BYTES }
+    }
+
+    /// For a server that takes its time over each change, since the position is saved only between runs.
+    pub fn wave_by_wave(self) -> Self {
+        Self { run_bytes: 0, ..self }
     }
 
     /// Makes the next feed start with a new snapshot.
@@ -63,12 +73,15 @@ impl<'a> Feed<'a> {
             Start::Snapshot => (self.sink(), vec![]),
             Start::After(wave) => (self.sink().after(wave), vec![]),
             // A named sink would jump ahead if an earlier feed's commit came late.
-            Start::Committed => self.resume().await.map(|first| (self.sink().after(first.wave), vec![first]))?,
+            Start::Committed | Start::Shared => {
+                let first = self.resume(matches!(start, Start::Shared)).await?;
+                (self.sink().after(first.wave), vec![first])
+            }
         };
         let (mut previous, mut committed_at) = (None, None::<Instant>);
         loop {
             if frames.is_empty() {
-                frames = gather(&mut sink).await?;
+                frames = gather(&mut sink, self.run_bytes).await?;
             }
             deliver(&frames, add_names(&self.connector.client, changes(previous.as_ref(), &frames)?).await?).await?;
             let last = previous.insert(frames.pop().expect("a run is never empty"));
@@ -77,7 +90,7 @@ impl<'a> Feed<'a> {
                 // The next feed repeats one wave, so that each new one has a wave before it to be compared with.
                 let wave = if last.snapshot { last.wave } else { last.wave - 1 };
                 patiently(async || self.bookmark().commit(wave).await).await?;
-                if committed_at.is_none() && matches!(start, Start::Committed) {
+                if committed_at.is_none() && matches!(start, Start::Committed | Start::Shared) {
                     self.drop_sink(&self.snapshot_name()).await?;
                 }
                 committed_at = Some(Instant::now());
@@ -87,22 +100,30 @@ impl<'a> Feed<'a> {
 
     /// Consumers may have had some of a snapshot that was never committed. The changes must then follow that one, so
     /// its wave is kept under a name of its own before any of it goes out.
-    async fn resume(&self) -> Result<Frame> {
+    async fn resume(&self, mut may_have_rivals: bool) -> Result<Frame> {
         let Connector { client, .. } = self.connector;
-        let first = next(&mut self.bookmark()).await?;
-        if !first.snapshot {
-            return Ok(first);
+        loop {
+            let first = next(&mut self.bookmark()).await?;
+            if !first.snapshot {
+                return Ok(first);
+            }
+            let mut begun = self.sink().named(&self.snapshot_name());
+            let after = next(&mut begun).await?;
+            if after.snapshot {
+                // A named sink takes a misspelt pattern for that of signals that were removed.
+                let patterns: Vec<_> = self.out.signals.iter().map(String::as_str).collect();
+                patiently(async || client.signals(&patterns).await).await?;
+                patiently(async || begun.commit(first.wave).await).await?;
+            }
+            // The highest offer stands, and none is made once one is seen.
+            if std::mem::take(&mut may_have_rivals) {
+                tokio::time::sleep(OFFER_TAKES_MAX).await;
+            } else if after.snapshot {
+                return Ok(first);
+            } else {
+                return Ok(patiently(async || client.read_at(&self.out.signals, after.wave - 1).await).await?);
+            }
         }
-        let mut begun = self.sink().named(&self.snapshot_name());
-        let after = next(&mut begun).await?;
-        if !after.snapshot {
-            return Ok(patiently(async || client.read_at(&self.out.signals, after.wave - 1).await).await?);
-        }
-        // A named sink takes a misspelt pattern for that of signals that were removed.
-        let patterns: Vec<_> = self.out.signals.iter().map(String::as_str).collect();
-        patiently(async || client.signals(&patterns).await).await?;
-        patiently(async || begun.commit(first.wave).await).await?;
-        Ok(first)
     }
 
     /// Empty frames move the position too, or a quiet feed would pin all history.
@@ -134,10 +155,10 @@ async fn next(sink: &mut Sink) -> Result<Frame> {
 }
 
 /// A snapshot comes alone, so that it is committed before anything that builds on it is delivered.
-async fn gather(sink: &mut Sink) -> Result<Vec<Frame>> {
+async fn gather(sink: &mut Sink, run_bytes: usize) -> Result<Vec<Frame>> {
     let mut frames = vec![next(sink).await?];
     let mut bytes = size(&frames[0]);
-    while bytes < RUN_BYTES && !frames[0].snapshot {
+    while bytes < run_bytes && !frames[0].snapshot {
         let Some(frame) = tokio::task::unconstrained(next(sink)).now_or_never().transpose()? else { break };
         bytes += size(&frame);
         frames.push(frame);

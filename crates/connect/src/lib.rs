@@ -10,6 +10,7 @@ mod body;
 mod catalog;
 mod change;
 mod config;
+mod dropped;
 mod feed;
 mod folds;
 mod ingest;
@@ -36,6 +37,7 @@ mod webhook;
 
 pub use aside::Entry;
 pub use config::{Config, Protocol};
+pub use dropped::Dropped;
 
 use anyhow::{Result, bail};
 use wavefront_client::Client;
@@ -49,6 +51,7 @@ pub struct Connector {
     pub kinds: Kinds,
     /// The output forgets its position, and starts with all present values.
     pub from_snapshot: bool,
+    pub dropped: Dropped,
 }
 
 impl Connector {
@@ -78,7 +81,7 @@ impl Connector {
             if self.from_snapshot {
                 feed::Feed::new(self, out).forget().await?;
             }
-            output(self, out).await
+            tokio::try_join!(output(self, out), dropped::count(self)).map(drop)
         };
         tokio::try_join!(input, output).map(drop)
     }

@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 use wavefront_client::{Client, Error, KeyName};
-use wavefront_graph::Labels;
+use wavefront_graph::{Labels, Naming, Value};
 
 /// The names in the rows that have been admitted, by key space.
 #[derive(Default)]
@@ -53,21 +53,27 @@ impl Names {
     }
 }
 
-/// Gives the changes of keys their names.
+/// Gives the changes the names of their keys, and of the keys in their values.
 pub async fn add_names<'a>(client: &Client, mut changes: Vec<Change<'a>>) -> Result<Vec<Change<'a>>> {
     let same_signal = |one: &Change, next: &Change| (one.signal, one.frame.wave) == (next.signal, next.frame.wave);
-    let spaces = Vec::from_iter(changes.chunk_by(same_signal).map(|alike| alike[0].frame.naming(alike[0].signal).keys));
-    if spaces.iter().all(Option::is_none) {
+    let namings = Vec::from_iter(changes.chunk_by(same_signal).map(|alike| alike[0].frame.naming(alike[0].signal)));
+    if namings.iter().all(Naming::is_empty) {
         return Ok(changes);
     }
     let label = |labels: &mut Labels| {
-        let all = changes
-            .chunk_by(same_signal)
-            .zip(&spaces)
-            .flat_map(|(alike, space)| alike.iter().map(move |it| (it, space)));
-        Vec::from_iter(all.map(|(change, space)| labels.key(space.as_deref(), change.key?).into_name()))
+        let all = changes.chunk_by(same_signal).zip(&namings);
+        let all = all.flat_map(|(alike, naming)| alike.iter().map(move |change| (change, naming)));
+        Vec::from_iter(all.map(|(change, naming)| {
+            let key_name = change.key.and_then(|key| labels.key(naming.keys.as_deref(), key).into_name());
+            let value = change.value.as_deref().filter(|_| naming.values.is_some());
+            let value = value.map(|json| json.parse().map_or_else(|_| Value::Json(json.into()), Value::Int));
+            (key_name, value.map(|value| labels.value(naming, &value).to_string()))
+        }))
     };
     let names = patiently(async || client.labelled(true, label).await).await?;
-    changes.iter_mut().zip(names).for_each(|(change, name)| change.key_name = name);
+    for (change, (key_name, named_value)) in changes.iter_mut().zip(names) {
+        // A key that has gone has the name of the wave before.
+        (change.key_name, change.named_value) = (key_name.or(change.key_name.take()), named_value);
+    }
     Ok(changes)
 }

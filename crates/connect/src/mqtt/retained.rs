@@ -50,7 +50,7 @@ impl Retained {
     }
 
     pub fn shows(&self, change: &Change) -> bool {
-        self.value_hash == change.value.as_ref().map(|value| xxh3_64(value.as_bytes()))
+        self.value_hash == change.shown_value().map(|value| xxh3_64(value.as_bytes()))
     }
 }
 

@@ -6,6 +6,7 @@
 mod rows;
 
 use crate::Connector;
+use crate::change::{OldKeys, with_old_keys};
 use crate::config::{Config, Out};
 use crate::feed::{Feed, Start};
 use crate::past;
@@ -137,6 +138,10 @@ async fn follow(
     patience.within(config, database, database.batch_execute(past::tables::ADD_KEYS).map_err(judge)).await?;
     let start = stored.map_or(Start::Snapshot, |wave| Start::After(wave as u64));
     feed.run(start, async |frames, changes| {
+        let changes = match out.history {
+            true => with_old_keys(connector, changes, OldKeys::Passing, async || vec![]).await?,
+            false => changes,
+        };
         let Frame { wave, time_ms, .. } = frames[frames.len() - 1];
         let (wave, time_ms, cluster) = (wave as i64, time_ms as i64, connector.client.cluster_id());
         patience.begin(config, database).await?;

@@ -137,10 +137,10 @@ async fn execute<'a>(
         changes.peek()?;
         let mut bytes = 0;
         let rows = std::iter::from_fn(|| {
-            let (Change { frame, signal, key, key_name, value, .. }, is_latest) =
+            let (change @ Change { frame, signal, key, key_name, value, .. }, is_latest) =
                 changes.next_if(|_| bytes < STATEMENT_BYTES)?;
-            let (key, text) = (key.map(|key| key.to_string()), value.as_deref());
-            let (number, key_name) = (text.and_then(number), key_name.as_ref().map(KeyName::as_str));
+            let (key, text) = (key.map(|key| key.to_string()), change.shown_value());
+            let (number, key_name) = (value.as_deref().and_then(number), key_name.as_ref().map(KeyName::as_str));
             let texts = [Some(*signal), key.as_deref(), number, text, key_name];
             bytes += ROW_BYTES + texts.into_iter().flatten().map(str::len).sum::<usize>();
             Some((

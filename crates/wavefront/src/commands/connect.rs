@@ -43,7 +43,8 @@ pub fn run(
     }
     super::node::take_signals(&[signal_hook::consts::SIGTERM, signal_hook::consts::SIGINT])?;
     let kinds = app.kinds().clone();
-    log.capture(|| target.with_client(async |client| Connector { config, client, kinds, from_snapshot }.run().await))
+    let connector = |client| Connector { config, client, kinds, from_snapshot, dropped: Default::default() };
+    log.capture(|| target.with_client(async |client| connector(client).run().await))
 }
 
 fn list(config: &Config) -> Result<ExitCode> {

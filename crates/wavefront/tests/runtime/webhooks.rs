@@ -23,6 +23,7 @@ pub struct Post {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Answer {
     Status(u16),
+    Page(u16, &'static str),
     HangUp,
     Silence,
 }
@@ -56,6 +57,7 @@ fn serve(stream: impl Read + Write, posts: &Mutex<Vec<Post>>, script: &Script) -
             Answer::Status(status) => {
                 format!("HTTP/1.1 {status} \r\nlocation: /moved\r\ncontent-length: 4\r\n\r\nsaid")
             }
+            Answer::Page(status, page) => format!("HTTP/1.1 {status} \r\ncontent-length: {}\r\n\r\n{page}", page.len()),
             Answer::HangUp => return None,
             Answer::Silence => continue,
         };
@@ -94,6 +96,10 @@ impl Receiver {
 
 fn cluster(nodes: usize) -> Cluster {
     let sources = json!([{"name": "tx/é 1"}, {"name": "meter", "per": "meter"}]);
+    cluster_of(nodes, sources)
+}
+
+fn cluster_of(nodes: usize, sources: Value) -> Cluster {
     let graph = json!({"keys": {"meter": {"expected": 10, "retain_days": 1}}, "sources": sources});
     Cluster::of(WAVEFRONT.into(), nodes, Some(&graph), &[])
 }
@@ -225,4 +231,89 @@ fn a_message_has_its_keys_name_and_its_header_only_the_number() {
     assert!(
         named.headers["idempotency-key"].ends_with(&format!(",wh,{key}")) && numbered.body.get("key_name").is_none()
     );
+}
+
+#[test]
+fn only_a_refusal_of_the_message_itself_drops_it_and_each_drop_is_counted() {
+    let receiver = Receiver::start(None, |nth, post| match post.body["value"].as_u64() {
+        _ if nth == 0 => Answer::Page(400, "<title>400 The SSL certificate error</title>"),
+        _ if post.body["signal"] == "dropped" && post.body["value"] != 0 => Answer::Status(422),
+        Some(7) if post.headers["authorization"] != "Bearer renewed" => Answer::Status(400),
+        Some(8) => Answer::Page(400, "Cannot POST /path-4f1c9a as renewed"),
+        _ => TAKEN,
+    });
+    let cluster = cluster_of(1, json!([{"name": "alarm"}, {"name": "dropped", "merge": "sum"}]));
+    let (shell, node) = (Shell::of(&cluster), cluster.node(0));
+    let url = format!("url = 'http://localhost:{}/path-4f1c9a'", receiver.port);
+    set_up(&shell, &format!("{url}\nbearer_file = 'token'\nset_aside_counter = 'dropped'"));
+    std::fs::write(shell.0.join("token"), "old").unwrap();
+    let _connector = connect(&shell);
+    let posts = receiver.until_it_takes(0);
+    assert_eq!(posts[0].body, posts[1].body);
+    std::fs::write(shell.0.join("token"), "renewed").unwrap();
+    (1..).zip([7, 8, 9]).for_each(|(seq, value)| _ = node.write(seq, "alarm", value));
+    receiver.until_it_takes(7);
+    receiver.until("the count", |posts| posts.iter().any(|it| it.answer == Answer::Status(422)));
+    node.write(4, "alarm", 10);
+    receiver.until_it_takes(10);
+    assert_eq!(node.get("/v1/read?signals=dropped")["values"]["dropped"], 1);
+    let log = std::fs::read_to_string(shell.0.join("hook.log")).unwrap();
+    assert!(log.contains("Cannot POST") && !log.contains("4f1c9a") && !log.contains("renewed"), "{log}");
+}
+
+#[test]
+fn a_receiver_that_answers_409_to_repeats_gets_the_later_messages() {
+    let seen = Mutex::new(BTreeSet::new());
+    let receiver = Receiver::start(None, move |_, post| match post.body["value"] == 1 {
+        _ if !seen.lock().unwrap().insert(post.headers["idempotency-key"].clone()) => Answer::Status(409),
+        true => Answer::HangUp,
+        false => TAKEN,
+    });
+    let cluster = cluster(1);
+    let shell = Shell::of(&cluster);
+    set_up(&shell, &format!("url = 'http://localhost:{}'", receiver.port));
+    let _connector = connect(&shell);
+    receiver.until_it_takes(0);
+    (1..=2).for_each(|value| _ = cluster.node(0).write(value, "tx/é 1", value as i64));
+    receiver.until_it_takes(2);
+    assert_eq!(shell.ok("connect webhook hook.toml --set-aside").matches("409 Conflict").count(), 1);
+}
+
+#[test]
+fn the_position_moves_while_a_backlog_is_delivered() {
+    let cluster = cluster(1);
+    let (shell, node) = (Shell::of(&cluster), cluster.node(0));
+    // The pauses after four failures take over a second, so a commit is due after each.
+    let failures = Mutex::new(BTreeMap::new());
+    let first = Receiver::start(None, move |_, post| {
+        let mut failures = failures.lock().unwrap();
+        let count: &mut u32 = failures.entry(post.body["value"].as_i64()).or_default();
+        *count += 1;
+        let is_held = post.body["value"] == 9 || [1, 6].map(Value::from).contains(&post.body["value"]) && *count <= 4;
+        if is_held { Answer::Status(503) } else { TAKEN }
+    });
+    set_up(&shell, &format!("url = 'http://localhost:{}'", first.port));
+    let connector = connect(&shell);
+    first.until_it_takes(0);
+    (1..=10).for_each(|value| _ = node.write(value, "tx/é 1", value as i64));
+    first.until("the ninth", |posts| posts.iter().any(|post| post.body["value"] == 9));
+    drop(connector);
+    let second = Receiver::start(None, |_, _| TAKEN);
+    set_up(&shell, &format!("url = 'http://localhost:{}'", second.port));
+    let _connector = connect(&shell);
+    assert!(second.until_it_takes(10)[0].body["value"].as_i64() >= Some(6));
+}
+
+#[test]
+fn a_mapping_has_its_name_and_a_long_key_its_digits() {
+    let receiver = Receiver::start(None, |_, _| TAKEN);
+    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&crate::names::graph()), &[]);
+    let shell = Shell::of(&cluster);
+    let update = json!([{"source": "feeder_of", "key": 541_400_000_000_000_017_u64, "value": "F-12"}]);
+    assert_eq!(cluster.node(0).try_write(1, update).0, 200);
+    set_up(&shell, &format!("url = 'http://localhost:{}'", receiver.port));
+    let _connector = connect(&shell);
+    let is_it = |post: &Post| post.body["signal"] == "feeder_of" && post.body["key"].is_u64();
+    let post = receiver.until("the mapping", |posts| posts.iter().any(is_it)).into_iter().find(is_it).unwrap();
+    assert_eq!([&post.body["key_text"], &post.body["value"]], ["541400000000000017", "F-12"]);
 }

@@ -83,7 +83,8 @@ impl Publisher<'_> {
     }
 
     /// Takes these values' topics off the list.
-    async fn send_lacking(&mut self, topics: &mut Topics, mut present: Vec<Change<'_>>) -> Result<()> {
+    async fn send_lacking(&mut self, topics: &mut Topics, present: Vec<Change<'_>>) -> Result<()> {
+        let mut present = add_names(&self.connector.client, present).await?;
         // A signal's own message comes first, and tells consumers that its keys of earlier waves are gone.
         let mut cleared = ("", 0);
         present.retain(|change| {
@@ -97,7 +98,7 @@ impl Publisher<'_> {
             }
             !is_fresh && retained_wave.is_none_or(|wave| wave < first_wave)
         });
-        self.publish(&add_names(&self.connector.client, present).await?, true).await
+        self.publish(&present, true).await
     }
 
     async fn erase(&self, topics: &Topics) -> Result<()> {
