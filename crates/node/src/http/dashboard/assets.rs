@@ -22,6 +22,7 @@ const FILES: &[(&str, &str)] = files![
     "explain.js",
     "graph.js",
     "icon.svg",
+    "key_of.js",
     "keyed_alarms.js",
     "keys.js",
     "main.js",

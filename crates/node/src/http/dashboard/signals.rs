@@ -84,6 +84,7 @@ pub async fn around(State(handle): State<Handle>, query: Result<Query<SignalQuer
         to_json(&json!({
             "wave": frame.wave,
             "time_ms": frame.time_ms,
+            "graph": frame.program.edition(),
             "signal": describe(&frame, signal, labels),
             "inputs": inputs,
             "readers": readers,

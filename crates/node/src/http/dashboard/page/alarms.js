@@ -3,10 +3,8 @@
 import { LONG_TIMEOUT_MS, causeOf, get, getAnew, poll } from "./api.js";
 import { byId, count, h, linkTo, number, on, show, value } from "./dom.js";
 import { explain } from "./explain.js";
-import { areKeysLive, followKeys, keysOf } from "./keyed_alarms.js";
+import { LINGER_MS, areKeysLive, followKeys, keysOf } from "./keyed_alarms.js";
 
-/** A row outlasts its alarm by this long, since a finger or a pointer may be on its way there. */
-const LINGER_MS = 5000;
 /** So that an alarm of a second is in some answer. */
 const EVERY_MS = 400;
 const ROWS_MAX = 600;

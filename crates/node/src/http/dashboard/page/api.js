@@ -81,23 +81,33 @@ export async function get(route, query = {}, timeoutMs = TIMEOUT_MS, stops = [])
   }
 }
 
-function open(route, query, token, signal) {
-  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+function open(route, query, token, signal, accept = "*/*") {
+  const headers = { Accept: accept, ...(token && { Authorization: `Bearer ${token}` }) };
   return fetch(`v1/${route}?${new URLSearchParams(query)}`, { headers, cache: "no-store", signal });
 }
 
-/** Hands on each event until the stream ends, is refused or falls silent. An `EventSource` cannot send a token. */
+/**
+ * Hands on each event's data and id, either of which may be missing, until the stream ends, is refused for good or falls
+ * silent. An `EventSource` cannot send a token.
+ */
 export async function stream(route, query, stop, onEvent) {
   const silence = new AbortController();
   let timer = setTimeout(() => silence.abort(), LONG_TIMEOUT_MS);
   try {
-    const response = await open(route, query, sessionStorage.getItem("token"), AbortSignal.any([stop, silence.signal]));
+    const response = await open(route, query, sessionStorage.getItem("token"), AbortSignal.any([stop, silence.signal]), "text/event-stream");
+    if (!response.ok) throw new Refusal();
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-    let rest = "";
+    let [rest, event] = ["", {}];
     for (let part; !(part = await reader.read()).done; ) {
       const lines = (rest + part.value).split("\n");
       rest = lines.pop();
-      for (const line of lines) if (line.startsWith("data: ")) onEvent(JSON.parse(line.slice(6)));
+      for (const line of lines) {
+        if (line.startsWith("id: ")) event.id = parseInt(line.slice(4));
+        if (line.startsWith("data: ")) event.data = JSON.parse(line.slice(6));
+        if (line !== "") continue;
+        onEvent(event);
+        event = {};
+      }
       clearTimeout(timer);
       timer = setTimeout(() => silence.abort(), SILENCE_MS_MAX);
     }
@@ -134,15 +144,16 @@ export function markAllStale() {
 /**
  * Loads and shows, again and again, while the page is visible. While an answer is late or has failed,
  * and while the page is hidden, `panel` is marked as stale and `fail` has been called.
+ * It also stays marked unless `isCurrent`, for answers that do not come from the node.
  * It pauses `everyMs`, or `restRatio` times as long as the last load took, up to a limit.
  * Returns a function that starts the next round at once, and drops the answer to one that is under way.
  */
-export function poll({ panel, everyMs, restRatio = 0, lateMs = LATE_MS, load, show, fail }) {
+export function poll({ panel, everyMs, restRatio = 0, lateMs = LATE_MS, isCurrent = () => true, load, show, fail }) {
   panels.push(panel);
   let [latest, timer] = [0, 0];
   function settle({ status, value, reason }) {
     const isFresh = status === "fulfilled";
-    for (const element of document.querySelectorAll(panel)) element.classList.toggle("stale", !isFresh);
+    for (const element of document.querySelectorAll(panel)) element.classList.toggle("stale", !isFresh || !isCurrent());
     if (isFresh) show(value);
     else fail(reason);
   }

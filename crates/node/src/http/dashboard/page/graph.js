@@ -7,6 +7,9 @@ import { explain } from "./explain.js";
 const PAGE = 8;
 const TRAIL_MAX = 60;
 
+/** Whether the node still answers, and still has the signal in the middle. */
+export const isGraphCurrent = () => !byId("around").classList.contains("stale");
+
 /** Without a link to one, the graph's last output. */
 async function chosenName() {
   return linkedSignal() ?? (await get("signals", { limit: 1 })).signals[0]?.name;
@@ -45,7 +48,7 @@ function sparkline(trail) {
   return h("svg", { viewBox: "0 -.1 1 1.2", preserveAspectRatio: "none" }, trail.length > 1 && h("path", { d: `M${points.join("L")}` }));
 }
 
-/** `onSignal` gets the one in the middle, with its only input as `watched`, and the time of its wave, or nothing if there is none. */
+/** `onSignal` gets the one in the middle, with its only input as `watched` and the edition of its `graph`, and the time of its wave, or nothing if there is none. */
 export function watchGraph(onSignal) {
   let [name, key, from, trail] = [null, null, { inputs: 0, readers: 0 }, []];
 
@@ -62,7 +65,7 @@ export function watchGraph(onSignal) {
     });
   }
 
-  function draw({ wave, time_ms, signal, inputs, readers }) {
+  function draw({ wave, time_ms, graph, signal, inputs, readers }) {
     name = signal.name;
     key = signal.keyed ? linkedKey() : null;
     const [label = key, own] = signal.keyed ? onlyKey(signal.value) : [key, signal.value];
@@ -86,7 +89,7 @@ export function watchGraph(onSignal) {
         !signal.keyed && signal.series === "values" && h("button", { "data-plot": name }, "Plot its past")),
       wires(readers.signals, false),
       h("div.column", { id: "readers" }, readers.signals.map((reader) => neighbour(reader, "readers", space))));
-    onSignal({ ...signal, watched: signal.inputs === 1 && inputs.signals.find((input) => input.per === signal.per) }, time_ms);
+    onSignal({ ...signal, graph, watched: signal.inputs === 1 && inputs.signals.find((input) => input.per === signal.per) }, time_ms);
   }
 
   function fail(error) {

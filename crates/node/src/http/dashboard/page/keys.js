@@ -14,7 +14,7 @@ const CLOSES_MAX = 4;
  * Keeps a panel up to date with its subject, and hides it while it has none. Returns a function that takes the subject.
  * Nothing of one subject is ever shown under another.
  */
-function follow(id, { everyMs, load, draw, clear }) {
+function follow(id, { everyMs, isCurrent, load, draw, clear }) {
   const panel = byId(id);
   const [rows, note] = [panel.querySelector(".rows"), panel.querySelector(".note")];
   let subject = null;
@@ -23,6 +23,7 @@ function follow(id, { everyMs, load, draw, clear }) {
     everyMs,
     restRatio: 10,
     lateMs: 10_000,
+    isCurrent,
     load: async () => subject && load(subject),
     show: (answer) => subject && show(note, draw(answer, subject, rows)),
     fail: (error) => show(note, causeOf(error)),
@@ -72,7 +73,7 @@ export function watchKeys() {
   });
 
   function update() {
-    const { name, keyed, named, per, series, watched } = signal ?? {};
+    const { name, keyed, named, per, series, watched, graph } = signal ?? {};
     const key = keyed ? linkedKey() : null;
     const others = ofKey.signals.filter((other) => key !== null && ofKey.per === per && other.name !== name);
     const all = signal && (!keyed || key !== null) ? [signal, ...others] : [];
@@ -84,7 +85,7 @@ export function watchKeys() {
     Object.assign(input, named ? { inputMode: "text", placeholder: "Its name or number" } : { inputMode: "numeric", placeholder: "Its number" });
     showTop(keyed && { name, series, order: byId("order").value });
     showKey(keyed && { name, per, key });
-    showSeries((key !== null || name === chosen) && plotted && { name: plotted.name, series: plotted.series, key }, timeMs);
+    showSeries((key !== null || name === chosen) && plotted && { name: plotted.name, series: plotted.series, key, graph }, timeMs);
     showStatements(names.length > 0 && { names, key });
     if (key !== null && key !== lastKey && byId("explanation").hidden) byId("one-key").scrollIntoView({ block: "nearest" });
     lastKey = key ?? lastKey;

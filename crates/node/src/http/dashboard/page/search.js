@@ -1,7 +1,7 @@
 // Finds a signal by words of its name, or a key by its number or name.
 
 import { causeOf, get } from "./api.js";
-import { asKey, byId, h, linkTo, number, show } from "./dom.js";
+import { asKey, byId, h, linkTo, number, onlyKey, show } from "./dom.js";
 
 const FOUND_MAX = 10;
 
@@ -57,12 +57,19 @@ export function offerSearch() {
 
 const remark = (text) => h("span.quiet", {}, text);
 
-function rowsOf({ matching, signals, spaces }, text) {
-  const keys = spaces.flatMap(({ name, signal, named }) => {
-    const isMeant = text.trimStart().toLowerCase().startsWith(`${name.toLowerCase()} `);
-    const key = asKey(isMeant ? text.trimStart().slice(name.length) : text, named);
-    return key === null ? [] : [{ isLikely: isMeant || asKey(key) !== null, row: [`${name} ${key}`, "key", linkTo(signal, key)] }];
+const hasKey = (per, key) => get("key", { per, key }).then(({ signals }) => signals.some(({ value }) => onlyKey(value).length > 0), () => false);
+
+async function rowsOf({ matching, signals, spaces }, text) {
+  const offer = ({ name, signal }, key, isLikely) => ({ isLikely, row: [`${name} ${key}`, "key", linkTo(signal, key)] });
+  const isMeant = ({ name }) => text.trimStart().toLowerCase().startsWith(`${name.toLowerCase()} `);
+  // A name may begin with that of a key space, as "Meter 12" does, and several spaces may have names.
+  const mayBeName = asKey(text) === null && text.trim() !== "" && (signals.length === 0 || spaces.some(isMeant));
+  const owns = await Promise.all(spaces.map(({ name, named }) => mayBeName && named && hasKey(name, text.trim())));
+  const guesses = spaces.flatMap((space, place) => {
+    const key = asKey(isMeant(space) ? text.trimStart().slice(space.name.length) : text, space.named);
+    return key === null || (owns[place] && !isMeant(space)) ? [] : [offer(space, key, isMeant(space) || asKey(key) !== null)];
   });
+  const keys = [...spaces.filter((_, place) => owns[place]).map((space) => offer(space, text.trim(), true)), ...guesses];
   // Any word may be a key's name, so the signals that it matches come first.
   const [first, last] = [true, false].map((wanted) => keys.filter(({ isLikely }) => isLikely === wanted).map(({ row }) => row));
   const rows = [...first, ...signals.map(({ name, kind }) => [name, kind, linkTo(name, null)]), ...last].map(([name, kind, href], place) =>

@@ -2,6 +2,7 @@
 
 import { LONG_TIMEOUT_MS, getAnew } from "./api.js";
 import { byId, count, number, on, show, value, when } from "./dom.js";
+import { isGraphCurrent } from "./graph.js";
 import { axis, colour } from "./plots.js";
 
 const HOUR_MS = 3_600_000;
@@ -85,7 +86,7 @@ export function watchSeries(follow, onTurn) {
     show(output);
   }
 
-  const showSubject = follow("series", { everyMs: 2000, load, draw, clear });
+  const showSubject = follow("series", { everyMs: 2000, isCurrent: isGraphCurrent, load, draw, clear });
   new ResizeObserver(() => chart?.setSize(size())).observe(box);
   byId("span").addEventListener("change", onTurn);
   on(panel, "click", "turn", (sign) => {
