@@ -64,3 +64,24 @@ def test_arrays_with_gaps_and_their_entries_fit_their_sources(start: Callable[..
         for call in (client.read, client.sink):
             with pytest.raises(Invalid, match="`keys` is empty"):
                 call("ints", keys=[])
+
+
+class Encoded:
+    """Like a dictionary-encoded column of pyarrow, its array has some value in place of each null."""
+
+    def __array__(self) -> object:
+        return numpy.array([5, 700, 700])
+
+    def to_pylist(self) -> list[int | None]:
+        return [5, None, 700]
+
+
+def test_a_null_or_a_mask_neither_invents_nor_withdraws_a_reading(start: Callable[..., LocalCluster]) -> None:
+    at_ms = int(time.time() - 60) * 1000
+    with start(1, graph=GRAPH).connect() as client:
+        writer = client.writer()
+        writer.write([Series("ints", Encoded(), at_ms, 1)])
+        for update in Update("ints", numpy.ma.masked, at_ms=at_ms), Series("ints", numpy.array(1), at_ms, 1):
+            with pytest.raises(Invalid):
+                writer.write([update])
+        assert client.series("ints", at_ms, at_ms + 9).rows == [(at_ms, 5), (at_ms + 2, 700)]

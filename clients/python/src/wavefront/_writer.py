@@ -177,6 +177,8 @@ def _as_json(update: Update | Series) -> dict[str, Json]:
         numbers["step_ms"] = update.step_ms
     else:
         fields["value"] = _plain(update.value)
+        if fields["value"] is None and update.value is not None:
+            raise Invalid(f"the value for {update.source!r} is masked or missing: only None withdraws a reading")
         numbers["until_ms"] = update.until_ms
     if update.quality != "actual":
         fields["quality"] = update.quality
@@ -191,18 +193,22 @@ def _readings(series: Series) -> list[Json]:
     # A table, such as a DataFrame, would give the names of its columns.
     if isinstance(series.values, Mapping | Set | str) or hasattr(series.values, "columns"):
         raise Invalid(f"the values of a Series are a list or an array, and not a {type(series.values).__name__}")
-    # Such as an xarray's `DataArray`, whose items are arrays again.
     given: Any = series.values
-    given = given.__array__() if hasattr(given, "__array__") and not hasattr(given, "tolist") else given
-    values = list(_plain(given))
+    # Such as an xarray's `DataArray`, whose items are arrays again.
+    array = given.__array__() if hasattr(given, "__array__") and not hasattr(given, "tolist") else given
+    # Arrow keeps its nulls beside the values, and its array may have any value in their place.
+    items = given.to_pylist() if hasattr(given, "to_pylist") else _plain(array)
+    if not isinstance(items, Iterable):
+        raise Invalid("the values of a Series are a list or an array, and not a single value")
+    values = list(items)
     # The usual case needs no step of Python for each value.
     if set(map(type, values)) <= {int, NoneType}:
         return values
     values = [None if _is_missing(value) else value for value in map(_plain, values)]
-    if not hasattr(given, "tolist"):
+    if not hasattr(array, "tolist"):
         return values
     # A larger float may be an int that was rounded. One of unknown width is held to 32 bits.
-    width = getattr(getattr(given, "dtype", given), "itemsize", 4)
+    width = getattr(getattr(array, "dtype", array), "itemsize", 4)
     exact_below = {2: 2**11, 4: 2**24}.get(width, 2**53)
     # One NaN turns all ints of an array into floats. A source of floats takes ints too.
     return [int(it) if isinstance(it, float) and it.is_integer() and abs(it) < exact_below else it for it in values]
