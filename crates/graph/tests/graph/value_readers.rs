@@ -43,14 +43,15 @@ fn a_users_reader_of_a_bill_does_not_slow_its_repricing() {
 }
 
 #[test]
-fn a_source_is_under_an_alarm_if_its_value_reaches_one() {
+fn a_source_is_under_an_alarm_if_its_newest_readings_reach_one() {
     let (limits, age) = (json!({"on_above": 2, "off_below": 1}), json!({"ms": 1000}));
     for (kind, params, is_under) in [
         ("sum", Json::Null, true),
         ("linear", json!({"weights": [2]}), true),
         ("total", Json::Null, false),
-        ("fresh_sum", age.clone(), false),
-        ("stale_count", age, false),
+        ("fresh_sum", age.clone(), true),
+        ("stale_count", age, true),
+        ("register", Json::Null, false),
     ] {
         let signals = [
             per("meter", source("p", "last")),
@@ -62,4 +63,11 @@ fn a_source_is_under_an_alarm_if_its_value_reaches_one() {
         ];
         assert_eq!(graph(&Kinds::standard(), &signals).unwrap().sources_under_alarms(), [is_under, false], "{kind}");
     }
+    let signals = [
+        source("dial", "last"),
+        reactor("used", "register", &["dial"], Json::Null),
+        reactor("rate", "rate", &["used"], json!({"per_ms": 1000})),
+        reactor("alarm", "threshold", &["rate"], limits),
+    ];
+    assert_eq!(graph(&Kinds::standard(), &signals).unwrap().sources_under_alarms(), [true]);
 }

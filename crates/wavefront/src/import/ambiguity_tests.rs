@@ -11,7 +11,8 @@ fn times_behind_midnight_are_not_dated_a_day_early() {
         let wide = format!("date,{}\n2027-01-05{}", clocks.join(","), ",1".repeat(24));
         let rows =
             String::from_iter(clocks.iter().map(|clock| format!("2027-01-05,{clock},1,5\n2027-01-05,{clock},2,6\n")));
-        for (file, count) in [(wide, 24), (format!("date,time,key,value\n{rows}"), 48)] {
+        let joined = format!("time,key,value\n{}", rows.replace("-05,", "-05 "));
+        for (file, count) in [(wide, 24), (format!("date,time,key,value\n{rows}"), 48), (joined, 48)] {
             match first {
                 0 => assert_eq!(understood(&file, flags).unwrap().len(), count),
                 _ => is_refused(&file, flags, "go on past midnight"),
@@ -131,4 +132,57 @@ fn one_device_does_not_replace_the_values_of_another() {
     means(&revised, flags, &["live 0 3 2027-01-04 14:00", "live 0 4 2027-01-05 02:00", "4 superseded"]);
     means(&file("NEW", "N"), flags, &["live 0 1 2027-01-04 14:00", "live 0 1 2027-01-05 02:00", "2 gaps"]);
     means(&file("OLD", "A"), flags, &["live 0 0 2027-01-04 14:00", "live 0 1 2027-01-05 02:00", "2 superseded"]);
+}
+
+#[test]
+fn an_afternoon_without_its_pm_does_not_replace_the_morning() {
+    let flags = "--source live --time-zone UTC";
+    for (header, gap) in [("date,time", ','), ("time", ' ')] {
+        let file = |clock: fn(u8) -> String| {
+            (8..18).fold(format!("{header},value"), |file, hour| file + &format!("\n2027-01-05{gap}{},1", clock(hour)))
+        };
+        is_refused(&file(|hour| format!("{}:00", (hour - 1) % 12 + 1)), flags, "lack AM and PM");
+        let halves = file(|hour| format!("{}:00 {}M", (hour - 1) % 12 + 1, if hour < 12 { 'A' } else { 'P' }));
+        assert_eq!(understood(&halves, flags).unwrap().len(), 10);
+    }
+}
+
+#[test]
+fn no_length_makes_a_meters_intervals_overlap() {
+    let late =
+        (1..9).fold("end,value".to_owned(), |file, nth| file + &format!("\n{},1", 1_799_190_000 + 900 * nth + nth % 3));
+    is_refused(&late, "--source live --interval-end 15m", "overlaps");
+    assert_eq!(lengths(&late, "--source live --interval-end auto").len(), 8);
+    assert_eq!(understood(&late, "--source events --interval-end 15m").unwrap().len(), 8);
+    let flags = "--source live --time-zone UTC --interval-end 1mo";
+    is_refused("time,value\n2026-08-31,1", flags, "a month's last day");
+    assert_eq!(lengths("time,value\n2026-01-31 24:00,1\n2026-02-28 24:00,1", flags), [31 * 1440, 28 * 1440]);
+}
+
+#[test]
+fn a_long_day_or_month_hides_no_missing_row() {
+    let (flags, day) = ("--source live --time-zone Europe/Oslo --interval-end auto", 1440);
+    let days = (24..29).fold("date,value".to_owned(), |file, day| file + &format!("\n2025-10-{day},1"));
+    assert_eq!(lengths(&days, flags), [day, day, day, day + 60, day]);
+    let months = (4..8).fold("date,value".to_owned(), |file, month| file + &format!("\n2025-0{month}-01,1"));
+    assert_eq!(lengths(&months, flags)[1..], [30 * day, 31 * day, 30 * day]);
+}
+
+#[test]
+fn what_a_clocks_column_says_beside_its_time_is_not_overlooked() {
+    let flags = "--source live --time-zone UTC";
+    let file = |words| format!("date,{words} 01:00,{words} 02:00\n2027-01-05,1,2");
+    is_refused(&file("kWh"), flags, "the values are in");
+    means(
+        &file("kWh"),
+        &format!("{flags} --unit Wh"),
+        &["live 0 1000 2027-01-05 01:00", "live 0 2000 2027-01-05 02:00"],
+    );
+    is_refused(&file("Hour ending"), flags, "--interval-end");
+}
+
+#[test]
+fn a_price_beside_a_meters_reading_does_not_get_its_key() {
+    means("key,time,dial,live\n7,1799190000,1,2", "", &["live 0 2 2027-01-05 23:00", "dial 7 1 2027-01-05 23:00"]);
+    means("key,time,live\n7,1799190000,2", "", &["live 7 2 2027-01-05 23:00"]);
 }

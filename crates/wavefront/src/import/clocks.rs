@@ -10,6 +10,18 @@ pub fn undecorated(name: &str) -> &str {
     from_digit(units::split(name).0).trim_end_matches([']', ')'])
 }
 
+/// The unit in a name like `kWh 00:30`.
+pub fn unit(name: &str) -> Option<&str> {
+    let before = name.split(|c: char| c.is_ascii_digit()).next()?;
+    before.split(|c: char| !c.is_alphabetic()).find(|word| word.len() > 1 && units::is_unit(word))
+}
+
+/// Whether a name like `Hour ending 01:00` or `HE 01:00` has the end of its interval.
+pub fn is_end(name: &str) -> bool {
+    let is_telling = |word: &str| ["ending", "end", "he"].iter().any(|it| it.eq_ignore_ascii_case(word));
+    name.split(|c: char| !c.is_alphabetic()).any(is_telling) && times::range_of_clocks(undecorated(name)).is_none()
+}
+
 /// For each of these columns, its time of day. `length_ms` is that of the intervals, if times are their ends.
 pub fn of_columns(names: &[&str], length_ms: Option<u64>) -> Vec<Option<String>> {
     let named = |&name: &&str| {

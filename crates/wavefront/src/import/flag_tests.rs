@@ -75,7 +75,7 @@ fn the_intervals_of_a_day_are_no_meters_however_their_columns_are_named() {
     };
     let (flags, ends) = ("--source dial --time-zone UTC", "--interval-end 30m --key *=7");
     let expected = Vec::from_iter((0..48).map(|it| format!("dial 7 {} 2027-01-05 {}", it + 1, clock(it))));
-    for form in ["@", "[@]", "(@)", "kWh @", "T@", "#", "HH#", "Period #"] {
+    for form in ["@", "[@]", "(@)", "Use @", "T@", "#", "HH#", "Period #"] {
         assert_eq!(understood(&file(form), &format!("{flags} {ends}")).unwrap(), expected, "{form}");
         is_refused(&file(form), &format!("{flags} --key *=7"), "--interval-end");
     }

@@ -200,12 +200,13 @@ impl Header {
                 Column::Of(_) | Column::Ignored => continue,
             };
             let has_clock_again = clock.is_some() && !clocks.insert(clock.clone());
+            let unit = units::split(name).1.or_else(|| clock.as_ref().and_then(|_| clocks::unit(name)));
             readings.push(Readings {
                 place,
                 meter,
                 clock,
                 has_clock_again,
-                unit: units::split(name).1.map(String::from),
+                unit: unit.map(String::from),
                 doubted_unit: units::doubted(name, *column == Column::Other, known_units).map(String::from),
             });
         }
@@ -233,8 +234,9 @@ impl Header {
         }
         ensure!(!self.readings.is_empty(), "no column holds the values: name it with --column COLUMN=value");
         ensure!(!self.has(Role::Hour) || self.has(Role::Date), "hours need a date: name it with --column COLUMN=date");
+        let is_end = |column: &Readings| column.clock.is_some() && clocks::is_end(self.row.cell(column.place));
         ensure!(
-            self.clock() != Some(Role::End) || options.interval_end.is_some(),
+            self.clock() != Some(Role::End) && !self.readings.iter().any(is_end) || options.interval_end.is_some(),
             "its times are the ends of intervals: give their length, such as --interval-end 30m"
         );
         ensure!(

@@ -3,8 +3,11 @@
 use super::entry::Entry;
 use super::problems::Problems;
 use super::sort::{Item, Sorter};
-use anyhow::Result;
+use super::times::Stamp;
+use super::values::Quality;
+use anyhow::{Result, ensure};
 use jiff::{SignedDuration, Span};
+use std::ops::Range;
 use std::str::FromStr;
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
@@ -13,6 +16,8 @@ const MINUTE_MS: u64 = 60_000;
 const STEP_MS_MAX: u64 = 60 * MINUTE_MS;
 /// So many equal steps are no accident of missing rows. Two will do if they are half of a meter's steps.
 const STEADY_STEPS: u32 = 8;
+/// Steps are alike if they differ by at most one part in so many, as days, months and a logger's late stamps do.
+const ALIKE_PARTS: u64 = 8;
 const GAP_ROWS: &str = "give each missing interval a row without a value";
 
 #[derive(Clone, Copy)]
@@ -102,6 +107,31 @@ impl Paces {
     }
 }
 
+/// Refuses a length that makes a meter's intervals overlap, since each overlap would cost a whole volume.
+#[derive(Default)]
+pub struct Overlaps {
+    /// The last interval of each, with its revision and quality.
+    by_meter: Vec<Option<(Range<u64>, u64, Quality)>>,
+}
+
+impl Overlaps {
+    /// Takes the rows with values, in the file's order.
+    pub fn follow(&mut self, meter: usize, stamp: Stamp, revision: u64, quality: Quality) -> Result<()> {
+        let Some(end_ms) = stamp.end.and_then(|end| end.after(stamp.earlier)).filter(|_| !stamp.is_in_doubt()) else {
+            return Ok(());
+        };
+        self.by_meter.resize(self.by_meter.len().max(meter + 1), None);
+        let last = self.by_meter[meter].replace((stamp.earlier..end_ms, revision, quality));
+        let rival = last.filter(|it| (it.1, it.2) == (revision, quality) && it.0.start != stamp.earlier);
+        ensure!(
+            rival.is_none_or(|(other, ..)| other.end <= stamp.earlier || end_ms <= other.start),
+            "by --interval-end, its interval overlaps that of its meter's row before, and only one would count: \
+             use --interval-end auto if the times are uneven, or give each row its start"
+        );
+        Ok(())
+    }
+}
+
 /// A row whose `time_ms` is still the end of its interval.
 #[derive(Clone, Copy, Immutable, IntoBytes, TryFromBytes)]
 #[repr(C)]
@@ -139,11 +169,13 @@ pub fn start(rows: Sorter<Unstarted>, mut take: impl FnMut(Unstarted, Result<u64
     Ok(())
 }
 
-/// The first interval is as long as the second. A step that is longer than one beside it, and equal to neither, hides missing rows.
+/// The first interval is as long as the second. A step that is longer than one beside it, and like neither, hides missing rows.
 fn length_ms(ends: &[u64], place: usize) -> Option<u64> {
     let step = |place: usize| Some(ends.get(place)? - ends[place.checked_sub(1)?]);
     let place = place.max(1);
     let (before, own, after) = (step(place - 1), step(place)?, step(place + 1));
-    let is_whole = [before, after].contains(&Some(own)) || [before, after].iter().flatten().all(|&it| it > own);
+    let is_like = |one: u64, other: u64| one.abs_diff(other) <= one.min(other) / ALIKE_PARTS;
+    let beside = || [before, after].into_iter().flatten();
+    let is_whole = beside().any(|it| is_like(it, own)) || beside().all(|it| it > own);
     if is_whole { Some(own) } else { before.filter(|_| before == after) }
 }

@@ -242,7 +242,7 @@ impl Pass<'_> {
         }
         let now_ms = self.notes.save(&self.record, Batch::new()).await?.ok_or(Overtaken)?.time_ms;
         self.saved = Some(self.record.clone());
-        let newest = Newest::of(sheet, &survey.under_alarms, now_ms)?;
+        let newest = Newest::of(sheet, survey, now_ms)?;
         self.send(Stage::Newest, &newest).await?;
         Ok(newest)
     }

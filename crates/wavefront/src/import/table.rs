@@ -3,6 +3,7 @@
 use super::draft::{Draft, Said};
 use super::header::{Header, Readings, Role};
 use super::input::{Head, InputRow, STRAY_QUOTE, Stored};
+use super::lengths::{Length, Overlaps};
 use super::meters::Meters;
 use super::midnights::Days;
 use super::misread::Misreading;
@@ -12,9 +13,10 @@ use super::stamps::{Shown, Stamps};
 use super::times::Stamp;
 use super::units::{self, Conversion};
 use super::values::{self, Quality};
-use super::{ImportOptions, Reader, excerpt, idle, parsed, titles};
+use super::{ImportOptions, Reader, excerpt, idle, keyless_among, parsed, titles};
 use anyhow::{Result, anyhow, bail, ensure};
 use wavefront_client::SignalInfo;
+use wavefront_graph::Merge;
 
 const WORDS_KNOWN_MAX: usize = 32;
 const MAY_BE_INTERVALS: &str = "the columns may be the intervals of a day. If so, name them like 00:30, or number them \
@@ -37,6 +39,9 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
         meters.stored = *meter_place.and_then(|place| stored.get(place)).unwrap_or(&Stored::Text);
         meters.are_columns = header.readings[0].meter.is_some();
         let (qualities, conversions, filled, titles, days) = Default::default();
+        let sources = header.readings.iter().map(|column| meters.source(column.meter.as_deref()?).ok());
+        let keyless = keyless_among(&Vec::from_iter(sources));
+        let has_one_length = matches!(options.interval_end, Some(Length::Fixed(_))) && !options.no_spans;
         let mut table = RowTable {
             header,
             stored,
@@ -45,6 +50,8 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
             numbers,
             stamps,
             days,
+            overlaps: has_one_length.then(Overlaps::default),
+            keyless,
             qualities,
             conversions,
             filled,
@@ -112,6 +119,9 @@ struct RowTable<'a, 'b> {
     numbers: Numbers,
     stamps: Stamps<'a>,
     days: Days,
+    overlaps: Option<Overlaps>,
+    /// By reading, whether the row's key is not for its source.
+    keyless: Vec<bool>,
     qualities: Vec<(String, Quality)>,
     conversions: Vec<(String, Conversion)>,
     /// The times of day for which this row has a value.
@@ -247,19 +257,15 @@ impl RowTable<'_, '_> {
                 continue;
             }
             self.check_named(name)?;
+            let key = if self.keyless[reading] { "" } else { key };
             let meter = self.meters.find(name, key, keys).map_err(|problem| match header.may_have_intervals(row) {
                 true => anyhow!("{MAY_BE_INTERVALS}. Only if they are meters: {problem}"),
                 false => problem,
             })?;
             let stamp = self.stamps.of(row, reading)?;
-            if let Some(stamp) = stamp.filter(|_| header.has(Role::Date) && !column.has_clock_again) {
-                self.days.follow(
-                    (name, key),
-                    header.cell(row, Role::Date),
-                    stamp.earlier,
-                    row.line,
-                    &mut draft.problems,
-                );
+            if let Some(stamp) = stamp.filter(|_| !column.has_clock_again) {
+                let cells = [header.cell(row, Role::Date), header.clock().map_or("", |role| header.cell(row, role))];
+                self.days.follow((name, key), cells, stamp.earlier, row.line, &mut draft.problems);
             }
             let cell = row.cell(column.place);
             // A row that stops short may have been cut off.
@@ -290,6 +296,10 @@ impl RowTable<'_, '_> {
                     is_first || stamp.is_some_and(Stamp::is_in_doubt),
                     "two columns for {clock} have values, though that time came once on this day"
                 );
+            }
+            let is_volume = value.is_some() && meter.source.merge != Some(Merge::Sum);
+            if let Some((overlaps, stamp)) = self.overlaps.as_mut().zip(stamp).filter(|_| is_volume) {
+                overlaps.follow(meter.number, stamp, revision, quality)?;
             }
             draft.push(meter, Said { line: row.line, stamp, revision, value, quality })?;
         }

@@ -221,6 +221,12 @@ impl Times {
         reading_ms(match self.interval {
             Some(length) => {
                 let end = moment.to_zoned_datetime(self.zone.clone().unwrap_or(TimeZone::UTC));
+                let is_last_day = end.day() >= 30 && end.day() == end.days_in_month() && end.time() == Time::MIN;
+                ensure!(
+                    length.get_months() == 0 || !is_last_day,
+                    "is the beginning of a month's last day, which its interval would lack: \
+                     write 24:00 behind it, or give each row its start"
+                );
                 let start = end.checked_sub(length)?;
                 // Where the clocks skip midnight, a day begins at 01:00, and the day before does not.
                 let is_in_days = length.get_hours() == 0 && SignedDuration::try_from(length).is_err();

@@ -1,5 +1,6 @@
 //! What alarms rest on. One that takes the lack of a reading for a reading of 0 is refused.
 
+use super::Setup;
 use crate::model::kinds::Port;
 use crate::types::reason::{Diagnosis, Reason};
 use crate::{ChangePlan, Data, Graph, GraphError, Merge, SignalId, SignalState, Value};
@@ -15,6 +16,17 @@ pub struct Doubted {
     affected: Vec<SignalId>,
 }
 
+/// What alarms take of a signal.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum AlarmNeed {
+    Nothing,
+    /// That of its amounts, which is the same in any order.
+    Sum,
+    Value,
+    /// With their times, as `fresh_sum` and `rate` do.
+    Updates,
+}
+
 /// Gives the value of a reactor that is not to be started, from those of its inputs.
 type KeptValue<'a> = &'a dyn Fn(SignalId, &[Value]) -> Option<Value>;
 
@@ -25,18 +37,45 @@ pub(super) fn check(graph: &Graph, unset: &[SignalId]) -> Result<(), GraphError>
 }
 
 impl Graph {
-    /// By source, whether its value reaches an alarm, which is any reactor of bools. Kinds such as `fresh_sum` and
-    /// `total` read a source's updates with their times, and not its value.
+    /// By source, whether an alarm, which is any reactor of bools, goes by its newest readings. One that reads only
+    /// their running total does not.
     #[doc(hidden)]
     pub fn sources_under_alarms(&self) -> Vec<bool> {
-        let mut reaches = vec![false; self.len()];
+        let mut needs = vec![AlarmNeed::Nothing; self.len()];
         self.each_reactor_backwards(|id, setup, inputs| {
-            if reaches[id.index()] || setup.kind.output == bool::TYPE {
-                for (input, port) in inputs.iter().zip(setup.kind.ports_for(inputs.len()).into_iter().flatten()) {
-                    reaches[input.index()] |= port.reads_value || !self.is_source(*input);
-                }
+            let own = if setup.kind.output == bool::TYPE { AlarmNeed::Value } else { needs[id.index()] };
+            for (input, port) in inputs.iter().zip(setup.kind.ports_for(inputs.len()).into_iter().flatten()) {
+                let need = match own {
+                    AlarmNeed::Nothing => own,
+                    AlarmNeed::Sum | AlarmNeed::Value if port.reads_value && !port.reads_each_update => {
+                        AlarmNeed::Value
+                    }
+                    AlarmNeed::Sum | AlarmNeed::Value if self.is_total(id) && !port.reads_value => AlarmNeed::Sum,
+                    _ => AlarmNeed::Updates,
+                };
+                needs[input.index()] = need.max(needs[input.index()]);
             }
         });
+        needs[..self.source_count()].iter().map(|&need| need >= AlarmNeed::Value).collect()
+    }
+
+    /// By source, whether it reaches a period whose days do not begin at midnight.
+    #[doc(hidden)]
+    pub fn sources_of_shifted_days(&self) -> Vec<bool> {
+        let is_shifted = |setup: &&Setup| {
+            let start = || serde_json::from_str::<serde_json::Value>(&setup.params).ok()?.get("day_from").cloned();
+            setup.kind.traits.dated_params.contains(&"day_from")
+                && start().is_some_and(|it| it.is_string() && it != "00:00")
+        };
+        let mut reaches = vec![false; self.len()];
+        let shifted = Vec::from_iter(self.setups.iter().filter(is_shifted));
+        if !shifted.is_empty() {
+            self.each_reactor_backwards(|id, setup, inputs| {
+                if reaches[id.index()] || shifted.iter().any(|&it| std::ptr::eq(it, setup)) {
+                    inputs.iter().for_each(|input| reaches[input.index()] = true);
+                }
+            });
+        }
         reaches.truncate(self.source_count());
         reaches
     }
