@@ -54,7 +54,7 @@ mod tests {
             surge.on_ran(was_quick);
             timeouts
         };
-        assert_eq!([wave([0, 0], true), wave([1, 0], true), wave([100, 0], true), wave([200, 1], true)], [1, 1, 50, 1]);
+        assert_eq!([wave([0, 0], true), wave([1, 0], true), wave([100, 0], true), wave([199, 1], true)], [1, 1, 50, 1]);
         // What was quick of the one route is no measure for the other.
         assert_eq!([wave([0, 64], false), wave([0, 64], false), wave([0, 1], true)], [32, 32, 1]);
     }
