@@ -1005,7 +1005,15 @@ components:
         oneOf:
           - description: A reading's time and value, or a step's start and a total's growth or a level's value.
             type: array
-            prefixItems: [{$ref: "#/components/schemas/Count"}, {$ref: "#/components/schemas/Value"}]
+            prefixItems:
+              - {$ref: "#/components/schemas/Count"}
+              - {$ref: "#/components/schemas/Value"}
+              - description: Only an estimate has this.
+                type: object
+                required: [quality]
+                properties:
+                  quality: {const: estimated}
+                  until_ms: {$ref: "#/components/schemas/Count"}
           - description: A statement. That of an `invoice` also has `difference` and `lines`, and with a `meter` `complete`, `missing_ms` and `estimated_ms`.
             type: object
             required: [start_ms, end_ms, amount, revision]

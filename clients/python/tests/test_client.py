@@ -16,6 +16,7 @@ from wavefront import (
     AlreadySaved,
     Client,
     Error,
+    Estimate,
     HistoryGone,
     Invalid,
     NoValue,
@@ -95,7 +96,9 @@ def test_an_estimate_gives_way_to_an_actual_reading(client):
     client.writer().write([Update("in/b", 1, at_ms=NOON)])
     client.writer().write([Update("in/b", 2, at_ms=NOON, revision=1, quality="estimated")])
     client.writer().write([Series("in/b", [3, 4], NOON, 1, revision=1, quality="estimated")])
-    assert client.series("in/b", NOON, NOON + 2).rows == [(NOON, 1), (NOON + 1, 4)]
+    rows = client.series("in/b", NOON, NOON + 2).rows
+    assert rows == [(NOON, 1), (NOON + 1, 4)]
+    assert [isinstance(row, Estimate) for row in rows] == [False, True]
 
 
 def test_gaps_are_only_for_sources_with_keys(client):

@@ -9,6 +9,8 @@ use wavefront_graph::{Kinds, Merge, SignalId, Update, Value};
 
 pub struct Catalog {
     pub graph: u64,
+    /// The cluster's.
+    version: u32,
     sources: HashMap<SignalId, SignalInfo>,
     ids: HashMap<String, SignalId>,
     /// The keyed sources that take readings.
@@ -19,12 +21,13 @@ pub struct Catalog {
 
 impl Catalog {
     pub fn of(signals: Vec<SignalInfo>, graph: u64, kinds: Kinds) -> Self {
+        let version = version_of(&signals);
         let metered = signals.iter().filter(|it| it.per.is_some() && it.merge == Some(Merge::Last));
         let metered = metered.map(|source| source.id).collect();
         let sources: HashMap<_, _> =
             signals.into_iter().filter(|it| it.is_source && !it.keeps_names).map(|it| (it.id, it)).collect();
         let ids = sources.values().map(|source| (source.name.clone(), source.id)).collect();
-        Self { graph, sources, ids, metered, kinds, names: Names::default() }
+        Self { graph, version, sources, ids, metered, kinds, names: Names::default() }
     }
 
     /// Of sources with these names, types and merges, numbered in turn.
@@ -36,6 +39,7 @@ impl Catalog {
             naming: Default::default(),
             keeps_names: false,
             holds_keys: name == "plan",
+            version: 0,
             takes_estimates: merge != Merge::Sum,
             per: None,
             id: SignalId(id),
@@ -73,10 +77,15 @@ impl Catalog {
         self.ids.is_empty()
     }
 
+    /// It changes with anything by which a message is read: an edit, and a raise, which keeps the graph's id.
+    pub fn edition(&self) -> (u64, u32) {
+        (self.graph, self.version)
+    }
+
     /// Asks for one name only, since a meter that stays unknown brings this about in every batch.
     pub async fn is_current(&self, client: &Client) -> bool {
         let Some(name) = self.ids.keys().next() else { return false };
-        matches!(resolve(client, &[name]).await, Ok(Some((_, graph))) if graph == self.graph)
+        matches!(resolve(client, &[name]).await, Ok(Some((signals, graph))) if (graph, version_of(&signals)) == self.edition())
     }
 
     pub fn find(&self, name: &str) -> Result<&SignalInfo> {
@@ -109,6 +118,11 @@ impl Catalog {
     }
 }
 
+/// The oldest, if they were told at different times.
+fn version_of(signals: &[SignalInfo]) -> u32 {
+    signals.iter().map(|signal| signal.version).min().unwrap_or(0)
+}
+
 /// None if one of the patterns matches nothing.
 async fn resolve(client: &Client, patterns: &[&str]) -> Result<Option<(Vec<SignalInfo>, u64)>> {
     match patiently(async || client.signals(patterns).await).await {
@@ -119,4 +133,16 @@ async fn resolve(client: &Client, patterns: &[&str]) -> Result<Option<(Vec<Signa
 
 fn unknown(name: &str) -> anyhow::Error {
     anyhow!("the graph has no source {name:?}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_raise_outdates_a_catalog_of_the_same_graph() {
+        let source = Catalog::with(&[("wh", "int", Merge::Last)], 7).find("wh").unwrap().clone();
+        let at = |version| Catalog::of(vec![SignalInfo { version, ..source.clone() }], 7, Kinds::standard()).edition();
+        assert!(at(6) == at(6) && at(6) != at(7));
+    }
 }

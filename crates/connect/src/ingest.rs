@@ -86,13 +86,13 @@ impl<'a> Ingest<'a> {
         Ok(true)
     }
 
-    /// Tells whether the graph had changed.
+    /// Tells whether the graph or the cluster's version had changed.
     pub async fn follow_graph(&mut self) -> Result<bool> {
-        let known = self.catalog.graph;
+        let known = self.catalog.edition();
         if !self.catalog.is_current(&self.connector.client).await {
             self.load_catalog().await?;
         }
-        Ok(self.catalog.graph != known)
+        Ok(self.catalog.edition() != known)
     }
 
     async fn load_catalog(&mut self) -> Result<()> {

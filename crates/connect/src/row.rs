@@ -167,7 +167,7 @@ impl Row {
         update.check_dating().map_err(anyhow::Error::msg)?;
         ensure!(
             update.quality().is_actual() || source.takes_estimates,
-            "it is an estimate, which no `sum` source takes, and no other before `upgrade finish`"
+            "it is an estimate, which no `sum` source takes"
         );
         let names = [source.naming.keys.as_deref().zip(key_name), source.naming.values.as_deref().zip(value_name)];
         names.iter().flatten().try_for_each(|(space, name)| catalog.names.check(space, name))?;

@@ -46,9 +46,9 @@ pub use engine::author::view::{InputView, InputsView};
 #[doc(hidden)]
 pub use engine::plain::{Blueprint, Forerunner};
 pub use engine::plain::{Engine, Passed, Slot};
+pub use engine::rows::{EstimateRow, Gap, GapCause, SeriesRow};
 #[doc(hidden)]
 pub use engine::rows::{Extract, GapQuery, Gathering, Holders, LevelRows, PagePlace, RowPage, SeriesQuery};
-pub use engine::rows::{Gap, GapCause, SeriesRow};
 pub use model::edit::{Edit, Retune, Rewire};
 pub use model::graph::Graph;
 #[doc(hidden)]

@@ -16,7 +16,7 @@ from ._errors import (
     Unsettled,
 )
 from ._sink import Sink
-from ._values import Frame, Gap, Gaps, Json, Key, Keyed, Receipt, Rows, Series, SignalError, Statement, Update
+from ._values import Estimate, Frame, Gap, Gaps, Json, Key, Keyed, Receipt, Rows, Series, SignalError, Statement, Update
 from ._writer import Writer
 
 __version__ = "0.7.0"
@@ -26,6 +26,7 @@ __all__ = [
     "Client",
     "Denied",
     "Error",
+    "Estimate",
     "Frame",
     "Gap",
     "Gaps",

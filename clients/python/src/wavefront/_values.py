@@ -3,7 +3,7 @@
 import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Literal, Protocol, Self, TypeAlias, TypeVar
+from typing import Any, Literal, NamedTuple, Protocol, Self, TypeAlias, TypeVar
 
 from ._errors import NoValue
 
@@ -156,12 +156,19 @@ class Statement:
     """How much of it estimates cover."""
 
 
+class Estimate(NamedTuple):
+    """The row of a reading that was not measured. It unpacks like any other."""
+
+    at_ms: int
+    value: "Json | SignalError"
+
+
 Row: TypeAlias = "tuple[int, Json | SignalError] | Statement"
 
 
 @dataclass(frozen=True, slots=True)
 class Rows:
-    """A signal's past, all of one wave. A row is a time with a value, or a `Statement`."""
+    """A signal's past, all of one wave. A row is a time with a value, which may be an `Estimate`, or a `Statement`."""
 
     wave: int
     rows: Sequence[Row]
@@ -211,7 +218,7 @@ def _row(row: list[Any] | dict[str, Any]) -> Row:
     if isinstance(row, dict):
         details = [row.get(name) for name in ("difference", "complete", "lines", "missing_ms", "estimated_ms")]
         return Statement(row["start_ms"], row["end_ms"], _value(row["amount"]), row["revision"], *details)
-    return row[0], _value(row[1])
+    return Estimate(row[0], _value(row[1])) if row[2:] else (row[0], _value(row[1]))
 
 
 def _value(value: Json) -> "Json | SignalError":

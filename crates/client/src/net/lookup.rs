@@ -30,7 +30,7 @@ pub struct SignalInfo {
     pub is_mapping: Option<bool>,
     /// Of a source: it rises when an edit adds or replaces the source, which then has none of its name's earlier updates.
     pub born_in: u64,
-    /// It is a source with another merge than `sum`, and the cluster is at version 6 or later.
+    /// It is a source with another merge than `sum`.
     pub takes_estimates: bool,
     /// Where its keys and values may be names.
     pub naming: Naming,
@@ -38,6 +38,8 @@ pub struct SignalInfo {
     pub keeps_names: bool,
     /// It is a source whose values are keys, and no quantities: it has `maps_to`, or is read as a mapping.
     pub holds_keys: bool,
+    /// The cluster's version when this was told, or 0 from a node of 0.6.0. After a raise it must be asked again.
+    pub version: u32,
 }
 
 impl SignalInfo {
@@ -90,6 +92,7 @@ impl Client {
             holds_keys: signal.has_maps_to
                 || signal.is_mapping == Some(true)
                 || signal.is_source && !signal.named_values.is_empty(),
+            version: found.version,
             merge: signal.is_source.then(|| signal.merge().into()),
             name: signal.name,
             per: Some(signal.per).filter(|per| !per.is_empty()),

@@ -32,6 +32,6 @@ pub use parts::Parts;
 pub use pool::{Retries, WriterId, WriterPool};
 pub use series::{Gaps, GapsRead, Rows, SeriesRead};
 pub use sink::Sink;
-pub use wavefront_graph::{AnyKey, Gap, GapCause, KeyName, Quality, SeriesRow, key_of};
+pub use wavefront_graph::{AnyKey, EstimateRow, Gap, GapCause, KeyName, Quality, SeriesRow, key_of};
 pub use wavefront_proto::Only;
 pub use writer::{Pending, Writer};

@@ -146,6 +146,7 @@ impl Memory {
             final_ms,
             origin: None,
             is_paired: false,
+            grades: Default::default(),
             via: 0,
         })
     }
@@ -298,6 +299,7 @@ impl Memory {
                 final_ms,
                 origin: None,
                 is_paired: false,
+                grades: Default::default(),
                 via: 0,
             }
         })

@@ -1,5 +1,6 @@
 //! Dated changes that can be taken back, as sources make them and accumulators pass them on.
 
+use super::quality::Grade;
 use crate::{Data, ExactSum, Number, Reading, Result, RuleSet};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -32,6 +33,10 @@ pub struct Change<T> {
     #[doc(hidden)]
     #[serde(skip)]
     pub is_paired: bool,
+    /// Of the old and the new reading. Version 6 tells none.
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub grades: [Grade; 2],
 }
 
 /// The `origin` of a report, in which a `register` or an `energy` tells the `fresh` kinds of a meter that had readings,
@@ -57,6 +62,7 @@ impl<T> From<Reading<T>> for Change<T> {
             origin: None,
             via: 0,
             is_paired: false,
+            grades: Default::default(),
         }
     }
 }
@@ -90,6 +96,7 @@ impl<T> Change<T> {
             origin: self.origin,
             via: self.via,
             is_paired: self.is_paired,
+            grades: self.grades,
         })
     }
 
@@ -152,7 +159,18 @@ impl<N: Number> Amount<N> {
 impl<N> From<Amount<N>> for Change<N> {
     fn from(Amount { at_ms, until_ms, value, is_taken_back }: Amount<N>) -> Self {
         let (old, new) = if is_taken_back { (Some(value), None) } else { (None, Some(value)) };
-        Self { key: 0, at_ms, until_ms, old, new, final_ms: u64::MAX, origin: None, via: 0, is_paired: false }
+        Self {
+            key: 0,
+            at_ms,
+            until_ms,
+            old,
+            new,
+            final_ms: u64::MAX,
+            origin: None,
+            via: 0,
+            is_paired: false,
+            grades: Default::default(),
+        }
     }
 }
 

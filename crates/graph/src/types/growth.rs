@@ -157,6 +157,7 @@ impl Change<Value> {
         final_ms: u64::MAX,
         origin: None,
         is_paired: false,
+        grades: [super::quality::Grade::Actual; 2],
         via: 0,
     };
 }

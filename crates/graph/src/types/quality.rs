@@ -24,6 +24,21 @@ impl Quality {
     }
 }
 
+/// What a reading is, and why an estimate does not count. Version 6 has the first two. Stored by number.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Grade {
+    #[default]
+    Actual,
+    Estimate,
+    /// An estimate of a dial that counts. Its rise is provisional, and has no say in how actual readings are judged.
+    OfDial,
+    /// An estimate of a dial that is ahead of the next actual reading.
+    Contradicted,
+    /// An estimate that shares time with an actual reading.
+    Displaced,
+}
+
 /// Of two values for one reading, and of two intervals that overlap, that with the greater one stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Revision {

@@ -13,6 +13,7 @@ mod dated_edits;
 mod divisors;
 mod edited;
 mod edits;
+mod estimates;
 mod exact;
 mod exchanges;
 #[expect(clippy::disallowed_methods, reason = "it writes graph files")]
@@ -28,6 +29,7 @@ mod keys;
 mod mended_invoices;
 mod meters;
 mod migrations;
+mod old_readings;
 mod own_prices;
 mod parts;
 mod past_edits;

@@ -24,7 +24,7 @@ fn meters(rule_set: RuleSet) -> [Meter; 2] {
 
 impl Meter {
     /// It has no end if `length_ms` is 0.
-    fn reading(&mut self, at_ms: u64, length_ms: u64, value: Option<i64>, rank: (Quality, u64)) -> &mut Self {
+    pub fn reading(&mut self, at_ms: u64, length_ms: u64, value: Option<i64>, rank: (Quality, u64)) -> &mut Self {
         let update = Update::new(self.rig.id("wh"), 7, value.map(Value::Int));
         let until_ms = (length_ms > 0).then_some(at_ms + length_ms);
         let update = Update { at_ms: Some(at_ms), until_ms, revision: rank.1, ..update };
@@ -122,17 +122,13 @@ fn a_minute_between_intervals_and_a_retirement_are_no_gaps() {
 }
 
 #[test]
-fn a_dial_has_no_gaps_and_its_estimate_covers_the_time_to_its_next_reading() {
+fn a_dial_has_no_gaps_and_both_rises_beside_its_estimate_are_estimated() {
     for (per, length_ms) in [(None, 0), (Some("meter"), 0), (None, HOUR), (Some("meter"), HOUR)] {
         let mut meter = Meter::new(&signals("register", &json!({})), per, RuleSet::NEWEST);
         for (hour, quality) in [(0, Actual), (20, Estimated), (26, Actual)] {
             meter.reading(day(0) + hour * HOUR, length_ms, Some(hour as i64), (quality, 0));
         }
-        let stated = meter.stated(0);
-        assert_eq!(
-            stated.as_array().unwrap()[1..],
-            [json!(true), json!(0), json!(if length_ms > 0 { 60 } else { 240 })]
-        );
+        assert_eq!([meter.stated(0), meter.stated(1)[3].clone()], [json!([24, true, 0, 24 * 60]), json!(2 * 60)]);
     }
 }
 

@@ -79,9 +79,9 @@ fn a_file_that_comes_again_neither_undoes_a_correction_nor_counts_twice() {
 #[test]
 fn a_held_interval_keeps_no_reading_of_its_time_from_counting() {
     let rig = &mut Rig::new(&[json!({"name": "m", "remember": 1})]);
-    // The first expires, and the second overlaps both it and the one that is held.
+    // The first expires, and the second counts, and overlaps both it and the one that is held.
     interval(rig, NOW - 2 * HOUR, HOUR, Some(1));
-    interval(rig, NOW - 2 * HOUR + 1, 2 * HOUR, Some(2));
+    interval(rig, NOW - 2 * HOUR + 1, 2 * HOUR, Some(2)).revision(1);
     interval(rig, NOW, HOUR, Some(3)).wave(NOW);
     assert_eq!(rig.reading("m", 0, 4, Some(NOW)).wave(NOW).get("m"), 4);
     assert_eq!(rig.wave(NOW + HOUR).get("m"), 4);

@@ -41,14 +41,16 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
             is_source: graph.is_source(id),
             is_mapping: (graph.is_source(id) && graph.per(id).is_some()).then(|| graph.is_mapping(id)),
             born_in: graph.born_in(id),
-            takes_estimates: graph.takes_estimates(id),
+            // An earlier graph is raised before it takes a write, so no writer may go by its rules.
+            takes_estimates: graph.is_source(id) && graph.merge(id) != wavefront_graph::Merge::Sum,
             keeps_names: graph.keeps_names(id),
             has_maps_to: graph.maps_to(id).is_some(),
             named_keys: naming.keys.unwrap_or_default(),
             named_values: naming.values.unwrap_or_default(),
             merge: if graph.is_source(id) { proto::Merge::from(graph.merge(id)).into() } else { 0 },
         });
-        proto::Signals { graph: program.graph_id(), signals: signals.collect(), survey: None }
+        let version = graph.rule_set().number().into();
+        proto::Signals { graph: program.graph_id(), signals: signals.collect(), survey: None, version }
     })
     .await
 }

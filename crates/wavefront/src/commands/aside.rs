@@ -49,7 +49,7 @@ fn table(SetAsideReport { wave, signals }: &SetAsideReport, names: &KeyNames) ->
                 Cause::Doubted => "doubted: it is implausible, and the last before its meter was taken out",
                 Cause::Corrected => "a correction has replaced it",
                 Cause::Conflict => "conflict: it may be a repeat as well as news",
-                Cause::Overlap | Cause::OverlapUntil(_) => "overlap: another interval counts in its place",
+                Cause::Overlap | Cause::OverlapUntil(_) => "overlap: another reading counts in its place",
             };
             writeln!(out, "  {value} at {time} (key {}, wave {wave}): {cause}", names.of(*key))?;
         }

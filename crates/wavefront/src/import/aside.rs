@@ -168,7 +168,8 @@ impl Uncounted {
         (self.overlapped.rows > 0).then(|| {
             format!(
                 "{}{} set aside, as other intervals cover the same time{}\n\
-                 The highest revision counts, and then the shorter interval. To replace those, give these rows a higher revision.",
+                 The highest revision counts, and then the shorter interval. To replace those, give these rows a higher revision. \
+                 No estimate replaces an actual reading.",
                 if self.unlisted > 0 { "at least " } else { "" },
                 rows_were(self.overlapped.rows),
                 self.overlapped.first_lines()

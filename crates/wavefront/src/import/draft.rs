@@ -120,7 +120,8 @@ impl<'a> Draft<'a> {
         }
         let is_estimated = quality == Quality::Estimate && kind == RowKind::Reading && source.takes_estimates;
         let flags = if is_estimated { flags | Entry::ESTIMATED } else { flags };
-        // The hashes in records know no substitutes.
+        let is_substitute = quality == Quality::Substitute && kind == RowKind::Reading;
+        let flags = if is_substitute { flags | Entry::SUBSTITUTE } else { flags };
         let quality = if quality == Quality::Substitute { Quality::Estimate } else { quality };
         let (form, bits, shelf_offset) = self.shelf.put(value)?;
         let entry = Entry {

@@ -78,6 +78,8 @@ impl Entry {
     pub const CLOCK_LEFT: u8 = 4;
     /// It is an estimate, and its source knows of those.
     pub const ESTIMATED: u8 = 8;
+    /// It is a reading that has the [`Quality`] of an estimate, and is sent as an actual one.
+    pub const SUBSTITUTE: u8 = 16;
 
     #[inline]
     pub fn has(&self, flag: u8) -> bool {

@@ -132,7 +132,7 @@ impl<'a> Packer<'a> {
             true => load.updates.push(sheet.sent_update(row)?),
             false => load.updates.push_single(sheet.sent_update(row)?),
         }
-        for row in group.iter().filter(|row| row.standing == Standing::Replaced) {
+        for row in group.iter().filter(|row| matches!(row.standing, Standing::Replaced | Standing::Follows)) {
             load.updates.push_single(sheet.sent_update(row)?);
         }
         Ok(())

@@ -30,6 +30,8 @@ pub enum Standing {
     Stood,
     /// It never changed its reading.
     Idle,
+    /// It is an estimate after the withdrawal that stands. Only its source knows whether that has withdrawn an actual reading.
+    Follows,
 }
 
 impl Deref for Row {

@@ -6,6 +6,7 @@ use super::problems::Problems;
 use super::row::{Row, Standing};
 use super::sheet::Summary;
 use super::sort::{Sorted, Sorter};
+use super::values::Quality;
 use anyhow::Result;
 use std::collections::HashSet;
 use wavefront_client::SignalInfo;
@@ -42,9 +43,14 @@ fn identity(entry: &Entry) -> ((SignalId, u64), u64, u64) {
     (entry.meter(), entry.time_ms, if entry.kind == RowKind::Reading { entry.end_ms } else { entry.bits })
 }
 
-/// These are stored in notes, so they must never change.
+/// These are stored in notes, so a row whose hash changes is sent again.
 #[inline]
-fn hash(&Entry { key, time_ms, end_ms, revision, bits, form, quality, .. }: &Entry, name: u64, number: u64) -> u64 {
+fn hash(
+    &Entry { key, time_ms, end_ms, revision, bits, form, quality, flags, .. }: &Entry,
+    name: u64,
+    number: u64,
+) -> u64 {
+    let quality = if flags & Entry::SUBSTITUTE == 0 { quality } else { Quality::Substitute };
     let mut words = [name, key, time_ms, end_ms, revision, bits, number, form as u64 | (quality as u64) << 8];
     words.iter_mut().for_each(|word| *word = word.to_le());
     xxh3_64(words.as_bytes())
@@ -86,6 +92,12 @@ fn choose(rows: &mut [Row]) {
     for row in rows.iter_mut().filter(|row| row.standing == Standing::Stood && row.has_revision_of(&stands)) {
         if values.insert((row.form, row.bits)) {
             row.standing = Standing::Replaced;
+        }
+    }
+    if rows.iter().all(|row| row.has(Entry::ESTIMATED) || !row.has_value()) && !stands.has(Entry::ESTIMATED) {
+        let last = (0..rows.len()).max_by_key(|&place| rows[place].revision).expect("a group has rows");
+        if rows[last].has(Entry::ESTIMATED) {
+            rows[last].standing = Standing::Follows;
         }
     }
 }

@@ -31,6 +31,7 @@ pub(super) fn signals() -> Vec<SignalInfo> {
         naming: Default::default(),
         keeps_names: false,
         holds_keys: name == "plan",
+        version: 0,
         born_in: 0,
         takes_estimates: name != "events",
         per: matches!(name, "dial" | "plan").then(|| "meter".into()),

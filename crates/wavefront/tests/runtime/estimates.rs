@@ -99,3 +99,54 @@ fn gaps_tell_what_is_missing_and_what_is_estimated() {
         format!("start,end,cause\n{row},missing")
     );
 }
+
+#[test]
+fn an_export_imports_as_what_it_was() {
+    let sources = ["wh", "csv", "parquet"].map(|name| json!({"name": name, "per": "meter"}));
+    let graph = json!({"keys": {"meter": {"expected": 10, "retain_days": 36_500}}, "sources": sources});
+    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&graph), &[]);
+    let (node, shell, folder) = (cluster.node(0), Shell::of(&cluster), tempfile::tempdir().unwrap());
+    let reading = |key, seconds: u64| json!({"source": "wh", "key": key, "at_ms": AT_MS + 1000 * seconds, "value": 5});
+    let mut updates = [reading(1, 0), reading(2, 0), reading(2, 1), reading(2, 3), reading(3, 0)];
+    (updates[2]["quality"], updates[3]["quality"]) = ("estimated".into(), "estimated".into());
+    updates[2]["until_ms"] = (AT_MS + 2000).into();
+    assert_eq!(node.try_write(1, json!(updates)).0, 200);
+
+    let rows = |name| node.get(&format!("/v1/series?signal={name}&from_ms=0&to_ms={}", 2 * AT_MS))["keys"].clone();
+    for format in ["csv", "parquet"] {
+        let file = folder.path().join(format!("export.{format}"));
+        shell.ok(&format!("series wh --from 2026-01-01T00:00Z --output {}", file.display()));
+        shell.ok(&format!("import {} --source {format}", file.display()));
+        assert_eq!(rows(format), rows("wh"));
+    }
+    assert_eq!(rows("wh")["2"][1], json!([AT_MS + 1000, 5, {"quality": "estimated", "until_ms": AT_MS + 2000}]));
+    assert_eq!(shell.ok("series wh --from 2026-01-01T00:00Z --key 1").trim(), "time,value\n2026-01-01T00:00:00Z,5");
+}
+
+#[test]
+fn a_gap_keeps_a_later_estimate_of_its_file_out_only_if_it_withdraws_an_actual_reading() {
+    let graph = json!({"keys": {"meter": {"expected": 10, "retain_days": 36_500}}, "sources": [{"name": "wh", "per": "meter"}]});
+    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&graph), &[]);
+    let (node, shell, folder) = (cluster.node(0), Shell::of(&cluster), tempfile::tempdir().unwrap());
+    assert_eq!(node.try_write(1, json!([{"source": "wh", "key": 2, "at_ms": AT_MS, "value": 5}])).0, 200);
+    let rows = [(1, ","), (1, "6,estimated"), (2, ","), (2, "6,estimated"), (3, "6,estimated"), (3, ",")];
+    let (file, rows) = (folder.path().join("rows.csv"), rows.map(|(key, rest)| format!("{key},{AT_MS},{rest}\n")));
+    std::fs::write(&file, format!("key,at_ms,value,quality\n{}", rows.concat())).unwrap();
+    shell.ok(&format!("import {} --source wh --withdraw-gaps", file.display()));
+    assert_eq!(node.values("wh")["wh"]["keys"], json!({"1": 6}));
+}
+
+#[test]
+fn the_export_of_a_plain_source_has_its_keys_and_a_substitute_is_another_row_than_its_estimate() {
+    let graph = json!({"sources": [{"name": "tx", "merge": "sum_by_key"}]});
+    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&graph), &[]);
+    let (shell, folder) = (Shell::of(&cluster), tempfile::tempdir().unwrap());
+    let file = folder.path().join("rows.csv");
+    let exports = ["estimated", "substituted"].map(|quality| {
+        std::fs::write(&file, format!("key,at_ms,value,quality\n0,{AT_MS},1,actual\n2,{AT_MS},5,{quality}\n")).unwrap();
+        shell.ok(&format!("import {} --source tx", file.display()));
+        shell.ok("series tx --from 2026-01-01T00:00Z").replace("2026-01-01T00:00:00Z", "T")
+    });
+    assert_eq!(exports[0].trim(), "key,time,value,end,quality\n0,T,1,,\"actual\"\n2,T,5,,\"estimated\"");
+    assert_eq!(exports[1].trim(), "key,time,value\n0,T,1\n2,T,5");
+}

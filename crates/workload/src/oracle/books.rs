@@ -4,6 +4,7 @@ use super::keyed::limits_of;
 use super::revised::Scope;
 use super::rules::definition::Definition;
 use super::rules::edits::EditDate;
+use super::rules::estimates::DialTerms;
 use super::rules::growth::{Cuts, Part, Stretch};
 use super::rules::readings::Updates;
 use super::rules::time::{Moment, NEVER, Onset};
@@ -35,6 +36,8 @@ fn for_each_of(all: &mut [Updates], ids: &[SignalId], visit: impl Fn(usize, &mut
 
 #[derive(Default)]
 pub struct Books {
+    /// Whether the sources rank their readings by version 7. `None` until they have followed the present graph.
+    ranked_by: Option<bool>,
     pub facts: Facts,
     /// Those from version 5 on, each with its start and its end.
     pub outages: Vec<(u64, u64)>,
@@ -88,6 +91,7 @@ impl Books {
 
     fn define(&mut self, graph: &Graph, date: EditDate, is_added: impl Fn(SignalId) -> bool) {
         self.onsets.push(date.onset());
+        self.ranked_by = None;
         graph.ids().for_each(|id| self.facts.define(graph, id, date, is_added(id)));
         graph.ids().for_each(|id| self.facts.find_price_parts(id, &self.onsets));
         let len = self.facts.definitions.len();
@@ -172,6 +176,15 @@ impl Books {
     }
 
     pub fn release(&mut self, graph: &Graph, now: Moment) {
+        let is_ranked = graph.rule_set() >= wavefront_graph::RuleSet::Seven;
+        let has_new_rules = self.ranked_by.replace(is_ranked) != Some(is_ranked);
+        for source in graph.ids().take(if has_new_rules { graph.source_count() } else { 0 }) {
+            let is_ranked = is_ranked && graph.merge(source) != wavefront_graph::Merge::Sum;
+            let dial = DialTerms::of(graph.tracks(source)).filter(|_| is_ranked);
+            if self.facts.written[source.index()].follow_rules(is_ranked, dial, now) {
+                self.note_writing(source);
+            }
+        }
         for source in std::mem::take(&mut self.holders) {
             let (written, merge, limits) =
                 (&mut self.facts.written[source.index()], graph.merge(source), limits_of(graph, source));
@@ -232,8 +245,9 @@ impl Books {
     }
 
     /// Once all is written. Gives the sources whose values must be worked out, rising.
-    pub fn settle_sources(&mut self, graph: &Graph) -> Vec<SignalId> {
+    pub fn settle_sources(&mut self, graph: &Graph, now: Moment) -> Vec<SignalId> {
         self.touched.sort_unstable();
+        self.touched.iter().for_each(|source| self.facts.written[source.index()].judge_estimates(now));
         let sources =
             if self.is_afresh { graph.ids().take(graph.source_count()).collect() } else { self.touched.clone() };
         sources.iter().for_each(|&source| self.settle(source));

@@ -404,7 +404,7 @@ impl Oracle {
                     updates = self.keys.admit(graph, (witness, &books.facts), wave, time, updates);
                 }
                 books.write(graph, updates, *now, time.doubt_ms());
-                books.settle_sources(graph)
+                books.settle_sources(graph, *now)
             }
         };
         self.changed.clear();
@@ -426,6 +426,9 @@ impl Oracle {
                 self.written.iter().chain(&self.changed).for_each(|id| tallies.updates[id.index()] = (0, 0))
             }
             Memory::Facts(books) => {
+                if let Some(witness) = self.witness.as_ref().filter(|_| self.state.graph.has_keys()) {
+                    handovers::note_expired_estimates(books, witness, self.state.now);
+                }
                 books.end_wave(&self.state.graph, self.state.now);
                 books.is_afresh = !self.has_shortcuts;
             }

@@ -41,8 +41,8 @@ struct List<'a> {
     /// What earlier processes had saved.
     inherited_to: Option<Rank>,
     /// By their places on the shelf, the graphs by which saved batches have listed records, and the batch under way.
-    listed: HashMap<u64, u64>,
-    listing: HashMap<u64, u64>,
+    listed: HashMap<u64, (u64, u32)>,
+    listing: HashMap<u64, (u64, u32)>,
 }
 
 impl<'a> SortedRound<'a> {
@@ -150,7 +150,7 @@ impl List<'_> {
     /// Lists the record of an item that does not count, with all its causes. Tells how much that added.
     fn add(&mut self, item: &Ranked, catalog: &Catalog, draft: &mut Draft) -> Result<usize> {
         let listed_by = self.listing.get(&item.shelved_at).or(self.listed.get(&item.shelved_at));
-        if listed_by == Some(&catalog.graph) {
+        if listed_by == Some(&catalog.edition()) {
             return Ok(0);
         }
         let Shelved { message, mut causes, mut rows } = self.shelf.get(item.shelved_at)?;
@@ -164,7 +164,7 @@ impl List<'_> {
             }
         }
         if rows.iter().any(|(rank, _)| *rank > item.rank) {
-            self.listing.insert(item.shelved_at, catalog.graph);
+            self.listing.insert(item.shelved_at, catalog.edition());
         }
         draft.unusable += i64::from(!was_counted);
         draft.aside.push(Entry::new(&message, causes));

@@ -138,6 +138,8 @@ pub(crate) struct SourcePart {
     pub(super) outages: Outages,
     #[serde(skip)]
     must_note_horizon: bool,
+    #[serde(skip)]
+    must_review: bool,
     /// It has held intervals since before it became a mapping.
     #[serde(skip)]
     must_drop_ends: bool,
@@ -235,7 +237,7 @@ impl SourcePart {
 
     /// The time of the clocks at which the first held fact is due.
     pub(super) fn due_ms(&self) -> Option<u64> {
-        let is_outdated = self.must_note_horizon || self.must_drop_ends || !self.retuned.is_empty();
+        let is_outdated = self.must_note_horizon || self.must_review || self.must_drop_ends || !self.retuned.is_empty();
         if is_outdated { Some(0) } else { self.book.first_due_ms() }
     }
 
@@ -291,6 +293,8 @@ impl SourcePart {
         }
         self.tracks.set(&source.tracks, (source.rules.rule_set, source.edit.as_deref()), series, standing);
         self.must_note_horizon = source.rules.expiry.is_some() && !self.book.has_noted_horizon();
+        self.book.begin_ranking(&source.rules);
+        self.must_review = source.merge != Merge::Sum && self.book.needs_review(&source.rules);
         self.must_drop_ends = source.drops_ends && self.held_intervals().next().is_some();
         self.tracked = self.tracks.sorts().map(|of| (of, Amounts::default())).collect();
     }
@@ -303,6 +307,10 @@ impl SourcePart {
             self.given.push((key, Some(self.total(key, writing.source))));
         }
         self.book.note_horizon(&writing.intake());
+        if self.must_review {
+            self.book.review(&mut writing.intake());
+            self.must_review = self.book.needs_review(&writing.source.rules);
+        }
         if std::mem::take(&mut self.must_drop_ends) {
             for held in Vec::from_iter(self.held_intervals().cloned()) {
                 self.book.unusual().held.remove(held.place());

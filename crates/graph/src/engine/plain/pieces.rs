@@ -37,7 +37,18 @@ fn placed(piece: &Piece, values: Change<Value>) -> Change<Value> {
     let at_ms = piece.arrival.is_none().then_some(piece.from_ms);
     let (until_ms, final_ms) = ((!piece.is_point()).then_some(piece.to_ms), piece.final_ms);
     let (old, new) = if piece.is_taken_back { (values.new, values.old) } else { (values.old, values.new) };
-    Change { key: piece.key, at_ms, until_ms, old, new, final_ms, origin: None, is_paired: false, via: piece.via }
+    Change {
+        key: piece.key,
+        at_ms,
+        until_ms,
+        old,
+        new,
+        final_ms,
+        origin: None,
+        is_paired: false,
+        grades: Default::default(),
+        via: piece.via,
+    }
 }
 
 fn unsigned<N: Number>(piece: &Piece) -> N::Sum {

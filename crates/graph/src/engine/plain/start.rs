@@ -10,6 +10,7 @@ use crate::engine::author::reactor::Moment;
 use crate::engine::keyed::{KeyedCircuit, Ledger};
 use crate::engine::metering::prices::Stamp;
 use crate::model::source::Rules;
+use crate::model::source::dials::DialRules;
 use crate::model::source::expiry::Expiry;
 use crate::storage::chunk::scoped;
 use crate::{Error, Graph, GraphError, Merge, Result, RuleSet, SignalId, Use, Value};
@@ -208,7 +209,8 @@ pub(crate) fn source_rules(graph: &Graph, source: SignalId) -> Rules {
     });
     let (keeps_undated, rule_set) = (graph.keeps_undated(source), graph.rule_set());
     let untraced_ms = graph.untraced_before_ms(source);
-    Rules { remember, spared_ms, expiry, ahead_ms, mended_from_ms, untraced_ms, keeps_undated, rule_set }
+    let dial = DialRules::of(graph, source);
+    Rules { remember, spared_ms, expiry, ahead_ms, mended_from_ms, untraced_ms, keeps_undated, dial, rule_set }
 }
 
 /// Finds the first values of other engines' reactors with a second engine, which owns them and all unsaved reactors

@@ -15,5 +15,5 @@ pub use gaps::{Gap, GapCause};
 pub use levels::LevelRows;
 pub(crate) use levels::{KeyPast, SourcePast};
 pub use query::{Asked, GapQuery, Holders, SeriesQuery};
+pub use sheet::{EstimateRow, Gathering, RowPage, SeriesRow};
 pub(crate) use sheet::{FORGOTTEN, Sheet, UNPRICED};
-pub use sheet::{Gathering, RowPage, SeriesRow};

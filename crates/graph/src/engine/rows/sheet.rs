@@ -7,7 +7,8 @@ use crate::model::source::HeldFacts;
 use crate::storage::store::{Lost, Sample, Series, samples};
 use crate::types::amounts::Amounts;
 use crate::types::piece::Piece;
-use crate::{Data, Error, Graph, Result, Value};
+use crate::types::quality::Grade;
+use crate::{Data, Error, Graph, Quality, Result, Value};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -33,17 +34,49 @@ pub struct SeriesRow {
     pub value: Value,
     /// The period's end, and the revision.
     pub statement: Option<(u64, u64)>,
-    /// The further fields of an `invoice`'s statement, as a JSON object.
+    /// The further fields of an `invoice`'s statement, or a reading's [estimate](Self::estimate) and [key](Self::key), as a JSON object.
     pub details: Option<Arc<str>>,
 }
 
+/// What a source's row tells of an estimate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EstimateRow {
+    pub quality: Quality,
+    /// The end of its interval.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub until_ms: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReadingDetails {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<u64>,
+    #[serde(flatten)]
+    estimate: Option<EstimateRow>,
+}
+
 impl SeriesRow {
-    /// The form that clients see: `[at_ms, value]`, or a statement.
+    fn of_reading(&self) -> Option<ReadingDetails> {
+        serde_json::from_str(self.details.as_deref().filter(|_| self.statement.is_none())?).ok()
+    }
+
+    /// Among the readings of all keys of a plain source: its own, unless that is 0.
+    pub fn key(&self) -> Option<u64> {
+        self.of_reading()?.key
+    }
+
+    /// `None` unless it is the row of an estimate.
+    pub fn estimate(&self) -> Option<EstimateRow> {
+        self.of_reading()?.estimate
+    }
+
+    /// The form that clients see: `[at_ms, value]`, the same with the fields of an estimate, or a statement.
     pub fn as_json(&self) -> impl Serialize + '_ {
         #[derive(Serialize)]
         #[serde(untagged)]
         enum Json<V> {
             Pair(u64, V),
+            Estimate(u64, V, EstimateRow),
             Statement {
                 start_ms: u64,
                 end_ms: u64,
@@ -53,12 +86,15 @@ impl SeriesRow {
                 details: Option<serde_json::Map<String, serde_json::Value>>,
             },
         }
-        let details = self.details.as_deref().and_then(|text| serde_json::from_str(text).ok());
+        let details = self.statement.and(self.details.as_deref()).and_then(|text| serde_json::from_str(text).ok());
         match (self.at_ms, self.value.as_json(), self.statement) {
             (start_ms, amount, Some((end_ms, revision))) => {
                 Json::Statement { start_ms, end_ms, amount, revision, details }
             }
-            (at_ms, value, None) => Json::Pair(at_ms, value),
+            (at_ms, value, None) => match self.estimate() {
+                Some(estimate) => Json::Estimate(at_ms, value, estimate),
+                None => Json::Pair(at_ms, value),
+            },
         }
     }
 }
@@ -252,19 +288,24 @@ impl<'a> Sheet<'a> {
             let gaps = gaps::gaps(series, of_key, self.query.times.clone(), every_ms);
             return gaps.into_iter().for_each(|gap| self.push(key, gap.into_row()));
         }
+        let own_key = Some(of_key).filter(|_| of_key != key && self.query.key.is_none());
+        let reading = |sample, grade| reading(sample, grade, own_key);
         let held = held.filter(|_| self.query.step_ms.is_none());
-        let foreseen = held.and_then(|held| held.foreseen(&series.dated, of_key, self.times()));
+        let foreseen = held.and_then(|held| held.foreseen(&series.dated, of_key, self.times(), self.graph.rule_set()));
         let has_dated = foreseen.is_some();
-        samples(foreseen.into_iter().flatten()).for_each(|sample| self.push(key, reading(sample)));
-        series.kept_of(of_key, self.times(), &mut |kept| match (kept, self.query.step_ms) {
+        for datum in foreseen.into_iter().flatten() {
+            let grade = datum.grade();
+            samples([datum].into_iter()).for_each(|sample| self.push(key, reading(sample, grade)));
+        }
+        series.graded_of(of_key, self.times(), |kept, grade| match (kept, self.query.step_ms) {
             (Ok(_) | Err(Sample { arrival: None, .. }), _) if has_dated => {}
             (Ok(run), Some(_)) => {
                 self.amounts += run.ints.len();
                 with_steps!(self, key, |steps| steps.add_run(run, &self.ruler));
             }
             (Err(sample), Some(_)) => self.add_piece(key, &pieces::of_sample(sample)),
-            (Ok(run), None) => (0..run.ints.len()).for_each(|step| self.push(key, reading(run.sample(step)))),
-            (Err(sample), None) => self.push(key, reading(sample)),
+            (Ok(run), None) => (0..run.ints.len()).for_each(|step| self.push(key, reading(run.sample(step), grade))),
+            (Err(sample), None) => self.push(key, reading(sample, grade)),
         });
     }
 
@@ -287,8 +328,11 @@ impl<'a> Sheet<'a> {
     }
 }
 
-fn reading(Sample { time_ms, value, .. }: Sample) -> SeriesRow {
-    SeriesRow { at_ms: time_ms, value, statement: None, details: None }
+fn reading(Sample { time_ms, until_ms, value, .. }: Sample, grade: Grade, key: Option<u64>) -> SeriesRow {
+    let estimate = (grade != Grade::Actual).then_some(EstimateRow { quality: Quality::Estimated, until_ms });
+    let details = (key.is_some() || estimate.is_some()).then_some(ReadingDetails { key, estimate });
+    let details = details.map(|it| serde_json::to_string(&it).expect("numbers encode").into());
+    SeriesRow { at_ms: time_ms, value, statement: None, details }
 }
 
 /// Adds up the shares that the parts of a gathering kind's input have in the rows of a [scattered](SeriesQuery::is_scattered) query.

@@ -1,6 +1,7 @@
 //! Decides at the end of a wave's writes which readings count, where very many of a key's intervals overlap.
 //!
 //! One by one, each would look at all the others. Until then, none of those counts that has not counted before.
+//! Since version 7 that is done by the [ranking](super::sent).
 
 use super::logbook::{FactIntake, Logbook};
 use super::overlaps::{counted, rank};
@@ -23,11 +24,11 @@ pub(crate) struct Crowd {
 
 /// The ends of stretches of time that do not touch, by their starts.
 #[derive(Default)]
-struct Cover(BTreeMap<u64, u64>);
+pub(super) struct Cover(BTreeMap<u64, u64>);
 
 impl Cover {
     /// Tells whether it had none of these times.
-    fn add(&mut self, times: Range<u64>) -> bool {
+    pub fn add(&mut self, times: Range<u64>) -> bool {
         let (Range { mut start, mut end }, mut is_free) = (times.clone(), true);
         while let Some((&from_ms, &to_ms)) = self.0.range(..=end).next_back().filter(|&(_, &to_ms)| to_ms >= start) {
             is_free &= to_ms <= times.start || times.end <= from_ms;
@@ -38,7 +39,11 @@ impl Cover {
         is_free
     }
 
-    fn touches(&self, reading: &Datum) -> bool {
+    pub fn hull(&self) -> Option<Range<u64>> {
+        Some(*self.0.first_key_value()?.0..*self.0.last_key_value()?.1)
+    }
+
+    pub fn touches(&self, reading: &Datum) -> bool {
         self.0.range(..reading.end_ms()).next_back().is_some_and(|(_, &to_ms)| to_ms > reading.time_ms)
     }
 }
@@ -46,6 +51,7 @@ impl Cover {
 impl Logbook {
     pub fn has_crowds(&self) -> bool {
         self.unusual.as_ref().is_some_and(|it| !it.crowds.is_empty())
+            || self.unshown.as_ref().is_some_and(|it| it.has_open_keys())
     }
 
     pub(super) fn is_crowded(&self, reading: &Datum) -> bool {
@@ -71,12 +77,12 @@ impl Logbook {
         crowds.into_iter().flatten().for_each(|(key, crowd)| self.settle_crowd(key, &crowd, intake));
         intake.changes[first_change..].sort_by_key(|change| (change.key, change.new.is_some()));
         pair_ends(&mut intake.changes[first_change..], intake.rules.rule_set);
+        self.rank_the_rest(intake);
+        self.settle_dials(intake);
     }
 
     fn settle_crowd(&mut self, key: u64, Crowd { times, news }: &Crowd, intake: &mut FactIntake) {
-        let (Some((&from_ms, _)), Some((_, &to_ms))) = (times.0.first_key_value(), times.0.last_key_value()) else {
-            return;
-        };
+        let Some(Range { start: from_ms, end: to_ms }) = times.hull() else { return };
         // Whether a neighbour counts depends on its own neighbours.
         let head = self.series.dated.head(key);
         let around = from_ms.saturating_sub(2 * head.span_ms_max)..=to_ms + head.span_ms_max;

@@ -1,7 +1,10 @@
 //! Readings and events that wait for their time.
 
 use super::crowds::judge_all;
+use super::ranking::rank_all;
+use crate::RuleSet;
 use crate::storage::store::{Datum, Direction, KeyedStore, KnownBy, Place};
+use crate::types::quality::Grade;
 use itertools::Itertools;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,14 +40,18 @@ impl HeldFacts {
 
     /// What will count of a key's `stored` and held facts that begin in these times, once all are due. `None` if no held
     /// one concerns them.
-    pub fn foreseen(&self, stored: &KeyedStore, key: u64, times: Range<u64>) -> Option<Vec<Datum>> {
+    pub fn foreseen(&self, stored: &KeyedStore, key: u64, times: Range<u64>, rule_set: RuleSet) -> Option<Vec<Datum>> {
         let head = stored.head(key);
         let span_ms = self.within(key, 0..=u64::MAX).map(|it| it.span_ms).max()?.max(head.span_ms_max);
         let around = times.start.saturating_sub(span_ms)..=times.end.max(times.start).saturating_add(span_ms);
         let has_events = self.within(key, around.clone()).next()?.known_by == KnownBy::Content;
         let held = self.within(key, around.clone()).cloned();
         let mut all = Vec::from_iter(stored.range((key, head), around, Direction::Rising).chain(held));
-        if !has_events {
+        if !has_events && rule_set >= RuleSet::Seven {
+            all.sort_by_key(Datum::place);
+            rank_all(&mut all);
+            all.retain(|it| it.grade() != Grade::Contradicted);
+        } else if !has_events {
             all = judge_all(all).map(|(counts, reading)| Datum { count: counts.into(), ..reading }).collect();
         }
         all.retain(|it| times.contains(&it.time_ms));

@@ -6,13 +6,15 @@ use super::Rules;
 use super::crowds::Crowd;
 use super::events::Imported;
 use super::held::HeldFacts;
+use super::review::RankedBy;
+use super::sent::Unshown;
 use crate::limits::DUE_LEAD_MS;
 use crate::storage::store::{Datum, KeyedStore, KnownBy, Series};
 use crate::{Aside, Cause, Change, Fact, Reading, Result, RuleSet, Sender, SetAside, Table, Value, WaveTime};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Logbook {
     pub series: Series,
     /// Of the reading that gives a `last` source its value.
@@ -20,6 +22,38 @@ pub(crate) struct Logbook {
     /// By key, the stamp and value of the last undated update that a reading stands in place of, until withdrawn.
     pub superseded: Option<Box<Table<u64, (u64, Value)>>>,
     pub unusual: Option<Box<Unusual>>,
+    pub(super) ranked_by: RankedBy,
+    pub(super) unshown: Option<Box<Unshown>>,
+}
+
+/// Stored. The first two have the bytes of the `Option` that version 6 has here.
+#[derive(Serialize, Deserialize)]
+enum SavedRest<U, S> {
+    None,
+    Unusual(U),
+    Ranked(Option<U>, RankedBy, Option<S>),
+}
+
+impl Serialize for Logbook {
+    fn serialize<S: Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
+        let rest = match (self.unusual.as_ref(), self.ranked_by) {
+            (unusual, RankedBy::Six) => unusual.map_or(SavedRest::None, SavedRest::Unusual),
+            (unusual, ranked_by) => SavedRest::Ranked(unusual, ranked_by, self.unshown.as_ref()),
+        };
+        (&self.series, self.newest_key, &self.superseded, rest).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Logbook {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Self, D::Error> {
+        let (series, newest_key, superseded, rest) = Deserialize::deserialize(deserializer)?;
+        let (unusual, ranked_by, unshown) = match rest {
+            SavedRest::None => (None, RankedBy::Six, None),
+            SavedRest::Unusual(unusual) => (Some(unusual), RankedBy::Six, None),
+            SavedRest::Ranked(unusual, ranked_by, unshown) => (unusual, ranked_by, unshown),
+        };
+        Ok(Self { series, newest_key, superseded, unusual, ranked_by, unshown })
+    }
 }
 
 /// What most sources never have.
@@ -146,6 +180,7 @@ impl Logbook {
         if let Some(Unusual { replaced, long_spans, .. }) = self.unusual.as_deref_mut() {
             [replaced, long_spans].into_iter().flatten().for_each(|it| it.expire_before(time_ms, time.clock_ms()));
         }
+        self.forget_all_expired();
     }
 
     /// Values that were set aside stay as they were sent.
@@ -162,6 +197,7 @@ impl Logbook {
             let converted = superseded.iter().map(|(key, (stamp, value))| Ok((key, (stamp, convert(&value)?))));
             *superseded = converted.collect::<Result<_>>()?;
         }
+        self.unshown.iter_mut().try_for_each(|unshown| unshown.convert(convert))?;
         self.series.convert(convert)
     }
 }

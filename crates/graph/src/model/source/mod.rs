@@ -2,14 +2,19 @@
 
 mod crowds;
 pub(crate) mod dates;
+pub(crate) mod dials;
 mod events;
 pub(crate) mod expiry;
+mod gaps;
 mod held;
 pub(crate) mod logbook;
 pub(crate) mod merged;
 mod overlaps;
+mod ranking;
 pub(crate) mod readings;
+mod review;
 mod saved;
+mod sent;
 pub(crate) mod standing;
 #[cfg(test)]
 mod tests;
@@ -41,6 +46,8 @@ pub(crate) struct Rules {
     pub mended_from_ms: Option<u64>,
     /// A fact before this time might miss a reader, since an earlier release lost track of that.
     pub untraced_ms: u64,
+    /// Since version 7, if a `register` reads it.
+    pub dial: Option<dials::DialRules>,
     pub rule_set: RuleSet,
 }
 
@@ -57,7 +64,9 @@ pub(crate) struct Sources {
     due: BTreeSet<(u64, u32)>,
     /// The slots that have yet to [follow the clocks](Logbook::follow_clocks).
     unnoted: Vec<u32>,
-    /// Those that do so on each day, and the end of the last such day.
+    /// Those that [need a review](Logbook::needs_review) in this wave, and in the next.
+    unreviewed: [Vec<u32>; 2],
+    /// Those that follow the clocks on each day, and the end of the last such day.
     daily: Vec<u32>,
     day_end_ms: u64,
     /// The slots whose logbooks this wave has written to.
@@ -99,6 +108,12 @@ impl Sources {
 
     pub fn begin(&mut self, wave: u64, time: WaveTime) {
         (self.wave, self.time, self.stamp) = (wave, time, dates::stamp(None, time.time_ms));
+        self.unreviewed.swap(0, 1);
+    }
+
+    fn note_review(&mut self, slot: u32) {
+        let Details { book, rules, has_events, .. } = &self.details[slot as usize];
+        self.unreviewed[1].extend(book.as_ref().filter(|it| !has_events && it.needs_review(rules)).map(|_| slot));
     }
 
     /// Lets in one source's held facts whose time has come, and gives its slot.
@@ -107,6 +122,11 @@ impl Sources {
         let day_end_ms = (clock_ms + 1).next_multiple_of(expiry::DAY_MS);
         if std::mem::replace(&mut self.day_end_ms, day_end_ms) != day_end_ms {
             self.unnoted.extend(&self.daily);
+        }
+        if let Some(slot) = self.unreviewed[0].pop() {
+            self.judge(slot, changes, Logbook::review);
+            self.note_review(slot);
+            return Some(slot);
         }
         while let Some(slot) = self.unnoted.pop() {
             let rules = &self.details[slot as usize].rules;
@@ -140,6 +160,7 @@ impl Sources {
         self.open(slot);
         let (merged, Details { book, rules, .. }) = (&mut self.merged[slot as usize], &mut self.details[slot as usize]);
         let book = book.get_or_insert_default();
+        book.begin_ranking(rules);
         let (first, due_ms) = (changes.len(), book.first_due_ms());
         judge(
             book,

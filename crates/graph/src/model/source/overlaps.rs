@@ -1,7 +1,8 @@
 //! Which of a key's readings count.
 //!
 //! An interval gives way to any that overlaps it and ranks higher, even one that gives way itself. So a change reaches
-//! only its neighbours, and never runs along a chain into what has expired.
+//! only its neighbours, and never runs along a chain into what has expired. Up to version 6 that is all. Later
+//! ones have the [ranking](super::ranking).
 
 use super::logbook::{FactIntake, Logbook};
 use crate::storage::store::{Datum, Direction};
@@ -44,12 +45,14 @@ impl Logbook {
     /// Stores a due reading that overlaps no other, in place of the `old` one.
     pub(super) fn count_alone(&mut self, old: Option<&Datum>, new: &Datum, final_ms: u64, intake: &mut FactIntake) {
         let new = Datum { count: new.value.is_some().into(), ..new.clone() };
-        intake.replace(old, &new, final_ms);
-        if old.is_some() { self.series.dated.replace(new) } else { self.insert_reading(new) }
+        self.show(old, new, final_ms, intake);
     }
 
     /// Stores due readings of one key and time, and makes the changes that follow. What stops counting comes first.
     pub(super) fn recount(&mut self, changed: Vec<Datum>, final_ms: u64, intake: &mut FactIntake) {
+        if intake.rules.rule_set >= RuleSet::Seven {
+            return self.rank_anew(changed, intake);
+        }
         let Some(longest) = changed.iter().max_by_key(|reading| reading.span_ms) else { return };
         if intake.rules.rule_set >= RuleSet::Five && self.is_crowded(longest) {
             return changed.into_iter().for_each(|reading| self.add_to_crowd(reading, final_ms, intake));
@@ -109,9 +112,12 @@ impl FactIntake<'_> {
     /// An actual reading that confirms an estimate is a change too, since an `invoice` tells how much was estimated.
     pub(super) fn replace(&mut self, old: Option<&Datum>, new: &Datum, final_ms: u64) {
         let (was, is) = (old.and_then(counted), counted(new));
-        if was != is || (is.is_some() && old.is_some_and(|old| old.revision().quality != new.revision().quality)) {
+        if was != is || (is.is_some() && old.is_some_and(|old| old.grade() != new.grade())) {
             let dated = Change::from(Reading { value: Value::Int(0), key: new.key, at_ms: Some(new.time_ms) });
-            self.changes.push(Change { until_ms: new.until_ms(), old: was, new: is, final_ms, ..dated });
+            let grades =
+                [old, Some(new)].map(|it| it.filter(|it| it.count > 0 && self.rules.rule_set >= RuleSet::Seven));
+            let grades = grades.map(|it| it.map(Datum::grade).unwrap_or_default());
+            self.changes.push(Change { until_ms: new.until_ms(), old: was, new: is, final_ms, grades, ..dated });
         }
     }
 }

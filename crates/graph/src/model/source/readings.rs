@@ -1,13 +1,14 @@
 //! Tells a new reading from a resend, a correction and a repeat of a value that has been corrected.
 //!
-//! A key and time have one reading for each span. A fact without a span is a value for all of them, also for later
+//! A key and time have one reading for each span. A fact without a span is a value for those, also for later
 //! ones, so its own reading stays beside them, though it no longer counts.
 
 use super::logbook::{FactIntake, Logbook, Unusual, datum_of};
 use super::overlaps::SHORT_SPAN_MS_MAX;
+use super::review::RankedBy;
 use crate::limits::DUE_LEAD_MS;
 use crate::storage::store::{Datum, Direction, KeyHead, KnownBy};
-use crate::{Cause, OnConflict, Revision, Run, Sender, Shape};
+use crate::{Cause, OnConflict, Revision, RuleSet, Run, Sender, Shape};
 use itertools::Either;
 
 /// What holds for all readings of a run.
@@ -24,16 +25,21 @@ pub(crate) enum Arrived {
 }
 
 /// A reading of which a fact gives a value.
-struct Addressed {
-    reading: Datum,
-    is_stored: bool,
+pub(super) struct Addressed {
+    pub reading: Datum,
+    pub is_stored: bool,
 }
 
 impl Logbook {
     /// `None` if these readings must be judged one by one.
     pub fn judge_run(&mut self, run: Run, revision: impl Into<Revision>, clock_ms: u64) -> Option<Arrived> {
-        let gap_ms = self.series.gap_ms();
-        let (store, last, revision) = (&mut self.series.dated, run.ints.len() - 1, revision.into());
+        let (gap_ms, revision) = (self.series.gap_ms(), revision.into());
+        if (!revision.quality.is_actual() && matches!(self.ranked_by, RankedBy::Dial(_)))
+            || (self.unshown.is_some() && (self.is_unranked(run.key) || self.is_near_estimates(run.key, run.times())))
+        {
+            return None;
+        }
+        let (store, last) = (&mut self.series.dated, run.ints.len() - 1);
         let (head, times) = (store.head(run.key), run.times());
         let is_usual = |it: &Unusual| {
             let is_held = || (0..=last).any(|step| it.held.at(run.key, run.time_ms(step)).next().is_some());
@@ -91,13 +97,28 @@ impl Logbook {
         intake: &mut FactIntake,
     ) -> Result<(), Cause> {
         let fact = &fact.clone().with_revision(Revision::unpack(fact.tag, intake.rules.rule_set));
+        match self.may_concern_a_gap(fact) && !is_replaced && intake.rules.rule_set >= RuleSet::Seven {
+            true => self.take_beside_gaps(fact, sender, intake),
+            false => self.take_ranked(fact, is_replaced, sender, intake),
+        }
+    }
+
+    /// Takes a fact that has the revision by which it ranks.
+    #[inline]
+    pub(super) fn take_ranked(
+        &mut self,
+        fact: &Datum,
+        is_replaced: bool,
+        sender: Sender,
+        intake: &mut FactIntake,
+    ) -> Result<(), Cause> {
         let head = self.series.dated.head(fact.key);
         let is_held = self.unusual.as_ref().is_some_and(|it| it.held.at(fact.key, fact.time_ms).next().is_some());
         let is_prompt = intake.is_due(fact) && !is_held && !is_replaced;
         if is_prompt && fact.time_ms >= head.end_ms().max(head.horizon_ms()) {
             self.count_alone(None, fact, head.horizon_ms(), intake);
         } else if is_prompt && fact.span_ms == 0 && head.span_ms_max == 0 {
-            self.check_remembered(fact, false, head)?;
+            self.check_remembered(fact, false, head, intake)?;
             let old = self.series.dated.get_to_replace((fact.key, head), fact.time_ms);
             let old = old.map(|reading| Addressed { reading, is_stored: true });
             let is_news = old.as_ref().is_none_or(|old| revises(fact, &old.reading));
@@ -120,7 +141,10 @@ impl Logbook {
         sender: Sender,
         intake: &FactIntake,
     ) -> Result<bool, Cause> {
-        if addressed.iter().any(|it| rivals(fact, &it.reading)) && self.may_be_repeat(fact, sender) {
+        // One without an end may have been meant for another interval than counts now.
+        let is_known = |it: &Addressed| it.is_stored && it.reading.span_ms == 0 && !revises(fact, &it.reading);
+        let is_known = fact.span_ms == 0 && intake.rules.rule_set >= RuleSet::Seven && addressed.iter().any(is_known);
+        if addressed.iter().any(|it| rivals(fact, &it.reading)) && self.may_be_repeat(fact, is_known, sender) {
             return if sender.on_conflict == OnConflict::SameEvents { Ok(false) } else { Err(Cause::Conflict) };
         }
         let untraced_ms = self.unusual.as_ref().map_or(0, |it| it.untraced_before_ms);
@@ -138,10 +162,9 @@ impl Logbook {
         sender: Sender,
         intake: &mut FactIntake,
     ) -> Result<(), Cause> {
-        let addressed = self.addressed(fact, head);
-        // An interval that is held is judged when it is due, and until then keeps nothing from counting.
-        let has_span = fact.span_ms > 0 || addressed.iter().any(|it| it.is_stored && it.reading.span_ms > 0);
-        self.check_remembered(fact, has_span, head)?;
+        let (matching, keeps_ranks) =
+            (self.checked_matching(fact, head, intake)?, intake.rules.rule_set >= RuleSet::Seven);
+        let addressed = if keeps_ranks { addressed(fact, matching) } else { addressed_by_version_6(fact, matching) };
         if is_replaced {
             addressed.iter().any(|it| rivals(fact, &it.reading)).then(|| self.note_replaced(fact));
             return Ok(());
@@ -154,6 +177,10 @@ impl Logbook {
             let is_revised = revises(fact, &reading);
             if rivals(fact, &reading) {
                 self.note_replaced(&reading);
+            }
+            // Of two facts with one revision the later stands. The ranking sees to the rest.
+            if keeps_ranks && reading.span_ms != fact.span_ms && (reading.span_ms == 0 || !rivals(fact, &reading)) {
+                continue;
             }
             if is_revised {
                 reading = Datum { value: fact.value.clone(), ..reading }.with_revision(fact.revision());
@@ -173,41 +200,53 @@ impl Logbook {
 
     pub(super) fn release_reading(&mut self, reading: &Datum, intake: &mut FactIntake) -> Result<(), Cause> {
         let head = self.series.dated.head(reading.key);
-        self.check_remembered(reading, reading.span_ms > 0, head)?;
+        self.rank_beside_expired(reading, head, intake);
+        self.check_remembered(reading, reading.span_ms > 0, head, intake)?;
         self.recount(vec![reading.clone()], head.horizon_ms(), intake);
         Ok(())
     }
 
-    /// As they stand before the fact. Its own reading is always among them.
-    fn addressed(&self, fact: &Datum, head: KeyHead) -> Vec<Addressed> {
+    /// The [matching](Self::matching) readings, unless the fact comes too late.
+    pub(super) fn checked_matching(
+        &mut self,
+        fact: &Datum,
+        head: KeyHead,
+        intake: &mut FactIntake,
+    ) -> Result<Vec<Addressed>, Cause> {
+        self.rank_beside_expired(fact, head, intake);
+        let matching = self.matching(fact);
+        // An interval that is held is judged when it is due, and until then keeps nothing from counting.
+        let has_span = fact.span_ms > 0 || matching.iter().any(|it| it.is_stored && it.reading.span_ms > 0);
+        self.check_remembered(fact, has_span, head, intake).map(|()| matching)
+    }
+
+    /// The readings of its time whose end is the fact's, as they were last sent. No end matches any.
+    pub(super) fn matching(&self, fact: &Datum) -> Vec<Addressed> {
         let &Datum { key, time_ms, span_ms, .. } = fact;
         let (store, point) = (&self.series.dated, Datum { span_ms: 0, ..fact.clone() });
         let stored = match span_ms {
-            0 => Either::Left(store.range((key, head), time_ms..=time_ms, Direction::Rising)),
+            0 => Either::Left(store.range((key, store.head(key)), time_ms..=time_ms, Direction::Rising)),
             _ => Either::Right([point.place(), fact.place()].into_iter().filter_map(|place| store.get(place))),
         };
-        let held = self.unusual.iter().flat_map(|it| it.held.at(key, time_ms)).cloned();
+        let held = self.unusual.iter().flat_map(|it| it.held.at(key, time_ms));
+        let held = held.filter(|it| it.span_ms == span_ms || it.span_ms.min(span_ms) == 0).cloned();
         let with = |is_stored| move |reading| Addressed { reading, is_stored };
-        let mut all: Vec<_> = stored.map(with(true)).chain(held.map(with(false))).collect();
-        if all.iter().all(|it| it.reading.span_ms != span_ms) {
-            let point = all.iter().map(|it| &it.reading).find(|reading| reading.span_ms == 0);
-            all.push(with(false)(Datum { span_ms, ..point.unwrap_or(fact).clone() }));
-        }
-        all.retain(|it| span_ms == 0 || it.reading.span_ms == span_ms);
-        all
+        stored.map(|it| self.as_sent(it)).map(with(true)).chain(held.map(with(false))).collect()
     }
 
     /// An interval needs its neighbours' neighbours too, since those decide whether a neighbour counts without it.
-    fn check_remembered(&self, fact: &Datum, has_span: bool, head: KeyHead) -> Result<(), Cause> {
+    /// One that has lost already does so beside any further value.
+    fn check_remembered(&self, fact: &Datum, has_span: bool, head: KeyHead, intake: &FactIntake) -> Result<(), Cause> {
         let horizon_ms = head.horizon_ms();
+        let may_change = |it: Datum| it.count > 0 || fact.value.is_none() || intake.rules.rule_set < RuleSet::Seven;
         let is_beside_expired =
-            || horizon_ms > 0 && self.reaching(fact.key, horizon_ms - 1, fact.time_ms).next().is_some();
+            || horizon_ms > 0 && self.reaching(fact.key, horizon_ms - 1, fact.time_ms).any(may_change);
         let is_forgotten = fact.time_ms < horizon_ms || (has_span && is_beside_expired());
         if is_forgotten { Err(Cause::Forgotten) } else { Ok(()) }
     }
 
     /// Files and brokers deliver again, so their values replace others only if the reading provably never had them.
-    fn may_be_repeat(&self, fact: &Datum, sender: Sender) -> bool {
+    fn may_be_repeat(&self, fact: &Datum, is_known: bool, sender: Sender) -> bool {
         let may_have_had = || {
             let unusual = self.unusual.as_ref()?;
             let is_recorded = unusual.replaced.as_ref().is_some_and(|replaced| {
@@ -216,7 +255,7 @@ impl Logbook {
             Some(is_recorded || fact.time_ms < unusual.unrecorded_before_ms)
         };
         let is_repeatable = sender.origin != 0 && sender.on_conflict != OnConflict::AllNew;
-        is_repeatable && (fact.time_ms < sender.doubted_before_ms || may_have_had() == Some(true))
+        is_repeatable && (is_known || fact.time_ms < sender.doubted_before_ms || may_have_had() == Some(true))
     }
 
     pub fn note_replaced(&mut self, reading: &Datum) {
@@ -225,6 +264,32 @@ impl Logbook {
             replaced.insert(datum);
         }
     }
+}
+
+/// Those that a fact may revise or rival. Its own reading is always among them.
+fn addressed(fact: &Datum, mut all: Vec<Addressed>) -> Vec<Addressed> {
+    let counts = |it: &Addressed| it.is_stored && it.reading.span_ms > 0 && it.reading.count > 0;
+    if fact.span_ms == 0 && fact.value.is_some() && all.iter().any(counts) {
+        all.retain(|it| it.reading.span_ms == 0 || !it.is_stored || counts(it));
+    }
+    if fact.span_ms == 0 && all.iter().any(|it| it.reading.span_ms == 0 && it.reading.revision() > fact.revision()) {
+        all.retain(|it| it.reading.span_ms == 0);
+    }
+    if all.iter().all(|it| it.reading.span_ms != fact.span_ms) {
+        all.push(Addressed { reading: fact.clone(), is_stored: false });
+    }
+    all
+}
+
+/// There a fact without an end gives its value and its revision to all intervals of its time.
+fn addressed_by_version_6(fact: &Datum, mut all: Vec<Addressed>) -> Vec<Addressed> {
+    let span_ms = fact.span_ms;
+    if all.iter().all(|it| it.reading.span_ms != span_ms) {
+        let point = all.iter().map(|it| &it.reading).find(|reading| reading.span_ms == 0);
+        all.push(Addressed { reading: Datum { span_ms, ..point.unwrap_or(fact).clone() }, is_stored: false });
+    }
+    all.retain(|it| span_ms == 0 || it.reading.span_ms == span_ms);
+    all
 }
 
 #[inline]
@@ -242,5 +307,6 @@ fn revises(fact: &Datum, reading: &Datum) -> bool {
 
 /// It stands for all spans of its time. A withdrawal has a span only so that its place is no value's.
 fn as_replaced(reading: &Datum) -> Datum {
-    Datum { span_ms: reading.value.is_none().into(), count: 0, known_by: KnownBy::Content, ..reading.clone() }
+    let sent = reading.clone().with_revision(reading.revision());
+    Datum { span_ms: sent.value.is_none().into(), count: 0, known_by: KnownBy::Content, ..sent }
 }

@@ -85,6 +85,7 @@ impl Sources {
         self.due.extend(book.as_ref().and_then(|book| book.first_due_ms()).map(|due_ms| (due_ms, slot as u32)));
         self.push(setup, rules, false);
         (self.merged[slot], self.details[slot].book) = (merged, book);
+        self.note_review(slot as u32);
         if dates.0.iter().any(|&date| date > 0) {
             *self.dates.of(slot) = dates;
         }

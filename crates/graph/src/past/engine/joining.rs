@@ -90,6 +90,7 @@ fn recent(setup: &SourceSetup, saved: &SignalState) -> Option<Vec<Change<Value>>
             final_ms,
             origin: None,
             is_paired: false,
+            grades: Default::default(),
             via: 0,
         };
         for (key, stamp) in memory.iter().flat_map(|memory| &memory.followed).flat_map(|followed| followed.iter()) {

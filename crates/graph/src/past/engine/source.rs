@@ -305,6 +305,7 @@ impl OldSource {
             final_ms: time_of(date),
             origin: None,
             is_paired: false,
+            grades: Default::default(),
             via: 0,
         };
         undated.filter(|&(.., date)| date % 2 == 1 || date == 0).map(change).collect()

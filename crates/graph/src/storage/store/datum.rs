@@ -1,5 +1,6 @@
 //! One row of a store, and the order of rows.
 
+use crate::types::quality::Grade;
 use crate::{Quality, Revision, Value};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,7 @@ pub(crate) struct Datum {
     pub tag: u64,
     /// How many times it counts.
     pub count: u64,
-    /// Of a reading, 1 if it is an estimate. Of any other datum, its place among its like.
+    /// Of a reading, its [`Grade`]. Of any other datum, its place among its like.
     pub number: u32,
     pub known_by: KnownBy,
     /// `None` if it is withdrawn.
@@ -99,6 +100,23 @@ impl Datum {
     #[inline]
     pub fn with_revision(self, Revision { quality, number }: Revision) -> Self {
         Self { tag: number, number: (!quality.is_actual()).into(), ..self }
+    }
+
+    /// Any other datum than a reading is actual.
+    #[inline]
+    pub fn grade(&self) -> Grade {
+        match self.number {
+            _ if self.known_by != KnownBy::Span => Grade::Actual,
+            0 => Grade::Actual,
+            1 => Grade::Estimate,
+            2 => Grade::OfDial,
+            3 => Grade::Contradicted,
+            _ => Grade::Displaced,
+        }
+    }
+
+    pub fn set_grade(&mut self, grade: Grade) {
+        self.number = grade as u32;
     }
 
     #[inline]

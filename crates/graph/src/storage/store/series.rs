@@ -7,6 +7,7 @@ use super::straddlers;
 use super::stretch::{Stretch, merge_values};
 use crate::types::amounts::{Run, Shape};
 use crate::types::piece::Arrival;
+use crate::types::quality::Grade;
 use crate::{Change, Result, RuleSet, Value, WaveTime};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,8 @@ pub(crate) struct Sample {
     pub arrival: Option<Arrival>,
     /// An undated one's place among the signal's updates of its wave.
     pub number: u64,
+    /// It is an estimate [of a dial](Grade::OfDial).
+    pub is_provisional: bool,
 }
 
 impl Sample {
@@ -34,7 +37,15 @@ impl Sample {
     }
 
     pub fn undated(key: u64, value: Value, arrival: Arrival) -> Self {
-        Self { key, time_ms: arrival.time_ms, until_ms: None, value, arrival: Some(arrival), number: 0 }
+        Self {
+            key,
+            time_ms: arrival.time_ms,
+            until_ms: None,
+            value,
+            arrival: Some(arrival),
+            number: 0,
+            is_provisional: false,
+        }
     }
 
     /// In one millisecond, the dated come first.
@@ -47,7 +58,8 @@ impl Sample {
         let Datum { key, time_ms, span_ms, tag: wave, number, known_by, .. } = datum;
         let arrival = (known_by == KnownBy::Arrival).then_some(Arrival { wave, time_ms, behind_ms: span_ms as i64 });
         let number = if known_by == KnownBy::Span { 0 } else { number.into() };
-        Some(Self { key, time_ms, until_ms: datum.until_ms(), value: datum.value?, arrival, number })
+        let (until_ms, is_provisional) = (datum.until_ms(), datum.grade() == Grade::OfDial);
+        Some(Self { key, time_ms, until_ms, value: datum.value?, arrival, number, is_provisional })
     }
 
     /// Of an undated one.
@@ -269,20 +281,25 @@ impl Series {
 
     /// Those of one key that [`kept`](Self::kept) gives, and maybe some before: its regular ints by columns.
     pub fn kept_of(&self, key: u64, range: Range<u64>, each: &mut dyn FnMut(Result<Run, Sample>)) {
+        self.graded_of(key, range, |kept, _| each(kept));
+    }
+
+    /// The same, each with its grade.
+    pub fn graded_of(&self, key: u64, range: Range<u64>, mut each: impl FnMut(Result<Run, Sample>, Grade)) {
         let Some(last_ms) = range.end.checked_sub(1) else { return };
         let times = |store: &KeyedStore| range.start.saturating_sub(store.head(key).span_ms_max)..=last_ms;
         for store in self.straddlers.iter() {
-            samples(straddlers::touching(store, key, range.clone())).for_each(|it| each(Err(it)));
+            samples(straddlers::touching(store, key, range.clone())).for_each(|it| each(Err(it), Grade::Actual));
         }
         for stretch in self.stretches(key, times(&self.dated)) {
             match Run::of(&stretch) {
-                Some(run) => each(Ok(run)),
-                None => samples(stretch.data()).for_each(|sample| each(Err(sample))),
+                Some(run) => each(Ok(run), stretch.first.grade()),
+                None => samples(stretch.data()).for_each(|sample| each(Err(sample), stretch.first.grade())),
             }
         }
         for undated in self.undated.iter() {
             samples(undated.range((key, undated.head(key)), range.start..=last_ms, Direction::Rising))
-                .for_each(|it| each(Err(it)));
+                .for_each(|it| each(Err(it), Grade::Actual));
         }
     }
 
@@ -431,19 +448,20 @@ impl Series {
 }
 
 impl<'a> Run<'a> {
-    /// `None` unless its data are ints that count once, and have no span or one of a step.
+    /// `None` unless its data are ints that count once, have no span or one of a step, and are not provisional.
     pub(crate) fn of(stretch: &'a Stretch) -> Option<Self> {
         let Datum { key, time_ms: start_ms, span_ms, count, .. } = stretch.first;
         let step_ms = if stretch.len() == 1 { span_ms.max(1) } else { stretch.step_ms() };
         let shape = if span_ms == 0 { Shape::Point } else { Shape::Span };
-        let ints = stretch.ints().filter(|_| count == 1 && [0, step_ms].contains(&span_ms))?;
+        let is_plain = count == 1 && stretch.first.grade() != Grade::OfDial;
+        let ints = stretch.ints().filter(|_| is_plain && [0, step_ms].contains(&span_ms))?;
         Some(Self { key, start_ms, step_ms, shape, is_taken_back: false, ints })
     }
 
     /// Of readings.
     pub(crate) fn sample(&self, step: usize) -> Sample {
         let (key, time_ms, value) = (self.key, self.time_ms(step), Value::Int(self.ints[step]));
-        Sample { key, time_ms, until_ms: self.until_ms(step), value, arrival: None, number: 0 }
+        Sample { key, time_ms, until_ms: self.until_ms(step), value, arrival: None, number: 0, is_provisional: false }
     }
 }
 

@@ -4,6 +4,7 @@ use super::datum::{Datum, KnownBy, Place};
 use super::run::ScanExtent;
 use crate::Value;
 use crate::storage::chunk::chunk_bytes;
+use crate::types::quality::Grade;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -131,7 +132,8 @@ impl Stretch {
 
     /// Takes the int of another reading of one of its places, and keeps its own revision. Tells whether it is one.
     fn take_int(&mut self, other: &Datum) -> bool {
-        let sort = |it: &Datum| (it.key, it.span_ms, it.count, it.known_by, it.int().is_some());
+        let sort =
+            |it: &Datum| (it.key, it.span_ms, it.count, it.known_by, it.int().is_some(), it.grade() == Grade::OfDial);
         let row = self.count_before_ms(other.time_ms);
         let is_alike = sort(&self.first) == sort(other) && other.known_by == KnownBy::Span;
         let Some(int) = other.int().filter(|_| is_alike && self.time_ms(row) == other.time_ms) else { return false };

@@ -235,8 +235,12 @@ fn an_invoice_tells_which_of_its_totals_version_4_has_replaced() {
 /// The dial has reported up to the end of the first day, and `net` is replaced early on the third.
 #[test]
 fn an_invoice_is_not_complete_without_the_start_of_a_rise_that_is_set_aside() {
-    let cases =
-        [(RuleSet::Four, "sum", "linear"), (RuleSet::Five, "drawn", "mended"), (RuleSet::NEWEST, "drawn", "total")];
+    let cases = [
+        (RuleSet::Four, "sum", "linear"),
+        (RuleSet::Five, "drawn", "mended"),
+        (RuleSet::Six, "drawn", "total"),
+        (RuleSet::NEWEST, "drawn", "total"),
+    ];
     for ((rule_set, old, new), space) in itertools::iproduct!(cases, [None, Some("meter")]) {
         let mut invoice = own(space, "invoice", "invoice", "net");
         let lines = json!([{"name": "energy", "of": "net", "price": 1}]);

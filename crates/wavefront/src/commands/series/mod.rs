@@ -2,6 +2,7 @@
 
 mod csv;
 mod parquet;
+mod spool;
 mod table;
 
 pub(super) use csv::key_cell;
@@ -75,14 +76,22 @@ fn write(args: SeriesArgs, out: impl Write + Send) -> Result<()> {
         let key = client.keys(&[&signal], key.as_slice()).await?.pop();
         let mut answer = client.series(&signal, from_ms..to_ms).key(key).step_ms(step_ms).read().await?;
         let found = client.signals(&[&signal]).await?.0.into_iter().find(|it| it.name == signal);
-        let mut next = answer.next_named().await?;
+        let found = found.context("the signal has left the graph")?;
+        let (mut next, mut earlier) = (answer.next_named().await?, spool::Spool::new());
+        // Only a table with an estimate has the columns for one.
+        let may_have_estimates = found.takes_estimates && answer.is_by_key && !json;
+        while let Some((key, rows)) = next.take_if(|(_, rows)| may_have_estimates && !table::has_estimate(rows)) {
+            earlier.push(key, &rows)?;
+            next = answer.next_named().await?;
+        }
         let first_rows = next.as_ref().map_or(&[][..], |(_, rows)| rows);
-        let table = SeriesTable::of(&found.context("the signal has left the graph")?, answer.is_by_key, first_rows);
+        let table = SeriesTable::of(&found, answer.is_by_key, first_rows);
         let mut printer: Box<dyn Printer> = match () {
             () if json => Box::new(JsonLines { out: &mut out, wave: answer.wave, has_keys: answer.is_by_key }),
             () if is_parquet => Box::new(parquet::Parquet::new(&mut out, table)?),
             () => Box::new(csv::Csv::new(&mut out, table, bare_keys)?),
         };
+        earlier.drain(|key, rows| printer.print(key, rows))?;
         while let Some((key, rows)) = next {
             printer.print(&key, &rows)?;
             next = answer.next_named().await?;

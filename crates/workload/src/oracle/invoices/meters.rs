@@ -102,6 +102,7 @@ impl<'a> Supply<'a> {
         for (_, readings) in &self.meters {
             // The end of the intervals so far, and the parts of the hole after them in which the meter was in service.
             let (mut covered_ms, mut hole) = (None::<u64>, Vec::<Range<u64>>::new());
+            let mut estimated_until_ms = 0;
             for (place, reading) in readings.iter().enumerate() {
                 let (start_ms, next_ms) = (reading.at.time_ms, readings.get(place + 1).map(|it| it.at.time_ms));
                 if reading.length_ms > 0 {
@@ -114,8 +115,16 @@ impl<'a> Supply<'a> {
                     hole.extend((from_ms < next_ms).then_some(from_ms..next_ms));
                 }
                 let own_ms = if reading.length_ms > 0 { reading.end_ms() } else { next_ms.unwrap_or(start_ms) };
-                estimated_ms +=
-                    if reading.is_estimate() { within(start_ms..own_ms.min(next_ms.unwrap_or(NEVER))) } else { 0 };
+                let leads_to_estimate =
+                    readings.get(place + 1).is_some_and(|it| it.is_provisional) && !reading.is_removal;
+                let end_ms = match reading.is_estimate() {
+                    false => next_ms.filter(|_| leads_to_estimate).unwrap_or(start_ms),
+                    true if reading.is_provisional => own_ms.max(next_ms.unwrap_or(0)),
+                    true if self.scene.graph.rule_set() >= RuleSet::Seven => own_ms,
+                    true => own_ms.min(next_ms.unwrap_or(NEVER)),
+                };
+                estimated_ms += within(start_ms.max(estimated_until_ms)..end_ms);
+                estimated_until_ms = estimated_until_ms.max(end_ms);
             }
         }
         [if self.meterings(period.clone()).any(Metering::is_dial) { 0 } else { missing_ms }, estimated_ms]

@@ -43,21 +43,26 @@ impl KeyJudge {
     /// One that waits for its time is a row too, in place of any that it will replace.
     /// Those that may have expired, and undated updates, may be missing.
     fn check_readings(&self, scene: Scene, query: &SeriesQuery, key: u64, rows: &[&SeriesRow]) -> Result<(), String> {
-        let entries =
-            scene.facts.written[query.signal.index()].meters.get(&key).map_or(&[][..], |it| it.entries.items());
+        let (written, none) = (&scene.facts.written[query.signal.index()], Default::default());
+        let meter = written.meters.get(&key).unwrap_or(&none);
+        let (all, rivals) = (meter.entries.items(), meter.rivals(|_: &Entry| true));
         let has_readings = scene.graph.merge(query.signal) != Merge::Sum;
-        let is_replaced = |it: &Entry| has_readings && entries.iter().any(|rival| it.gives_way_to(rival));
-        let (mut entries, horizon_ms) = (Vec::from_iter(entries), self.retention.horizon_ms(scene.graph, query.signal));
-        entries.retain(|it| it.value.is_some() && !is_replaced(it));
-        entries.retain(|it| [it.at.time_ms, it.at.date_ms].iter().any(|ms| query.times.contains(ms)));
-        entries.sort_by_key(|it| !it.at.is_dated());
+        let foreseen = |place: usize| match (&all[place], written.is_ranked) {
+            (it, true) if it.at.is_dated() => {
+                Some(rivals.standing(it)).filter(|shown| shown.counts && !it.is_contradicted)?.value
+            }
+            (it, _) => it.value.clone().filter(|_| !has_readings || !all.iter().any(|rival| it.gives_way_to(rival))),
+        };
+        let mut entries = Vec::from_iter((0..all.len()).filter_map(|place| Some((&all[place], foreseen(place)?))));
+        let horizon_ms = self.retention.horizon_ms(scene.graph, query.signal);
+        entries.retain(|(it, _)| [it.at.time_ms, it.at.date_ms].iter().any(|ms| query.times.contains(ms)));
+        entries.sort_by_key(|(it, _)| !it.at.is_dated());
         for SeriesRow { at_ms, value, .. } in rows {
-            let place = entries
-                .iter()
-                .position(|it| [it.at.time_ms, it.at.date_ms].contains(at_ms) && it.value.as_ref() == Some(value));
+            let place =
+                entries.iter().position(|(it, own)| [it.at.time_ms, it.at.date_ms].contains(at_ms) && own == value);
             entries.remove(place.ok_or_else(|| format!("no reading is {value} at {at_ms}"))?);
         }
-        let missing = entries.iter().find(|it| it.at.is_dated() && it.at.time_ms >= horizon_ms);
+        let missing = entries.iter().map(|(it, _)| it).find(|it| it.at.is_dated() && it.at.time_ms >= horizon_ms);
         missing.map_or(Ok(()), |it| Err(format!("the reading at {} is missing", it.at.time_ms)))
     }
 

@@ -33,6 +33,11 @@ impl Face {
         self.turn(from, to).filter(|turn| turn.as_f64() <= limit)
     }
 
+    /// How it gets from one value to the other, if it can.
+    fn way(self, from: &Quantity, to: &Quantity) -> Option<Number> {
+        if self.is_net { Some(self.swing(from.value, to.value)) } else { self.turn(from.value, to.value) }
+    }
+
     /// The shorter way round.
     fn swing(self, from: Number, to: Number) -> Number {
         match (self.rollover, (to - from).as_f64()) {
@@ -77,8 +82,10 @@ pub struct Dial {
     doubt: Option<[Quantity; 2]>,
     /// The newest reading is one that the dial cannot show.
     is_off: bool,
-    /// The meter before this one, this one's start, and how many rises there were then.
-    former: Option<Box<(Belief, Quantity, usize)>>,
+    /// The meter before this one, this one's start, and how many rises there were then, unless an estimate has counted since.
+    former: Option<Box<(Belief, Quantity, Option<usize>)>>,
+    /// The last estimate that has counted since the reading of its belief.
+    estimate: Option<Quantity>,
     /// Its belief is in an expired reading that nothing has judged, and from which none has gone on.
     is_unproven: bool,
     /// The time of such a reading, once two others have gainsaid it.
@@ -102,18 +109,44 @@ fn add_rise(rises: &mut Rises, value: Number, from: &Quantity, to: &Quantity) {
 
 impl Dial {
     pub fn new() -> Self {
-        Self { belief: None, doubt: None, is_off: false, former: None, is_unproven: false, given_up_ms: None }
+        Self {
+            belief: None,
+            doubt: None,
+            is_off: false,
+            former: None,
+            estimate: None,
+            is_unproven: false,
+            given_up_ms: None,
+        }
     }
 
     /// After the `last` reading that has expired. Of what another face has made of those, it keeps only the belief.
-    pub fn after(former: Option<Self>, face: Face, last: Quantity, is_reading: impl Fn(Number) -> bool) -> Self {
-        let belief = former.filter(|it| !it.is_unproven).and_then(|it| it.belief);
-        let belief = belief.filter(|it| is_reading(it.high.value) && !face.lacks(it.high.value));
-        let mut dial = Self { belief, ..Self::new() };
+    pub fn after(
+        former: Option<Self>,
+        face: Face,
+        (last, is_estimate): (Quantity, bool),
+        is_reading: impl Fn(Number) -> bool,
+    ) -> Self {
+        let (former, can_show) =
+            (former.filter(|it| !it.is_unproven), |it: &Quantity| is_reading(it.value) && !face.lacks(it.value));
+        let belief = former.as_ref().and_then(|it| it.belief).filter(|it| can_show(&it.high));
+        let estimate = belief.and(former).and_then(|it| it.estimate).filter(can_show);
+        let mut dial = Self { belief, estimate, ..Self::new() };
         if belief.is_none_or(|it| it.high.at != last.at) {
-            dial.read(face, last, &mut Rises::default());
+            dial.read(face, (last, is_estimate), &mut Rises::default());
         }
         Self { is_unproven: belief.is_none() && dial.belief.is_some(), ..dial }
+    }
+
+    /// Takes the third fastest of the rises between these readings as its pace.
+    pub fn learn_pace(&mut self, face: Face, readings: &[Quantity]) {
+        let shown = Vec::from_iter(readings.iter().filter(|it| !face.lacks(it.value)));
+        let steps = shown.windows(2).map(|pair| (size(pair[1].value - pair[0].value), quarters(pair[0], pair[1])));
+        let mut paces = Vec::from_iter(steps.clone().map(|(rise, quarters)| rise / quarters));
+        paces.sort_by(|one, other| other.total_cmp(one));
+        if let (Some(belief), Some(&pace)) = (&mut self.belief, paces.get(2).filter(|&&pace| pace > 0.0)) {
+            (belief.pace, belief.step) = (pace, steps.map(|(_, quarters)| quarters).fold(f64::INFINITY, f64::min));
+        }
     }
 
     /// The time of the last reading that was believed, if the newest is doubted or off the dial.
@@ -122,9 +155,42 @@ impl Dial {
     }
 
     /// Gives how far this reading has advanced it, and in what time.
-    pub fn read(&mut self, face: Face, reading: Quantity, rises: &mut Rises) -> (Number, u64) {
+    pub fn read(&mut self, face: Face, (reading, is_estimate): (Quantity, bool), rises: &mut Rises) -> (Number, u64) {
         let new = Quantity { value: reading.value.to_float_if(face.is_float), ..reading };
         self.is_off = face.lacks(new.value);
+        let (Some(Belief { high, .. }), false) = (self.belief, self.is_off) else {
+            return self.read_actual(face, new, rises).1;
+        };
+        let since = |from: &Quantity| new.at.date_ms.saturating_sub(from.at.date_ms);
+        if is_estimate {
+            let from = self.estimate.unwrap_or(high);
+            let is_near =
+                |it: &Number| face.is_net || face.rollover.is_none_or(|all| 2.0 * it.as_f64() <= all.as_f64());
+            let Some(rise) = face.way(&from, &new).filter(is_near) else { return (Number::ZERO, 0) };
+            add_rise(rises, rise, &from, &new);
+            self.former.iter_mut().for_each(|former| former.2 = None);
+            self.estimate = Some(new);
+            return (rise, since(&from));
+        }
+        let Some(estimate) = self.estimate else { return self.read_actual(face, new, rises).1 };
+        // What the estimates have added is offset, unless the dial stays where it was, or passes them on its way.
+        let (count, ahead) = (rises.items().len(), face.way(&high, &estimate));
+        add_rise(rises, Number::ZERO - ahead.unwrap_or_default(), &high, &estimate);
+        let (from, added) = self.read_actual(face, new, rises);
+        if from.is_none() && self.belief.is_some_and(|it| it.high == high) {
+            rises.truncate(count);
+            return added;
+        }
+        self.estimate = None;
+        let passes = from == Some(high) && ahead.is_some_and(|ahead| face.is_net || !ahead.exceeds(added.0));
+        let Some(rest) = face.way(&estimate, &new).filter(|_| passes) else { return added };
+        rises.truncate(count);
+        add_rise(rises, rest, &estimate, &new);
+        (rest, since(&estimate))
+    }
+
+    /// The same as if there were no estimates. Also gives the reading that it has risen from.
+    fn read_actual(&mut self, face: Face, new: Quantity, rises: &mut Rises) -> (Option<Quantity>, (Number, u64)) {
         match (self.belief, &mut self.doubt) {
             _ if self.is_off => {}
             (None, _) => self.belief = Some(Belief { high: new, pace: 0.0, step: f64::INFINITY }),
@@ -135,11 +201,11 @@ impl Dial {
                 self.is_unproven &= self.doubt.is_some();
                 if let Some((from, rise)) = believed {
                     self.advance(from, new, rise, rises);
-                    return (rise, new.at.date_ms.saturating_sub(from.at.date_ms));
+                    return (Some(from), (rise, new.at.date_ms.saturating_sub(from.at.date_ms)));
                 }
             }
         }
-        (Number::ZERO, 0)
+        (None, (Number::ZERO, 0))
     }
 
     fn advance(&mut self, from: Quantity, high: Quantity, rise: Number, rises: &mut Rises) {
@@ -172,8 +238,8 @@ impl Dial {
             _ => {}
         }
         if let Some((old, start, count)) = near_former {
-            match rises.items().len() - count {
-                ..=DELETED_MAX => rises.truncate(count),
+            match count {
+                Some(count) if rises.items().len() - count <= DELETED_MAX => rises.truncate(count),
                 _ if start.at.is_dated() && belief.high.at.is_dated() => {
                     add_rise(rises, start.value - high, &start, &belief.high)
                 }
@@ -194,7 +260,7 @@ impl Dial {
         match first.value.exceeds(high).then(|| first.value - high).or_else(rollover) {
             _ if self.is_unproven => self.given_up_ms = Some(belief.high.at.date_ms),
             Some(jump) => add_rise(rises, jump, &belief.high, &first),
-            None => self.former = Some(Box::new((belief, last, rises.items().len()))),
+            None => self.former = Some(Box::new((belief, last, Some(rises.items().len())))),
         }
         Some((last, value - last.value))
     }

@@ -13,6 +13,7 @@ pub mod calendar;
 pub mod definition;
 mod dial;
 pub mod edits;
+pub mod estimates;
 pub mod expression;
 pub mod formula;
 pub mod growth;

@@ -159,26 +159,33 @@ impl Meter {
     }
 
     /// Has a dial's new track go on from what the `former` has made of the readings before this time.
-    pub fn hand_over(&mut self, former: Option<&Metering>, metering: &Metering, kept_ms: u64) {
+    pub fn hand_over(&mut self, former: Option<&Metering>, metering: &Metering, kept_ms: u64, learns_pace: bool) {
         let expired = &self.entries.items()[..self.count_before(kept_ms)];
-        let Some((last, face)) = samples(expired).last().zip(metering.face()) else { return };
+        let Some(((last, is_estimate), face)) = samples(expired).last().zip(metering.face()) else { return };
         let former = former.map(|former| {
             let mut track = self.start(former);
             samples(expired.get(track.walked..).unwrap_or_default()).for_each(|sample| track.take(sample));
             track
         });
-        let is_retired = metering.retires(last.value);
-        let dial = match former {
+        let (is_retired, is_first) = (metering.retires(last.value), former.is_none());
+        let mut dial = match former {
             Some(former) if former.is_retired => Dial::new(),
             _ if is_retired => Dial::new(),
-            former => Dial::after(former.map(|it| it.dial), face, last, |value| !metering.retires(value)),
+            former => {
+                Dial::after(former.map(|it| it.dial), face, (last, is_estimate), |value| !metering.retires(value))
+            }
         };
+        if is_first && learns_pace {
+            let kept = samples(&self.entries.items()[expired.len()..]).take(97).map(|(it, _)| it);
+            dial.learn_pace(face, &Vec::from_iter(kept.filter(|it| !metering.retires(it.value))));
+        }
         self.handovers.push(Handover { metering: *metering, until_ms: last.at.time_ms, dial, is_retired });
     }
 }
 
-fn samples(entries: &[Entry]) -> impl Iterator<Item = Quantity> {
-    entries.iter().filter_map(Quantity::of).filter(|sample| !sample.value.is_none())
+/// Each with whether it is an estimate of a dial.
+fn samples(entries: &[Entry]) -> impl Iterator<Item = (Quantity, bool)> {
+    entries.iter().filter_map(|it| Some((Quantity::of(it)?, it.is_provisional))).filter(|(it, _)| !it.value.is_none())
 }
 
 impl Track {
@@ -187,7 +194,7 @@ impl Track {
         self.unconfirmed.iter().cloned().chain(self.dial.doubted_from_ms().map(|from_ms| from_ms..u64::MAX))
     }
 
-    fn take(&mut self, sample: Quantity) {
+    fn take(&mut self, (sample, is_estimate): (Quantity, bool)) {
         (self.newest, self.newest_ms) = (Number::ZERO, 0);
         self.is_retired = self.metering.retires(sample.value);
         let last_ms = std::mem::replace(&mut self.last_ms, sample.at.time_ms);
@@ -205,7 +212,7 @@ impl Track {
             }
             _ if self.is_retired => {}
             Method::Dial(face) => {
-                (self.newest, self.newest_ms) = self.dial.read(face, sample, &mut self.amounts);
+                (self.newest, self.newest_ms) = self.dial.read(face, (sample, is_estimate), &mut self.amounts);
                 self.unconfirmed.extend(self.dial.given_up_ms.take().map(|from_ms| from_ms..last_ms));
             }
             _ if sample.length_ms > 0 => self.add_energy(sample, sample.at, sample.length_ms),

@@ -6,7 +6,7 @@ use super::waiting::Waits;
 use crate::engine::keyed::{Amounts, KeyedWave, Run};
 use crate::engine::metering::prices::{Holding, IRREGULAR, Price, Schedule, UnitCost, Version, is_nothing, parts};
 use crate::types::piece::{Original, Piece, Scalar};
-use crate::{IntSum, Number, SignalId};
+use crate::{IntSum, Number, RuleSet, SignalId};
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
@@ -185,12 +185,20 @@ impl<N: Number> Charging<'_, N> {
         self.book_by(Version::Present, part, cost);
     }
 
+    /// A part of a float may round to 0, and yet has its share in the [doubt](doubt_about) about the whole.
+    fn is_doubted_by_length(&self, part: &Piece, cost: UnitCost) -> bool {
+        matches!(cost, UnitCost::Awaited | UnitCost::Failed)
+            && matches!(part.original, Original::Even(Scalar::Float(_)))
+            && self.price.facts.graph().rule_set() >= RuleSet::Seven
+            && !is_nothing::<N>(&Piece { from_ms: part.at_ms, to_ms: part.until_ms, ..part.clone() })
+    }
+
     /// At the cost by this version of the price.
     fn book_by(&mut self, version: Version, part: Piece, cost: UnitCost) {
         let is_cut_lump = matches!(part.original, Original::Lump(_)) && part.window() != (part.at_ms..part.until_ms);
         let price = match (cost, self.costs.fallback) {
             _ if is_cut_lump && self.costs.fallback.is_none() => return self.unpriced.priceless.push(part),
-            _ if is_nothing::<N>(&part) => return,
+            _ if is_nothing::<N>(&part) && !self.is_doubted_by_length(&part, cost) => return,
             (UnitCost::Known(price), _) | (UnitCost::Forgotten, Some(price)) => price,
             (UnitCost::Forgotten, None) => return self.unpriced.priceless.push(part),
             (UnitCost::Barred, _) => return self.unpriced.holding.add(part, version == Version::Former),

@@ -73,9 +73,9 @@ pub(crate) struct Books<N: Number> {
     /// It has run by the rules of version 5. The bytes of version 4 end before this field.
     #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "crate::types::append::take_if_any")]
     is_reviewed: bool,
-    /// Likewise by those of version 6.
-    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "crate::types::append::take_if_any")]
-    counts_gaps: bool,
+    /// Likewise by those of so many later versions.
+    #[serde(skip_serializing_if = "is_zero", deserialize_with = "crate::types::append::take_if_any")]
+    later_versions: u8,
     /// Since version 6, of the keys that show no error.
     #[serde(skip_serializing_if = "KeyMap::is_empty", deserialize_with = "crate::types::append::take_if_any")]
     tips: KeyMap<Tip<N>>,
@@ -87,8 +87,17 @@ impl<N: Number> Books<N> {
     }
 
     fn is_outdated(&self, rule_set: RuleSet) -> bool {
-        (rule_set >= RuleSet::Five && !self.is_reviewed) || (rule_set >= RuleSet::Six && !self.counts_gaps)
+        (rule_set >= RuleSet::Five && !self.is_reviewed) || self.later_versions < later_versions(rule_set)
     }
+}
+
+/// Those after version 5 that have changed the books.
+fn later_versions(rule_set: RuleSet) -> u8 {
+    u8::from(rule_set >= RuleSet::Six) + u8::from(rule_set >= RuleSet::Seven)
+}
+
+fn is_zero(count: &u8) -> bool {
+    *count == 0
 }
 
 impl InvoiceRow {
@@ -286,7 +295,7 @@ where
         let settled = past.clone().and_then(|past| self.settle(&mut book, &past, news, lost, is_shown));
         let (value, due_ms) = settled.unwrap_or_else(|error| (Some(Err(error)), u64::MAX));
         *row = InvoiceRow::of(&book, due_ms);
-        if let (Ok(past), None | Some(Ok(_)), true) = (past, &value, books.counts_gaps) {
+        if let (Ok(past), None | Some(Ok(_)), true) = (past, &value, books.later_versions > 0) {
             let clock_ms = past.part.wave.facts.arrival().clock_ms();
             let retain_ms = self.graph.retain_ms(self.id).unwrap_or(u64::MAX);
             books.tips.insert(key, book.tip(past.terms, &past, reach, [clock_ms, due_ms, retain_ms]));
@@ -371,7 +380,7 @@ where
         let (mut keys, heard) = (self.due(books, part, are_all_due), Heard::of(part, self.sources(), meter));
         self.add_heard(books, part, &heard, &mut keys);
         books.is_reviewed = self.graph.rule_set() >= RuleSet::Five;
-        books.counts_gaps = self.graph.rule_set() >= RuleSet::Six;
+        books.later_versions = later_versions(self.graph.rule_set());
         let mut brought = self.collect(part, out.shown, &mut keys, &mut spare);
         keys.iter().filter_map(|&key| books.tips.get(key)).for_each(Tip::prefetch);
         let arrivals = brought.iter().flat_map(|it| &it.amounts.pieces).filter_map(|piece| piece.arrival);

@@ -59,6 +59,11 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
 
     /// Whether an earlier version has kept it, so that it must run before it takes a reading.
     pub fn is_outdated(&self, rule_set: RuleSet) -> bool {
+        self.lacks_coverage(rule_set) || (rule_set >= RuleSet::Seven && self.opened_ms > 0 && !self.gaps.knows_seams)
+    }
+
+    /// Whether only versions before 6 have kept it.
+    fn lacks_coverage(&self, rule_set: RuleSet) -> bool {
         self.needs_review(rule_set) || (rule_set >= RuleSet::Six && self.opened_ms > 0 && self.gaps.coverage.is_none())
     }
 
@@ -88,6 +93,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         }
         let is_raised = self.is_outdated(terms.rule_set);
         let regapped = self.cover(terms, past, facts, has_new_rules, &changed_ms);
+        self.gaps.knows_seams = terms.rule_set >= RuleSet::Seven;
         let edited_ms = terms.edited_ms.filter(|_| facts.is_edit_wave());
         let restated = edited_ms.map(|from_ms| self.restate(from_ms, terms, past, &mut touched)).transpose()?;
         let mut replanned_ms = if has_new_rules || (terms.is_replanned && facts.is_edit_wave()) { 0 } else { u64::MAX };
@@ -157,7 +163,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         if terms.rule_set < RuleSet::Six {
             return Vec::new();
         }
-        let is_raised = self.is_outdated(terms.rule_set);
+        let is_raised = self.lacks_coverage(terms.rule_set);
         let has_new_terms = self.gaps.coverage.is_none() || facts.is_edit_wave() || has_new_rules;
         let (coverage, mut regapped) = (self.gaps.coverage.get_or_insert_default(), Vec::new());
         let meters = || terms.sources.iter().enumerate().filter(|&(place, _)| terms.is_meter(place)).map(|it| it.1);
@@ -167,7 +173,8 @@ impl<N: Number, L: StatedPeriods<Page<N>>, S: Spells> Book<N, L, S> {
         for source in meters() {
             let Some(id) = source.id.filter(|&id| has_new_terms || changed_ms(id).is_some()) else { continue };
             let (time_ms, first_ms) = (facts.arrival().time_ms, terms.calendar.first_ms);
-            let news = SourceNews { changed: &past.changed(id), time_ms, is_raised, first_ms };
+            let news =
+                SourceNews { changed: &past.changed(id), time_ms, is_raised, first_ms, rule_set: terms.rule_set };
             regapped.extend(coverage.follow(source, &past.readings(id), &news));
         }
         regapped.extend(has_new_terms.then(|| coverage.gap_times()).flatten());

@@ -5,8 +5,9 @@
 
 use super::spells::{OPEN_MS, SpellTimes, Spells};
 use super::{Readings, Source};
-use crate::storage::store::{Datum, Direction, KnownBy, Series};
-use crate::{Change, Tracking, Value};
+use crate::storage::store::{Datum, Direction, Series};
+use crate::types::quality::Grade;
+use crate::{Change, RuleSet, Tracking, Value};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -39,7 +40,8 @@ impl Changed {
     pub fn of(change: &Change<Value>) -> Option<Self> {
         let times = change.at_ms?..change.until_ms.unwrap_or(change.at_ms? + 1);
         let lost_ms = if change.until_ms.is_some() && change.new.is_none() { times.start } else { u64::MAX };
-        Some(Self { key: change.key, times, lost_ms, revised: change.old.as_ref().and(change.new.clone()) })
+        let revised = change.old.as_ref().and(change.new.clone()).filter(|_| change.grades == [Grade::Actual; 2]);
+        Some(Self { key: change.key, times, lost_ms, revised })
     }
 
     /// By key and time.
@@ -93,6 +95,7 @@ pub(super) struct SourceNews<'a> {
     pub is_raised: bool,
     /// No period begins earlier.
     pub first_ms: u64,
+    pub rule_set: RuleSet,
 }
 
 impl<S: Spells> Coverage<S> {
@@ -133,8 +136,9 @@ impl<S: Spells> Coverage<S> {
         let whole = keys.iter().filter_map(|&key| Some(Changed::added(key, kept(key)?)));
         let undated = keys.iter().filter(|&&key| series.has_undated_of(key));
         let undated = undated.map(|&key| Changed::added(key, news.time_ms..news.time_ms + 1));
-        let follow =
-            |changed: Changed| CoveredMeter::new(place, changed.key).follow(&mut self.spells, series, source, changed);
+        let follow = |changed: Changed| {
+            CoveredMeter::new(place, changed.key).follow(&mut self.spells, series, (source, news.rule_set), changed)
+        };
         whole.chain(undated).chain(news.changed.iter().cloned()).filter_map(follow).collect()
     }
 
@@ -192,7 +196,10 @@ impl<S: Spells> Coverage<S> {
 
 fn hash_of_terms(source: &Source, first_ms: u64) -> u32 {
     let retiring = Vec::from_iter(source.trackings.iter().filter_map(|(of, times)| Some((of.no_meter()?, times))));
-    xxh3_64(&postcard::to_stdvec(&(first_ms, source.no_meter, retiring)).expect("numbers encode")) as u32
+    let other_code =
+        source.dial.and_then(|dial| dial.no_meter).filter(|code| retiring.iter().all(|(own, _)| own != code));
+    let own = xxh3_64(&postcard::to_stdvec(&(first_ms, source.no_meter, retiring)).expect("numbers encode"));
+    (own ^ other_code.map_or(0, |code| xxh3_64(&code.to_le_bytes()))) as u32
 }
 
 fn unknown_times(series: &Series, key: u64, is_raised: bool) -> Option<Range<u64>> {
@@ -249,7 +256,13 @@ impl CoveredMeter {
     }
 
     /// Reads the changed times again, up to the readings beside them. Gives the hull of what its gaps differ in.
-    fn follow(self, all: &mut impl Spells, series: &Series, source: &Source, changed: Changed) -> Option<Range<u64>> {
+    fn follow(
+        self,
+        all: &mut impl Spells,
+        series: &Series,
+        (source, rule_set): (&Source, RuleSet),
+        changed: Changed,
+    ) -> Option<Range<u64>> {
         let Changed { key, times, lost_ms, revised } = changed;
         let has =
             |set: SpellTimes| set.since(all, times.start + 1).next().is_some_and(|spell| spell.start <= times.start);
@@ -262,9 +275,15 @@ impl CoveredMeter {
         }
         let earlier = || series.counted(key, 0..times.start, Direction::Falling);
         let later = || series.counted(key, times.end..u64::MAX, Direction::Rising);
-        let (previous, next_ms) = (earlier().next(), later().next().map(|it| it.time_ms));
-        let read = previous.as_ref().map_or(times.start, |it| it.time_ms)..next_ms.unwrap_or(OPEN_MS);
+        let (previous, next) = (earlier().next(), later().next());
+        let read =
+            previous.as_ref().map_or(times.start, |it| it.time_ms)..next.as_ref().map_or(OPEN_MS, |it| it.time_ms);
         let head = series.dated.head(key);
+        let may_lie_within = rule_set >= RuleSet::Seven && self.estimated.since(all, read.start).next().is_some();
+        let around = earlier()
+            .take_while(|it| may_lie_within && it.time_ms + head.span_ms_max > read.start)
+            .find(|it| span(it).is_some());
+        let around = around.filter(|it| it.grade() != Grade::Actual).as_ref().and_then(span);
         let bare = (lost_ms < u64::MAX).then(|| {
             let (before, after) = (earlier().find_map(|it| span(&it)), later().find_map(|it| span(&it)));
             // An expired interval may reach beyond readings that are kept.
@@ -280,7 +299,13 @@ impl CoveredMeter {
         }
         self.estimated.clear(all, read.clone());
         self.retired.clear(all, read);
-        self.add(all, previous.into_iter().chain(series.counted(key, times, Direction::Rising)), next_ms, source);
+        around.into_iter().for_each(|times| self.estimated.add(all, times, 0));
+        self.add(
+            all,
+            previous.into_iter().chain(series.counted(key, times, Direction::Rising)),
+            next,
+            (source, rule_set),
+        );
 
         let bounds = |spells: Vec<Range<u64>>| spells.into_iter().flat_map(|it| [it.start, it.end]);
         let differing = old.into_iter().zip(self.gaps(all, &seen)).flat_map(|(old, new)| {
@@ -289,19 +314,31 @@ impl CoveredMeter {
         differing.minmax().into_option().map(|(start_ms, end_ms)| start_ms..end_ms)
     }
 
-    /// Takes readings that follow each other, and the time of the one after them.
-    fn add(self, all: &mut impl Spells, readings: impl Iterator<Item = Datum>, next_ms: Option<u64>, source: &Source) {
+    /// Takes readings that follow each other, and the one after them.
+    fn add(
+        self,
+        all: &mut impl Spells,
+        readings: impl Iterator<Item = Datum>,
+        after: Option<Datum>,
+        (source, rule_set): (&Source, RuleSet),
+    ) {
         let sets = [(self.covered, HOLE_MS_MAX), (self.estimated, 0), (self.retired, 0)];
         let (mut readings, mut open) = (readings.peekable(), [0..0, 0..0, 0..0]);
         while let Some(reading) = readings.next() {
-            let (start_ms, next_ms) = (reading.time_ms, readings.peek().map(|it| it.time_ms).or(next_ms));
-            let is_estimate = reading.known_by == KnownBy::Span && !reading.revision().quality.is_actual();
+            let next = readings.peek().or(after.as_ref());
+            let (start_ms, next_ms) = (reading.time_ms, next.map(|it| it.time_ms));
             let retires = reading.value.as_ref().is_some_and(|value| source.retires(start_ms, value));
-            let ends = [
-                reading.until_ms(),
-                reading.until_ms().into_iter().chain(next_ms).min().filter(|_| is_estimate),
-                retires.then_some(next_ms.unwrap_or(OPEN_MS)),
-            ];
+            // Both rises beside the estimate of a dial rest on it.
+            let estimated_ms = match reading.grade() {
+                Grade::Actual => next_ms.filter(|_| {
+                    next.is_some_and(|it| it.grade() == Grade::OfDial)
+                        && !source.dial.is_some_and(|it| it.is_removal(&reading))
+                }),
+                Grade::OfDial => next_ms.max(reading.until_ms()),
+                _ if rule_set >= RuleSet::Seven => reading.until_ms().or(next_ms),
+                _ => reading.until_ms().into_iter().chain(next_ms).min(),
+            };
+            let ends = [reading.until_ms(), estimated_ms, retires.then_some(next_ms.unwrap_or(OPEN_MS))];
             for ((spell, end_ms), (set, bridge_ms)) in open.iter_mut().zip(ends).zip(sets) {
                 match end_ms {
                     Some(end_ms) if start_ms <= spell.end + bridge_ms => spell.end = spell.end.max(end_ms),

@@ -1,6 +1,7 @@
 //! The sources that an `invoice` has had as its meter or its plan, and how its totals read them.
 
 use crate::engine::metering::tracks::is_no_meter;
+use crate::model::source::dials::DialRules;
 use crate::storage::store::Sample;
 use crate::types::piece::Scalar;
 use crate::{Graph, RuleSet, SignalId, Tracking, Value};
@@ -20,6 +21,8 @@ pub(crate) struct Source {
     pub(super) trackings: Vec<(Tracking, Range<u64>)>,
     /// The same, only for the times in which their amounts reach the invoice.
     pub(super) needed: Vec<(Tracking, Range<u64>)>,
+    /// How any `register` reads it, also one that is not behind the invoice.
+    pub(super) dial: Option<DialRules>,
     /// See [`seams`].
     pub(super) seams: Vec<u64>,
 }

@@ -5,6 +5,7 @@ use super::readings::ReadingPlan;
 use super::sources::{Source, seams, trackings};
 use crate::engine::metering::periods::Calendar;
 use crate::engine::metering::{QUARTER_HOUR_MS, first_difference, step_at};
+use crate::model::source::dials::DialRules;
 use crate::model::terms::{InvoiceParams, PeriodParams};
 use crate::types::traits::Purpose;
 use crate::{Dated, Graph, Number, PriceForm, Result, RuleSet, SignalId, Term};
@@ -161,7 +162,8 @@ impl<N: Number> Terms<N> {
                 let [trackings, needed] =
                     [false, true].map(|if_needed| id.map_or(Vec::new(), |id| trackings(graph, invoice, id, if_needed)));
                 let seams = seams(graph, invoice, &needed);
-                sources.push(Source { hash: bearer.hash, id, times, no_meter, trackings, needed, seams });
+                let dial = id.and_then(|id| DialRules::of(graph, id));
+                sources.push(Source { hash: bearer.hash, id, times, no_meter, trackings, needed, dial, seams });
             }
             places.insert(name, first..sources.len());
         }

@@ -7,6 +7,7 @@ use crate::storage::store::Sample;
 use crate::types::amounts::Run;
 use crate::types::piece::{Arrival, Piece, Scalar};
 use crate::{ExactSum, Number};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -24,6 +25,8 @@ const DIP_PARTS: u8 = 10;
 const PROVEN_RISES: u64 = 3;
 /// Until then, a rise of over this many of the old meter's largest may be that meter's return.
 const RETURN_RISES: u64 = 10;
+/// A new track of an old dial learns its pace from so many readings.
+const PACED_BY_MAX: usize = 97;
 /// A return takes back up to this many amounts one by one, and more as one.
 const LISTED_MAX: usize = 16;
 
@@ -70,7 +73,7 @@ impl NoMeter {
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-#[serde(bound = "")]
+#[serde(bound = "", from = "SavedDial<N>", into = "SavedDial<N>")]
 pub(super) struct Dial<N: Number> {
     verdict: Verdict,
     /// The last reading that was believed.
@@ -80,6 +83,42 @@ pub(super) struct Dial<N: Number> {
     /// [unproven](Self::unproven), and these are the two readings from which it may go on.
     doubt: Option<Box<[ShownReading<N>; 2]>>,
     former: Option<Box<FormerMeter<N>>>,
+    /// How far estimates have taken it since its [anchor](Self::anchor). No actual reading is judged by that.
+    estimate: Option<Box<ShownReading<N>>>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
+struct SavedDial<N: Number>(Verdict, Option<ShownReading<N>>, Pace, Option<Box<[ShownReading<N>; 2]>>, SavedRest<N>);
+
+/// Stored. The first two have the bytes of the `Option` that version 6 has here.
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
+enum SavedRest<N: Number> {
+    None,
+    Former(Box<FormerMeter<N>>),
+    Estimated(Option<Box<FormerMeter<N>>>, Box<ShownReading<N>>),
+}
+
+impl<N: Number> From<Dial<N>> for SavedDial<N> {
+    fn from(Dial { verdict, high, pace, doubt, former, estimate }: Dial<N>) -> Self {
+        let rest = match estimate {
+            Some(estimate) => SavedRest::Estimated(former, estimate),
+            None => former.map_or(SavedRest::None, SavedRest::Former),
+        };
+        Self(verdict, high, pace, doubt, rest)
+    }
+}
+
+impl<N: Number> From<SavedDial<N>> for Dial<N> {
+    fn from(SavedDial(verdict, high, pace, doubt, rest): SavedDial<N>) -> Self {
+        let (former, estimate) = match rest {
+            SavedRest::None => (None, None),
+            SavedRest::Former(former) => (Some(former), None),
+            SavedRest::Estimated(former, estimate) => (former, Some(estimate)),
+        };
+        Self { verdict, high, pace, doubt, former, estimate }
+    }
 }
 
 /// How the last reading was taken. Stored, so variants may only be appended.
@@ -91,6 +130,8 @@ enum Verdict {
     Ignored,
     /// It is believed, and shows that the reading with which an unproven dial began cannot be.
     Restarted,
+    /// It is an estimate that counts.
+    Estimated,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -236,7 +277,12 @@ impl Face {
         }
     }
 
-    /// The same either way, whichever is shorter.
+    /// How it gets from one reading to another, if it can.
+    fn way<N: Number>(&self, from: ShownReading<N>, to: ShownReading<N>) -> Option<Turn<N>> {
+        if self.is_net { Some(self.shortest(from, to)) } else { self.forward(from, to) }
+    }
+
+    /// How far it turns either way, whichever is shorter.
     fn shortest<N: Number>(&self, from: ShownReading<N>, to: ShownReading<N>) -> Turn<N> {
         let back = self.forward(to, from).map(|Turn { from, to }| Turn { from: to, to: from });
         let ways = self.forward(from, to).into_iter().chain(back);
@@ -264,6 +310,22 @@ impl<N: Number> Dial<N> {
         }
     }
 
+    /// An [unproven](Self::unproven) dial with the pace that the `kept` readings show, so that its first rise is not judged as
+    /// a new meter's. The two fastest are left out, since one glitch makes as many.
+    pub fn paced_by(mut self, face: &Face, kept: impl Iterator<Item = Sample>) -> Self {
+        let kept = kept.take(PACED_BY_MAX).filter_map(|it| ShownReading::<N>::of(&it));
+        let rises = Vec::from_iter(kept.filter(|it| face.takes_for_a_reading(it.value)).tuple_windows::<(_, _)>());
+        let paces = rises
+            .iter()
+            .map(|&(from, to)| from.up_to(to).size().abs().rounded().min(f64::MAX) / from.quarters_to(to) as f64);
+        if let Some(fastest) =
+            paces.sorted_by(f64::total_cmp).nth_back(2).filter(|&it| it > 0.0 && self.doubt.is_some())
+        {
+            self.pace = Pace { fastest, interval: rises.iter().map(|&(from, to)| from.quarters_to(to)).min() };
+        }
+        self
+    }
+
     /// Its state on another face. That keeps the pace and the last believed reading, and judges the `last` one anew.
     /// A meter that was taken out stays so.
     pub fn adopted(self, [former, face]: [&Face; 2], last: &Sample) -> Self {
@@ -273,8 +335,11 @@ impl<N: Number> Dial<N> {
         let Some(high) = self.high.filter(|it| face.takes_for_a_reading(it.value)) else {
             return Self::unproven(face, last);
         };
-        let mut adopted = Self { high: Some(high), pace: self.pace, ..Self::default() };
-        if matches!(self.verdict, Verdict::Doubted | Verdict::Ignored) {
+        let estimate = self.estimate.filter(|it| face.takes_for_a_reading(it.value));
+        let mut adopted = Self { high: Some(high), pace: self.pace, estimate, ..Self::default() };
+        if self.verdict == Verdict::Estimated {
+            adopted.verdict = if adopted.estimate.is_some() { Verdict::Estimated } else { Verdict::Ignored };
+        } else if matches!(self.verdict, Verdict::Doubted | Verdict::Ignored) {
             adopted.step(face, last, &mut Made::default());
         }
         adopted
@@ -309,6 +374,52 @@ impl<N: Number> Dial<N> {
         let turn =
             if face.is_net { face.shortest(high, last) } else { face.forward(high, last).filter(is_possible)? };
         (last.value != N::default()).then(|| turn.between(high, last))
+    }
+}
+
+impl<N: Number> Dial<N> {
+    /// An estimate adds how far it is beyond the last reading that has counted.
+    fn take_estimate(
+        &mut self,
+        face: &Face,
+        [anchor, shown]: [ShownReading<N>; 2],
+        key: u64,
+        made: &mut Made,
+    ) -> Verdict {
+        let from = self.estimate.as_deref().copied().unwrap_or(anchor);
+        let Some(turn) = face.way(from, shown).filter(|it| face.is_net || it.size() <= face.capped::<N>(it.size(), 2))
+        else {
+            return Verdict::Ignored;
+        };
+        self.former.iter_mut().for_each(|former| former.added = None);
+        made.add_own(turn.between(from, shown).pieces(key), shown.at_ms.saturating_sub(from.at_ms));
+        self.estimate = Some(Box::new(shown));
+        Verdict::Estimated
+    }
+
+    /// After the judgement of an actual reading, whose pieces begin at `first`. Once the dial has left its `anchor`, it has
+    /// added what it would without estimates. If they lie on its way, they only say when.
+    fn settle_estimate(
+        &mut self,
+        face: &Face,
+        [anchor, shown]: [ShownReading<N>; 2],
+        key: u64,
+        first: usize,
+        made: &mut Made,
+    ) {
+        let is_believed = self.verdict == Verdict::Believed;
+        let has_moved = is_believed || self.anchor() != Some(anchor);
+        let Some(estimate) = self.estimate.take_if(|_| has_moved).map(|it| *it) else { return };
+        let own = made.pieces.len() - made.own;
+        let rose_from_anchor = is_believed && own == first && made.own_ms == shown.at_ms.saturating_sub(anchor.at_ms);
+        let Some(ahead) = face.way(anchor, estimate) else { return };
+        let is_on_its_way = face.is_net || face.way(anchor, shown).is_some_and(|whole| ahead.size() <= whole.size());
+        if let Some(rest) = face.way(estimate, shown).filter(|_| rose_from_anchor && is_on_its_way) {
+            made.pieces.truncate(own);
+            made.add_own(rest.between(estimate, shown).pieces(key), shown.at_ms.saturating_sub(estimate.at_ms));
+        } else {
+            made.pieces.splice(own..own, Turn { from: ahead.to, to: ahead.from }.between(anchor, estimate).pieces(key));
+        }
     }
 }
 
@@ -355,9 +466,14 @@ impl<N: Number> Rule for Dial<N> {
             let rise = removed.last_rise(face).filter(|_| face.no_meter.confirms(doubt));
             return made.pieces.extend(rise.into_iter().flat_map(|rise| rise.pieces(sample.key)));
         }
-        self.verdict = match (ShownReading::of(sample).filter(|shown| face.can_show(shown.value)), self.anchor()) {
+        let (shown, anchor) = (ShownReading::of(sample).filter(|shown| face.can_show(shown.value)), self.anchor());
+        let first = made.pieces.len();
+        self.verdict = match (shown, anchor) {
             (None, _) => Verdict::Ignored,
             (_, None) => Verdict::Believed,
+            (Some(shown), Some(high)) if sample.is_provisional => {
+                self.take_estimate(face, [high, shown], sample.key, made)
+            }
             (Some(shown), Some(high)) => {
                 let (is_proven, doubt) = (self.high.is_some(), self.doubt.take().map(|doubt| *doubt));
                 let doubt = doubt.filter(|[first, last]| is_proven || first.value != last.value);
@@ -365,12 +481,16 @@ impl<N: Number> Rule for Dial<N> {
                 judge.give_verdict()
             }
         };
+        if let (Some(shown), Some(anchor), Some(_), false) = (shown, anchor, &self.estimate, sample.is_provisional) {
+            self.settle_estimate(face, [anchor, shown], sample.key, first, made);
+        }
         self.coast(sample);
     }
 
     fn coast(&mut self, last: &Sample) {
         match (self.verdict, ShownReading::of(last), &mut self.doubt) {
             (Verdict::Believed, shown @ Some(_), _) => self.high = shown,
+            (Verdict::Estimated, Some(shown), _) => self.estimate = Some(Box::new(shown)),
             (Verdict::Doubted, Some(shown), Some(doubt)) => doubt[1] = shown,
             _ => {}
         }
@@ -378,7 +498,7 @@ impl<N: Number> Rule for Dial<N> {
 
     #[inline(always)]
     fn steady_len(&self, face: &Face, run: Run) -> Steady {
-        let (Self { verdict: Verdict::Believed, high: Some(high), pace, doubt: None, former: None }, true) =
+        let (Self { verdict: Verdict::Believed, high: Some(high), pace, doubt: None, former: None, .. }, true) =
             (self, N::IS_EXACT)
         else {
             return Steady::default();
@@ -417,7 +537,7 @@ impl<N: Number> Rule for Dial<N> {
 
     #[inline]
     fn to_tip(&self) -> Option<TrackTip> {
-        let Self { verdict: Verdict::Believed, high: Some(high), pace, doubt: None, former: None } = self else {
+        let Self { verdict: Verdict::Believed, high: Some(high), pace, doubt: None, former: None, .. } = self else {
             return None;
         };
         let (Scalar::Int(int), None) = (high.value.into(), high.arrival) else { return None };
@@ -475,7 +595,7 @@ impl<N: Number> Judge<'_, N> {
             }
             Verdict::Restarted => self.dial.high = Some(shown),
             // The way back to a former meter has set another.
-            Verdict::Believed | Verdict::Ignored => _ = self.dial.high.get_or_insert(high),
+            Verdict::Believed | Verdict::Ignored | Verdict::Estimated => _ = self.dial.high.get_or_insert(high),
         }
         verdict
     }

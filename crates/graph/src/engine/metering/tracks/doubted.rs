@@ -3,8 +3,8 @@
 use super::dial::{Dial, NoMeter};
 use super::rule::{Made, Rule, is_no_meter};
 use super::walk::{Landmarks, last_before, since, stamp};
-use crate::Number;
 use crate::storage::store::{Sample, Series};
+use crate::{Number, RuleSet};
 use itertools::Itertools;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -17,9 +17,12 @@ pub(crate) struct Doubt {
 
 impl<N: Number> Landmarks<Dial<N>> {
     /// For a new track. Expired readings stay as another track of the dial has judged them, if there is one.
-    pub fn take_over(&mut self, other: Option<&Self>, series: &Series) {
+    pub fn take_over(&mut self, other: Option<&Self>, series: &Series, rule_set: RuleSet) {
         self.begin(series, |face, floor| match other {
             Some(other) => other.state_after(floor).adopted([&other.params, face], floor),
+            None if rule_set >= RuleSet::Seven => {
+                Dial::unproven(face, floor).paced_by(face, since(series, floor.key, stamp(floor) + 1))
+            }
             None => Dial::unproven(face, floor),
         });
     }

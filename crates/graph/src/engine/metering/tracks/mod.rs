@@ -111,10 +111,12 @@ impl Tracks {
                 TrackNotes::IntDial(new) => new.take_over(
                     others().find_map(|it| if let TrackNotes::IntDial(it) = it { Some(it) } else { None }),
                     series,
+                    rule_set,
                 ),
                 TrackNotes::FloatDial(new) => new.take_over(
                     others().find_map(|it| if let TrackNotes::FloatDial(it) = it { Some(it) } else { None }),
                     series,
+                    rule_set,
                 ),
                 _ => {}
             }

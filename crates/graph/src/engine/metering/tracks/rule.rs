@@ -79,6 +79,14 @@ pub(crate) struct Made {
     pub own_ms: u64,
 }
 
+impl Made {
+    pub fn add_own(&mut self, pieces: impl Iterator<Item = Piece>, own_ms: u64) {
+        let earlier = self.pieces.len();
+        self.pieces.extend(pieces);
+        (self.own, self.own_ms) = (self.pieces.len() - earlier, own_ms);
+    }
+}
+
 /// What one sample has added.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Gain {

@@ -41,6 +41,7 @@ fn source(merge: Merge, remember: u32) -> Sources {
             keeps_undated: true,
             mended_from_ms: None,
             untraced_ms: 0,
+            dial: None,
             rule_set: crate::RuleSet::NEWEST,
         },
         true,

@@ -10,6 +10,7 @@ use crate::storage::row_map::RowMap;
 use crate::storage::store::{KnownBy, Sample, Series, Stretch, samples};
 use crate::types::amounts::{Amounts, Run, Shape};
 use crate::types::piece::{Arrival, Piece};
+use crate::types::quality::Grade;
 use crate::{Change, Table, Value};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -66,10 +67,19 @@ impl SampleEntry {
     /// By key and stamp, and then as they came.
     pub fn all_of(changes: &[Change<Value>], arrival: Arrival) -> Vec<Self> {
         let mut entries = Vec::with_capacity(changes.len());
-        for change @ &Change { key, at_ms, until_ms, .. } in changes {
+        for change @ &Change { key, at_ms, until_ms, grades, .. } in changes {
             let (time_ms, arrival) = (at_ms.unwrap_or(arrival.time_ms), at_ms.is_none().then_some(arrival));
-            for (value, is_removed) in [(&change.old, true), (&change.new, false)] {
-                let sample = value.clone().map(|value| Sample { key, time_ms, until_ms, value, arrival, number: 0 });
+            for (value, grade, is_removed) in [(&change.old, grades[0], true), (&change.new, grades[1], false)] {
+                let is_provisional = grade == Grade::OfDial;
+                let sample = value.clone().map(|value| Sample {
+                    key,
+                    time_ms,
+                    until_ms,
+                    value,
+                    arrival,
+                    number: 0,
+                    is_provisional,
+                });
                 entries.extend(sample.map(|sample| Self { sample, is_removed }));
             }
         }
@@ -337,7 +347,9 @@ impl<R: Rule> Landmarks<R> {
             return None;
         };
         let reading = |sample: &Sample| match *sample {
-            Sample { time_ms, value: Value::Int(int), until_ms: None, arrival: None, .. } => Some((time_ms, int)),
+            Sample {
+                time_ms, value: Value::Int(int), until_ms: None, arrival: None, is_provisional: false, ..
+            } => Some((time_ms, int)),
             _ => None,
         };
         let (key, own) = (new.key, [reading(old)?, reading(new)?]);

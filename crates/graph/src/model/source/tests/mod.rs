@@ -18,6 +18,7 @@ const RULES: Rules = Rules {
     keeps_undated: false,
     mended_from_ms: None,
     untraced_ms: 0,
+    dial: None,
     rule_set: crate::RuleSet::NEWEST,
 };
 const PLAIN: Sender = file(0);

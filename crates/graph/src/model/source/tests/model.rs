@@ -1,6 +1,7 @@
 //! A source against a model that works everything out anew from the facts that were accepted.
 
 use super::*;
+use crate::RuleSet;
 use crate::storage::chunk::set_chunk_bytes;
 use itertools::Itertools;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -27,6 +28,7 @@ fn overlap(one: Id, other: Id) -> bool {
 #[derive(Default)]
 struct Model {
     has_events: bool,
+    is_six: bool,
     accepted: Vec<Fact>,
     due: BTreeSet<Id>,
     /// By their indexes among the accepted.
@@ -60,16 +62,25 @@ impl Model {
         self.expired.iter().filter(|it| it.0 == key).map(|&it| end_ms(it)).max().unwrap_or(0)
     }
 
-    fn is_forgotten(&self, it: Id) -> bool {
+    fn is_forgotten(&self, it: Id, is_withdrawn: bool) -> bool {
         let horizon_ms = self.horizon_ms(it.0);
-        it.1 < horizon_ms || self.due.iter().any(|&other| other.1 < horizon_ms && overlap(it, other))
+        let may_change = |other: Id| self.is_six || is_withdrawn || self.counted().iter().any(|it| it.0 == other);
+        it.1 < horizon_ms
+            || self.due.iter().any(|&other| other.1 < horizon_ms && overlap(it, other) && may_change(other))
     }
 
     fn begin(&mut self, clock_ms: u64) {
         let is_over = |fact: &Fact| fact.until_ms.unwrap_or(fact.at_ms) <= clock_ms;
         self.due_events.extend(self.accepted.iter().positions(is_over));
-        for it in self.accepted.iter().filter(|it| is_over(it)).map(id).collect_vec() {
-            if !self.is_forgotten(it) {
+        for it in self
+            .accepted
+            .iter()
+            .filter(|it| is_over(it))
+            .map(id)
+            .unique()
+            .sorted_by_key(|it| (it.2.unwrap_or(it.1), *it))
+        {
+            if !self.is_forgotten(it, self.standing(it).value.is_none()) {
                 self.due.insert(it);
             } else if !self.due.contains(&it) {
                 self.accepted.retain(|fact| id(fact) != it);
@@ -79,7 +90,7 @@ impl Model {
 
     fn take(&mut self, fact: &Fact, rules: Rules, clock_ms: u64) {
         let same_time = self.due.iter().copied().filter(|it| (it.0, it.1, None) == id(fact));
-        let is_forgotten = same_time.chain([id(fact)]).any(|it| self.is_forgotten(it));
+        let is_forgotten = same_time.chain([id(fact)]).any(|it| self.is_forgotten(it, fact.value.is_none()));
         if fact.at_ms > clock_ms + rules.ahead_ms.max(MINUTE_MS) || is_forgotten {
             return;
         }
@@ -153,17 +164,19 @@ fn check(source: &Driven, model: &Model, followed: &BTreeMap<(Id, i64), usize>, 
     }
 }
 
-fn play(seed: u64) {
-    let random = &mut Random::seed_from_u64(seed);
+/// Since version 7, readings without an end keep off the starts of intervals here. The oracle of `workload` judges the rest.
+fn play((seed, rule_set): (u64, RuleSet)) {
+    let (random, is_six) = (&mut Random::seed_from_u64(seed), rule_set == RuleSet::Six);
     set_chunk_bytes(1 << random.random_range(6..12));
     let merge = *[Merge::Last, Merge::SumByKey, Merge::Sum].choose(random).unwrap();
     let number = if random.random() { Value::Int } else { |int| Value::Float(int as f64) };
     let step_ms = *[MINUTE_MS, 30 * MINUTE_MS].choose(random).unwrap();
     let (remember, ahead_ms) = (*[1, 3, 8, 999].choose(random).unwrap(), random.random_range(0..2) * 3 * step_ms);
-    let rules = Rules { remember, ahead_ms, keeps_undated: random.random_ratio(2, 3), ..RULES };
+    let rules = Rules { remember, ahead_ms, keeps_undated: random.random_ratio(2, 3), rule_set, ..RULES };
     let [spans, undated] = [(); 2].map(|()| *[0.0, 0.1, 0.5, 0.9].choose(random).unwrap());
     let mut twins = [(); 2].map(|()| Driven::new(merge, number(100), rules));
-    let (mut model, mut followed) = (Model { has_events: merge == Merge::Sum, ..Model::default() }, BTreeMap::new());
+    let (mut model, mut followed) =
+        (Model { has_events: merge == Merge::Sum, is_six, ..Model::default() }, BTreeMap::new());
     let mut time = WaveTime::from(NOON_MS);
     for _ in 0..30 {
         let time_ms = time.time_ms + random.random_range(0..4) * step_ms / 2;
@@ -171,7 +184,9 @@ fn play(seed: u64) {
         let (due, count) = (model.due.clone(), random.random_range(0..5));
         let updates =
             (0..count).map(|_| (any_fact(random, time_ms, (spans, step_ms), number), random.random_bool(undated)));
-        let updates = updates.map(|(fact, is_undated)| (fact.value.clone().filter(|_| is_undated), fact)).collect_vec();
+        let apart = |fact: Fact| Fact { at_ms: fact.at_ms + u64::from(!is_six && fact.until_ms.is_none()), ..fact };
+        let updates =
+            updates.map(|(fact, is_undated)| (fact.value.clone().filter(|_| is_undated), apart(fact))).collect_vec();
         model.begin(time.clock_ms());
         for (undated, fact) in &updates {
             match undated {
@@ -207,7 +222,7 @@ fn play(seed: u64) {
 
 #[test]
 fn changes_values_and_series_follow_from_the_facts_and_a_restored_twin_saves_the_same() {
-    (0..1500).for_each(play);
+    (0..1500).cartesian_product([RuleSet::Six, RuleSet::NEWEST]).for_each(play);
 }
 
 #[test]

@@ -44,6 +44,7 @@ impl<N: Number> Increment<N> {
             final_ms,
             origin: SPLIT,
             is_paired: false,
+            grades: Default::default(),
             via,
         };
         rests.into_iter().filter(|&(_, more)| more != 0).map(split)

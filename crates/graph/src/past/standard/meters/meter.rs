@@ -259,6 +259,7 @@ impl<N: Number, R: OldRule<N>> OldMeter<N, R> {
             origin: REPORT,
             via: 0,
             is_paired: false,
+            grades: Default::default(),
         }
     }
 
@@ -402,6 +403,7 @@ impl<N: Number, R: OldRule<N>> MeterVisit<N, R> {
             final_ms,
             origin: None,
             is_paired: false,
+            grades: Default::default(),
             via,
         };
         for change in Increment::changes(lists, like.clone()) {
