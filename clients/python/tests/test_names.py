@@ -50,3 +50,14 @@ def test_a_name_that_is_taken_costs_its_batch_and_no_number(start: Callable[...,
         writer.write([Update("wh", 4, key=8)])
         assert writer.next_seq == 3
         assert Keyed().apply(client.read("wh").values["wh"]).values == {"M1764FE24BF9FBE": 1, 8: 4}
+
+
+def test_a_copy_has_each_key_once_however_it_is_spelled(start: Callable[..., LocalCluster]) -> None:
+    names = [("é-Meter" * 16).encode()[-size:].decode(errors="ignore") for size in range(1, 129)]
+    names = list(dict.fromkeys(names))
+    with start(1, graph=GRAPH).connect() as client:
+        numbers = [str(key) for key in client.save_names("meter", names)]
+    copy = Keyed().apply({"keys": dict.fromkeys(numbers, 1)})
+    assert copy.apply({"changed": dict.fromkeys(names, 2)}).values == dict.fromkeys(names, 2)
+    assert copy.apply({"changed": {numbers[0]: 3}}).values == {int(numbers[0]): 3} | dict.fromkeys(names[1:], 2)
+    assert copy.apply({"changed": {names[0]: None} | dict.fromkeys(numbers[1:])}).values == {}

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple, Protocol, Self, TypeAlias, TypeVar
 
 from ._errors import NoValue
+from ._spellings import Spellings
 
 Json: TypeAlias = "int | float | bool | str | Sequence[Json] | Mapping[str, Json] | None"
 Key: TypeAlias = int | str
@@ -112,6 +113,7 @@ class Keyed:
     values: "dict[Key, Json | SignalError]" = field(default_factory=dict)
     error: SignalError | None = None
     """Why the values are not up to date: the reactor's last run failed, or the snapshot had too many keys."""
+    _spellings: Spellings | None = field(default=None, init=False, repr=False, compare=False)
 
     def apply(self, value: "Json | SignalError") -> Self:
         """Takes the signal's value in the next frame."""
@@ -127,12 +129,18 @@ class Keyed:
             raise NoValue(f"{value!r} is not the value of a keyed signal")
         if is_whole:
             self.values.clear()
+            self._spellings = None
         self.error = SignalError(cause) if isinstance(cause := value.get("error"), str) else lasting
-        for key, new in keys.items():
+        for text, new in keys.items():
+            key = _key(text)
+            if not is_whole and key not in self.values:
+                self._spellings = self._spellings or Spellings(self.values)
+                if (former := self._spellings.former(key, self.values, stays=new is not None)) is not None:
+                    self.values.pop(former, None)
             if new is None:
-                self.values.pop(_key(key), None)
+                self.values.pop(key, None)
             else:
-                self.values[_key(key)] = _value(new)
+                self.values[key] = _value(new)
         return self
 
 
