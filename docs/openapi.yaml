@@ -756,6 +756,7 @@ paths:
                 properties:
                   wave: {$ref: "#/components/schemas/Count"}
                   time_ms: {$ref: "#/components/schemas/Count"}
+                  graph: {type: integer, description: The graph's `id`.}
                   signal: {$ref: "#/components/schemas/Signal"}
                   inputs: {$ref: "#/components/schemas/SignalPage"}
                   readers: {$ref: "#/components/schemas/SignalPage"}
