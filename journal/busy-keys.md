@@ -31,6 +31,6 @@ One run each, on five nodes that shared three cores of a busy machine, in a buil
 
 ## What it leaves
 - Version 5 has one batch. It tells all runs before any piece, and twins on two releases must send the same bytes.
-- A reader that needs each amount, such as a `window` of a bill, still gets all that a wave changes as one list.
+- A reader that needs each amount got all that a wave changes as one list, until [those were deferred](deferred-amounts.md).
 - A sum that joins paths, amounts whose price is forgotten or barred, and a division with amounts from set-back clocks are still held whole.
 - The time still grows with the key's amounts in the times whose price has changed.

@@ -359,6 +359,20 @@ impl Amounts {
         self.numerators.clear();
     }
 
+    /// How long each of its lists is.
+    pub fn lens(&self) -> [usize; 4] {
+        [self.heads.len(), self.ints.len(), self.pieces.len(), self.doubts.len()]
+    }
+
+    /// Drops all that has been added since it had these [lengths](Self::lens).
+    pub fn truncate(&mut self, [heads, ints, pieces, doubts]: [usize; 4]) {
+        self.heads.truncate(heads);
+        self.heads.last_mut().into_iter().for_each(|last| last.end = ints as u32);
+        self.ints.truncate(ints);
+        self.pieces.truncate(pieces);
+        self.doubts.truncate(doubts);
+    }
+
     pub fn end_wave(&mut self) {
         empty_for_next_wave(&mut self.heads);
         empty_for_next_wave(&mut self.ints);

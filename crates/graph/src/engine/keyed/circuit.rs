@@ -303,7 +303,7 @@ impl KeyedSignal {
         let lapse = self.lapse(facts.graph());
         let (
             KeyedRole::Reactor(reactor),
-            Some(HeldPart { body: PartBody::Reactor(running), values: shown, ledger, news, .. }),
+            Some(HeldPart { body: PartBody::Reactor(running), values: shown, ledger, news, may_defer, .. }),
         ) = (&mut self.role, self.parts[index as usize].as_deref_mut())
         else {
             unreachable!("only owned reactors run")
@@ -314,9 +314,10 @@ impl KeyedSignal {
         let starts = is_added.then(RefCell::default);
         let own = self.slots.own(tables, index);
         let view = PartView { is_new, quarantine: Some(&running.quarantine), starts: starts.as_ref(), own, ..view };
-        let (News { amounts, changes, .. }, wakes) = (&mut *news, &mut Vec::new());
+        let (News { amounts, changes, deferred, .. }, wakes) = (&mut *news, &mut Vec::new());
         if !running.quarantine.stops_all() {
-            let out = &mut Output { shown, ledger: ledger.as_deref(), amounts, changes, values, wakes };
+            let deferring = Some(deferred).filter(|_| *may_defer && running.quarantine.price_kinds.is_none());
+            let out = &mut Output { shown, ledger: ledger.as_deref(), amounts, deferring, changes, values, wakes };
             let run = || keeping_pages_open(|| reactor.operator.run(&mut running.state, view, out));
             barring(&running.quarantine.price_kinds, run);
         }

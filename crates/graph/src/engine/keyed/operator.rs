@@ -1,5 +1,6 @@
 //! What a kind implements to run by key.
 
+use super::metering::Deferring;
 use super::{Amounts, KeyMap, KeyedWave, Ledger, PartView, SlotPlan};
 use crate::engine::rows::Asked;
 use crate::types::append::append;
@@ -92,6 +93,7 @@ pub(crate) struct Output<'a> {
     /// And its ledger, if it has one.
     pub ledger: Option<&'a Ledger>,
     pub amounts: &'a mut Amounts,
+    pub deferring: Deferring<'a>,
     /// What a user's kind passes on.
     pub changes: &'a mut Vec<Change<Value>>,
     pub(super) values: &'a mut Vec<(u64, Option<Value>)>,

@@ -1,5 +1,6 @@
 //! One part of a keyed signal, as an engine holds it.
 
+use super::metering::Deferred;
 use super::operator::AnyState;
 use super::quarantine::Quarantine;
 use super::{Amounts, KeyMap, KeyStarts, Ledger, SourcePart};
@@ -26,6 +27,8 @@ pub(super) struct HeldPart {
     pub is_owned: bool,
     /// Another engine reads its amounts, or a twin must compare them.
     pub is_told: bool,
+    /// All that take its amounts are standard kinds in this engine, and so can work them out again.
+    pub may_defer: bool,
     pub is_touched: bool,
     pub is_unsaved: bool,
 }
@@ -63,6 +66,8 @@ pub(crate) struct News {
     /// These two have its dated news between them, and each only once. A source's runs are new readings.
     pub amounts: Amounts,
     pub changes: Vec<Change<Value>>,
+    /// And these stand for further amounts.
+    pub deferred: Vec<Deferred>,
     /// A source's tracks have more to tell than runs.
     pub(super) has_tracked: bool,
     /// Slotted readers have got all of it by slots.
@@ -84,14 +89,14 @@ impl News {
     }
 
     pub fn has_dated(&self) -> bool {
-        !self.amounts.is_empty() || !self.changes.is_empty()
+        !self.amounts.is_empty() || !self.changes.is_empty() || !self.deferred.is_empty()
     }
 
     /// Its [growth](Self::int_growth), if it has nothing else but runs.
     pub(super) fn usual_growth(&self) -> Option<i128> {
         let Amounts { pieces, doubts, numerators, .. } = &self.amounts;
         let has_only_runs = pieces.is_empty() && doubts.is_empty() && numerators.is_empty() && self.changes.is_empty();
-        self.int_growth().filter(|_| has_only_runs && !self.has_tracked)
+        self.int_growth().filter(|_| has_only_runs && !self.has_tracked && self.deferred.is_empty())
     }
 
     /// `None` if the key's value has not changed.
@@ -148,6 +153,7 @@ impl HeldPart {
             outputs,
             is_owned,
             is_told: false,
+            may_defer: false,
             is_touched: false,
             is_unsaved: true,
         }

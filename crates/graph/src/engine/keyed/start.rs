@@ -3,6 +3,7 @@
 //! A part's state begins with its values and a reactor's ledger, which are all that a mirror needs of it.
 
 use super::circuit::{KeyedReactor, KeyedRole, KeyedSignal};
+use super::metering::takes_amounts;
 use super::part::{HeldPart, PartBody, Running};
 use super::quarantine::Quarantine;
 use super::slots::RowTable;
@@ -14,7 +15,7 @@ use crate::storage::chunk::{scoped, set_chunk_bytes};
 use crate::storage::layers::for_checkpoint;
 use crate::types::append::append;
 use crate::types::time::BY_CLOCKS;
-use crate::{Error, Graph, GraphError, Outputs, Part, Result, SignalId, SignalState, Value};
+use crate::{Error, Graph, GraphError, Outputs, Part, Result, RuleSet, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -50,12 +51,22 @@ impl KeyedCircuit {
             let fail = |error| refusal(graph, id, &error);
             let mut signal = KeyedSignal::new(graph, part(0), owned, &circuit.signals)
                 .map_err(|error| GraphError::about(graph.role(id), graph.name(id), error.to_string()))?;
+            let is_kept = graph.is_source(id) || graph.gathers(id) || graph.is_users(id) || graph.keeps_series(id);
+            let may_defer = !is_kept && !reaches_own_kind(graph, id);
             for index in indexes {
                 let is_read_elsewhere = |&reader: &Part| !is_owned(Part { index, ..reader });
                 let mut held = signal.start_part(graph, index, saved(graph.part_id(part(index)))).map_err(fail)?;
                 held.is_told = graph.is_users(id)
                     || graph.gathers(id)
                     || readers.get(&id).into_iter().flatten().any(is_read_elsewhere);
+                // Version 6 tells the amounts also to an engine that reads only the values.
+                let takes_them = |reader: &&Part| {
+                    graph.rule_set() < RuleSet::Seven
+                        || takes_amounts(graph, reader.signal, id)
+                        || graph.lapse(reader.signal).is_some()
+                };
+                held.may_defer =
+                    may_defer && !readers.get(&id).into_iter().flatten().filter(takes_them).any(is_read_elsewhere);
                 signal.error_count += held.error_count;
                 signal.parts[index as usize] = Some(held.into());
             }
@@ -135,6 +146,16 @@ fn readers_by_part(graph: &Graph) -> BTreeMap<SignalId, Vec<Part>> {
         used_by(graph, reader).0.into_iter().for_each(|input| readers.entry(input).or_default().push(reader));
     }
     readers
+}
+
+/// Whether a total's amounts reach a user's kind, which may go by their order. That must not depend on the cut.
+fn reaches_own_kind(graph: &Graph, total: SignalId) -> bool {
+    let (mut unvisited, mut seen) = (vec![total], BTreeSet::new());
+    while let Some(id) = unvisited.pop() {
+        let takers = graph.readers(id).iter().filter(|&&reader| takes_amounts(graph, reader, id));
+        unvisited.extend(takers.filter(|&&reader| seen.insert(reader)));
+    }
+    seen.into_iter().any(|reader| graph.has_own_kind(reader))
 }
 
 impl KeyedSignal {

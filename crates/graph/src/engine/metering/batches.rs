@@ -21,6 +21,11 @@ impl<'a> Batches<'a> {
         if rule_set >= RuleSet::Six { (chunk_bytes() / 16).max(2) } else { usize::MAX }
     }
 
+    /// A total [defers](crate::engine::keyed::metering::Deferred) a key's restated amounts if they are more than so many.
+    pub fn few_max(rule_set: RuleSet) -> usize {
+        Self::len_max(rule_set) / 512
+    }
+
     /// Leaves all amounts in `out`.
     pub fn whole(out: &'a mut Amounts) -> Self {
         Self { batch: out, len_max: usize::MAX, take: None }

@@ -257,6 +257,11 @@ impl Divisions {
         super::first_difference(&self.dated, &other.dated)
     }
 
+    /// The times around this one that have the same division, for dated and for undated amounts.
+    pub fn stretches(&self, time_ms: u64) -> [Range<u64>; 2] {
+        [&self.dated, &self.undated].map(|steps| step_at(steps, time_ms).1)
+    }
+
     /// The amounts that the last terms of a numerator make. Both are in order. A span ends wherever a term begins or ends.
     pub fn divide(&self, terms: Vec<Piece>, numerator: IntSum) -> Vec<Piece> {
         let (mut now_ms, mut base, mut amounts) = (terms.first().map_or(0, |term| term.from_ms), numerator, Vec::new());

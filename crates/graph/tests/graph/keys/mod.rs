@@ -20,6 +20,7 @@ mod names;
 mod regrouped;
 mod regular;
 pub mod replaced;
+mod restated;
 pub mod rig;
 mod rises;
 mod rows;

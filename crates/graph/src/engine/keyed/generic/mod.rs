@@ -82,7 +82,9 @@ impl Operator for PerKey {
         }
         items.sort_by_key(|item| item.key);
         for items in items.chunk_by(|one, next| one.key == next.key).filter(|it| !part.is_quarantined(it[0].key)) {
-            on_key(items[0].key, || visit(stage, keys, part, items, is_rewired, out));
+            news::with_deferred(stage, part, items, |stage, items| {
+                on_key(items[0].key, || visit(stage, keys, part, items, is_rewired, out));
+            });
         }
         let Blank { row, value, wake_ms, .. } = &mut keys.blank;
         if stage.load(part, None, &[]).must_run || is_rewired || wake_ms.is_some_and(|it| time.is_due(it)) {

@@ -84,6 +84,10 @@ impl Stage {
         &self.wiring
     }
 
+    pub fn puller(&self) -> &Puller {
+        &self.puller
+    }
+
     pub fn reaches_all(&self) -> bool {
         self.reaches_all
     }
@@ -138,7 +142,7 @@ impl Stage {
             let (mut previous, mut updates, mut has_amounts, mut changes) = (value, 0, false, Vec::new());
             for topic in supplies.topics(slot) {
                 match *topic {
-                    Topic::Nothing | Topic::Due => continue,
+                    Topic::Nothing | Topic::Due | Topic::Deferred(_) => continue,
                     Topic::Changed(before) => {
                         previous = before.or_else(|| part.before(signal.id, key?)).unwrap_or(absent);
                         continue;

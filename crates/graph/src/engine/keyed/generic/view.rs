@@ -137,7 +137,7 @@ impl<'a> Supplies<'a> for KeySupplies<'a> {
                 }
                 Topic::Run(run) => amounts.extend(run.pieces()),
                 Topic::Piece(piece) => amounts.push(piece.clone()),
-                Topic::Nothing | Topic::Due | Topic::Changed(_) => {}
+                Topic::Nothing | Topic::Due | Topic::Changed(_) | Topic::Deferred(_) => {}
             }
         }
         amounts.into_iter().filter(|piece| !piece.is_unknown()).for_each(|piece| each(&self.settled(piece)));

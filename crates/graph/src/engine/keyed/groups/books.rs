@@ -64,7 +64,7 @@ impl<N: Number> GroupBook<N> {
     pub fn add(&mut self, piece: Piece, grain: &Grain) {
         let is_like_dated = |it: Arrival| grain.has_one_time && grain.stretch(piece.at_ms).contains(&it.time_ms);
         match piece.arrival.is_none_or(is_like_dated) {
-            _ if grain.is_each => self.each.push(piece),
+            _ if grain.keeps(&piece) => self.each.push(piece),
             true => piece.add_to::<N>(self.around(piece.from_ms, piece.phase, grain)),
             false => piece.add_to::<N>(self.at(SumPlace::of(&piece))),
         }

@@ -99,26 +99,36 @@ impl Grouping {
         let inputs = graph.restated(id).iter().take_while(|_| wave.facts.is_edit_wave());
         let more = inputs.flat_map(|&(input, _)| part.values(input).keys()).chain(remapped.iter().copied());
         let (mut pulled, mut doubted) = (Amounts::default(), Vec::new());
-        self.intake.each_key(part, remaining, &KeyMap::<()>::default(), more, |KeyNews { key, amounts, .. }| {
-            if !self.routing.concerns(|other| other == key) {
-                return;
-            }
-            let [former, present] = [Version::Former, Version::Present].map(|it| self.routing.routes(wave, key, it));
-            let mut booker = Booker { grouping: self, part, key, former, present, report, doubt: IntSum::default() };
-            booker.book(amounts, Version::Former, Phase::Now);
-            if wave.facts.is_edit_wave() && graph.rule_set() >= RuleSet::Five {
-                booker.rewire(restated_ms.unwrap_or(u64::MAX), &mut pulled);
-            }
-            if let (Routing::Mapped(mapping, _), Ok(_)) = (&self.routing, remapped.binary_search(&key)) {
-                let unrestated = |times| common(times, 0..restated_ms.unwrap_or(u64::MAX));
-                mapping
-                    .changed(wave, key)
-                    .into_iter()
-                    .for_each(|times| booker.remap(unrestated(times), strays, &mut pulled));
-            }
-            restated_ms.into_iter().for_each(|from_ms| booker.restate(from_ms, &mut pulled));
-            doubted.extend((booker.doubt != IntSum::default()).then_some((key, booker.doubt)));
-        });
+        self.intake.each_key(
+            part,
+            remaining,
+            &KeyMap::<()>::default(),
+            more,
+            |KeyNews { key, amounts, has_deferred, .. }| {
+                if !self.routing.concerns(|other| other == key) {
+                    return;
+                }
+                let [former, present] =
+                    [Version::Former, Version::Present].map(|it| self.routing.routes(wave, key, it));
+                let mut booker =
+                    Booker { grouping: self, part, key, former, present, report, doubt: IntSum::default() };
+                let mut book = |amounts: &mut Amounts| booker.book(amounts, Version::Former, Phase::Now);
+                book(amounts);
+                has_deferred.then(|| self.intake.each_deferred(part, key, book));
+                if wave.facts.is_edit_wave() && graph.rule_set() >= RuleSet::Five {
+                    booker.rewire(restated_ms.unwrap_or(u64::MAX), &mut pulled);
+                }
+                if let (Routing::Mapped(mapping, _), Ok(_)) = (&self.routing, remapped.binary_search(&key)) {
+                    let unrestated = |times| common(times, 0..restated_ms.unwrap_or(u64::MAX));
+                    mapping
+                        .changed(wave, key)
+                        .into_iter()
+                        .for_each(|times| booker.remap(unrestated(times), strays, &mut pulled));
+                }
+                restated_ms.into_iter().for_each(|from_ms| booker.restate(from_ms, &mut pulled));
+                doubted.extend((booker.doubt != IntSum::default()).then_some((key, booker.doubt)));
+            },
+        );
         doubted
     }
 }
@@ -208,8 +218,8 @@ impl<N: Number> Booker<'_, N> {
     fn book(&mut self, amounts: &Amounts, mapping: Version, phase: Phase) {
         let (grain, key) = (&self.grouping.grain, self.key);
         let routes = if mapping == Version::Former { &self.former } else { &self.present };
-        let bounds = |time_ms| bounds(grain, time_ms);
         let add = |report: &mut Report<N>, piece: &Piece| {
+            let bounds = |time_ms| bounds(grain, piece, time_ms);
             routes.cut(piece, bounds, |group, part| report.of(group).amounts.add(Piece { key, phase, ..part }, grain));
         };
         for run in amounts.runs() {
@@ -228,7 +238,7 @@ impl<N: Number> Booker<'_, N> {
         let routes = if mapping == Version::Former { &self.former } else { &self.present };
         routes.cut(
             doubt,
-            |time_ms| bounds(grain, time_ms),
+            |time_ms| bounds(grain, doubt, time_ms),
             |mapped, part| {
                 part.add_to::<i64>(&mut self.doubt);
                 self.report.of(group.unwrap_or(mapped)).doubts.add(Piece { key, phase, ..part }, grain);
@@ -237,8 +247,8 @@ impl<N: Number> Booker<'_, N> {
     }
 }
 
-fn bounds(grain: &Grain, time_ms: u64) -> Range<u64> {
-    if grain.is_each { 0..u64::MAX } else { grain.stretch(time_ms) }
+fn bounds(grain: &Grain, piece: &Piece, time_ms: u64) -> Range<u64> {
+    if grain.keeps(piece) { 0..u64::MAX } else { grain.stretch(time_ms) }
 }
 
 /// Takes the steps between two bounds together, and one that a bound cuts as a piece.

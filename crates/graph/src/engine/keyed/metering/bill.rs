@@ -1,6 +1,7 @@
 //! `bill`, by key.
 
 use super::costs::{Charging, Costs, Unpriced};
+use super::deferred::Recipe;
 use super::doubts::{DoubtSums, doubt_in, doubts_of};
 use super::early::{Early, EarlyAmounts};
 use super::grain::{Summing, Sums, as_int, common, sum_of};
@@ -13,6 +14,7 @@ use super::{Grain, KeyedIntake, Sought, Teller};
 use crate::engine::keyed::{
     Amounts, KeyMap, KeyedWave, Offer, Operator, Output, PartView, PlacedKey, Reach, Run, SlotPlan, Slotted,
 };
+use crate::engine::metering::batches::Batches;
 use crate::engine::metering::pile::Pile;
 use crate::engine::metering::prices::{Barred, Price, Schedule, UnitCost, Version, barred, parts};
 use crate::engine::plain::widen;
@@ -256,19 +258,9 @@ impl BillSetup {
         charging.teller.sum_undated(price.facts.graph());
         for times in price.moved().iter().map(|it| common(it.clone(), sought.times.clone())).filter(|it| !it.is_empty())
         {
-            let since = |from_ms: u64| Sought { times: from_ms.min(times.end)..times.end, ..*sought };
-            let mut has_lost = || self.intake.in_batches(&since(times.start), room, |_| {}) != Lost::default();
-            let early = early.filter(|it| times.start < it.until_ms && has_lost());
-            let kept = since(early.map_or(times.start, |it| it.until_ms));
-            let gone = kept.in_batches(
-                room,
-                |amounts| charging.charge_anew(amounts),
-                |out| {
-                    let gone = self.intake.puller.pull_inputs(self.intake.id, Version::Present, &kept, out);
-                    out.pieces.extend(early.into_iter().flat_map(|early| early.pieces_in(&times)));
-                    gone
-                },
-            );
+            let (KeyedIntake { id, puller, .. }, all) = (&self.intake, Sought { times: ALWAYS, ..*sought });
+            let pull = |out: &mut Batches| puller.pull_repriced(*id, (times.clone(), early), &all, out);
+            let gone = all.in_batches(room, |amounts| charging.charge_anew(amounts), pull);
             if price.has_bars() {
                 charging.unpriced.holding.note_pull(times, &gone);
             }
@@ -452,14 +444,16 @@ impl<N: Number> Operator for KeyedBill<N> {
             <[Amounts; 2]>::default(),
         );
         let mut usual = UsualCosts::new(wave, plans, grain);
-        let has_room = accounts.make_room(part);
+        let (has_room, mut deferring) = (accounts.make_room(part), out.deferring.take());
         intake.each_key(part, intake.declined(part), shown, more, |mut news| {
             let (key, account) = (news.key, accounts.all.entry(news.key));
             part.evict::<Self>(key).into_iter().for_each(|words| account.unpack::<N>(words, &mut accounts.until_ms));
             untold.clear();
             let told = if grain.is_wanted { &mut *out.amounts } else { &mut untold };
-            let is_only_moved =
-                news.amounts.is_empty() && news.lost == Lost::default() && !accounts.unknown.contains_key(&key);
+            let is_only_moved = news.amounts.is_empty()
+                && !news.has_deferred
+                && news.lost == Lost::default()
+                && !accounts.unknown.contains_key(&key);
             let moved =
                 Sought { part, key, times: account.times.start.max(self.moved_ms)..account.times.end, bounds: None };
             let applies =
@@ -481,13 +475,19 @@ impl<N: Number> Operator for KeyedBill<N> {
                         charging.teller.sum_undated(wave.graph());
                     }
                     let (had_early, mut has_first) = (early.of(key).is_some(), false);
-                    intake.rewire_in_batches(part, &mut news, |amounts| {
+                    let defers =
+                        intake.is_restated(part, &news) && charging.teller.begin_deferring(&deferring, wave.graph());
+                    let counted = defers.then(|| news.amounts.clone());
+                    intake.complete_in_batches(part, &mut news, |amounts| {
                         account.reach(amounts.times(), &mut accounts.until_ms);
                         has_first |= !amounts.is_empty() && amounts.times().start <= account.times.start;
                         charging.charge(amounts, Version::Former);
                         early.add(key, amounts);
                         accounts.doubts.add(key, &amounts.doubts);
                     });
+                    counted
+                        .into_iter()
+                        .for_each(|it| charging.teller.end_deferring(&mut deferring, || Recipe::Counted(it)));
                     let is_remapped = || !account.times.is_empty() && remapped.binary_search(&key).is_ok();
                     let (sought, mut expired) =
                         (Sought { part, key, times: account.times.clone(), bounds: None }, None);
@@ -499,7 +499,11 @@ impl<N: Number> Operator for KeyedBill<N> {
                     if account.times.end > self.moved_ms || is_remapped() {
                         // A reader that takes each amount may hold an expired one for final.
                         let own = early.of(key).filter(|it| bounds.is_some() || it.has_waited(charging.price));
+                        charging.teller.begin_deferring(&deferring, wave.graph());
                         let (lost, awaited) = setup.reprice(&sought, own, &mut charging, &mut pulled);
+                        let mut has_lost = || intake.in_batches(&sought, &mut pulled, |_| {}) != Lost::default();
+                        let recipe = || Recipe::Repriced(sought.times.clone(), own.filter(|_| has_lost()).cloned());
+                        charging.teller.end_deferring(&mut deferring, recipe);
                         early.trim(key, sought.times.start, charging.price);
                         join(&mut news.lost, lost);
                         expired = awaited;

@@ -76,19 +76,21 @@ impl<N: Number> Charging<'_, N> {
 
     /// This wave's undated amounts have the present price in any version.
     pub fn charge(&mut self, amounts: &Amounts, version: Version) {
-        let prices = |this: &Self, run: Run, [column, _]: &mut [Vec<i64>; 2]| this.column(run, version, column);
+        let prices = |this: &mut Self, run: Run, [column, _]: &mut [Vec<i64>; 2]| this.column(run, version, column);
         self.take(amounts, prices, |this, piece| this.charge_piece(piece, version));
         amounts.doubts.iter().for_each(|doubt| self.teller.doubt(doubt));
     }
 
     /// Brings amounts from their former price to their present one.
     pub fn charge_anew(&mut self, amounts: &Amounts) {
-        let prices = |this: &Self, run: Run, [steps, former]: &mut [Vec<i64>; 2]| {
+        let prices = |this: &mut Self, run: Run, [steps, former]: &mut [Vec<i64>; 2]| {
             this.column(run, Version::Former, former);
             this.column(run, Version::Present, steps);
             subtract(steps, former);
             // A reader that rounds each amount must get back the very one that it had.
-            if !this.teller.adds_up() {
+            let changed =
+                run.ints.iter().zip(&*steps).filter(|&(&int, &step)| int != 0 && ![0, IRREGULAR].contains(&step));
+            if !this.teller.adds_up() && !this.teller.drops(|| changed.count()) {
                 steps.iter_mut().filter(|step| **step != 0).for_each(|step| *step = IRREGULAR);
             }
         };
@@ -99,7 +101,7 @@ impl<N: Number> Charging<'_, N> {
     fn take(
         &mut self,
         amounts: &Amounts,
-        prices: impl Fn(&Self, Run, &mut [Vec<i64>; 2]),
+        prices: impl Fn(&mut Self, Run, &mut [Vec<i64>; 2]),
         irregular: impl Fn(&mut Self, &Piece),
     ) {
         let ([of_runs, of_spans], mut ints) = (&mut *self.costs.columns.borrow_mut(), Vec::new());

@@ -1,13 +1,16 @@
 //! How finely a running total must tell its amounts.
 
 use super::Mapping;
+use super::deferred::{Deferred, Deferring, Recipe};
 use super::mapping::StandingMapping;
 use crate::engine::keyed::{Amounts, FedRun, KeyedWave, PlacedKey, Run};
+use crate::engine::metering::batches::Batches;
 use crate::engine::metering::periods::Calendar;
 use crate::engine::metering::pile::quarter_hour_of;
 use crate::engine::metering::prices::Version;
 use crate::engine::plain::Edges;
-use crate::types::piece::{Arrival, Piece};
+use crate::model::source::expiry::DAY_MS;
+use crate::types::piece::{Arrival, Original, Piece};
 use crate::types::traits::Purpose;
 use crate::{Data, ExactSum, Feed, Graph, IntSum, Number, RuleSet, SignalId, Sort};
 use itertools::Itertools;
@@ -32,6 +35,10 @@ pub(crate) struct Grain {
     cuts: Vec<u64>,
     /// Some calendar keeps bounds that its zone's present rules do not tell.
     is_by_quarter_hours: bool,
+    /// Some invoice goes by the quarter hours of a group.
+    pub has_fine_lines: bool,
+    /// The readers that group by a mapping, and those.
+    grouping: Vec<SignalId>,
     mappings: Vec<Mapping>,
     /// Stretches that have been asked for, by their end, and some of those by the hour that was asked for.
     known: RefCell<BTreeMap<u64, u64>>,
@@ -125,11 +132,25 @@ impl Summing<'_> {
 
 const RECENT_LEN: usize = 1024;
 const KNOWN_MAX: usize = 100_000;
+const SUMMED_MS_MAX: u64 = 400 * DAY_MS;
 
 impl Grain {
     /// Of any total, also a plain one or one that gathers. The graph has been settled.
     pub fn of(wave: KeyedWave, total: SignalId) -> Self {
-        let (graph, mut grain) = (wave.graph(), Self::default());
+        let graph = wave.graph();
+        let (grain, readers) = Self::of_readers(graph, total);
+        let cuts = match graph.rule_set() >= RuleSet::Five && !graph.gathers(total) {
+            true => readers.into_iter().flat_map(|reader| cuts_of(graph, reader)).sorted().dedup().collect(),
+            false => graph.cuts().to_vec(),
+        };
+        let mappings = grain.grouping.iter().map(|&reader| Mapping::of(wave, reader)).collect();
+        let recent = vec![Cell::default(); RECENT_LEN].into();
+        Self { recent, cuts, mappings, has_one_time: graph.has_one_time(), ..grain }
+    }
+
+    /// As far as the graph alone tells it, with all the readers that it goes by.
+    pub fn of_readers(graph: &Graph, total: SignalId) -> (Self, Vec<SignalId>) {
+        let mut grain = Self::default();
         // Each with whether it lies beyond a reactor that gathers, and from when amounts reach it.
         let (mut unvisited, mut seen) = (vec![(total, graph.gathers(total), 0)], BTreeSet::new());
         while let Some((id, is_gathered, from_ms)) = unvisited.pop() {
@@ -141,7 +162,12 @@ impl Grain {
                 // A quotient's growth between two bounds follows from the sums before them, which a group keeps.
                 let rounds = (graph.divides(reader) && !is_gathered)
                     || (traits.weights.is_some() && graph.value_type(reader) == f64::TYPE);
-                grain.is_each |= graph.purposes(reader).any(|named| named == (id, Purpose::EachAmount));
+                let has_fine_lines = graph.purposes(reader).any(|named| named == (id, Purpose::EachAmount));
+                // One key's runs are shorter than their sums by quarter hour, but those of a whole group are not.
+                match graph.gathers(total) && graph.rule_set() >= RuleSet::Seven {
+                    true => grain.has_fine_lines |= has_fine_lines,
+                    false => grain.is_each |= has_fine_lines,
+                }
                 let from_ms =
                     if graph.rule_set() >= RuleSet::Five { from_ms.max(wired_from_ms(graph, reader, id)) } else { 0 };
                 match traits.sort {
@@ -149,7 +175,7 @@ impl Grain {
                     Sort::Following => grain.add_calendars(graph, reader, from_ms),
                     // A group's sums cannot be cut later, when its own mapping changes.
                     Sort::Relaying if graph.gathers(reader) && !(has_price && is_gathered) => {
-                        grain.mappings.extend(has_price.then(|| Mapping::of(wave, reader)));
+                        grain.grouping.extend(has_price.then_some(reader));
                         unvisited.push((reader, true, from_ms));
                     }
                     Sort::Adding | Sort::Relaying if !has_price && !rounds => {
@@ -159,12 +185,7 @@ impl Grain {
                 }
             }
         }
-        let recent = vec![Cell::default(); RECENT_LEN].into();
-        let cuts = match graph.rule_set() >= RuleSet::Five && !graph.gathers(total) {
-            true => seen.into_iter().flat_map(|(reader, ..)| cuts_of(graph, reader)).sorted().dedup().collect(),
-            false => graph.cuts().to_vec(),
-        };
-        Self { recent, cuts, has_one_time: graph.has_one_time(), ..grain }
+        (grain, seen.into_iter().map(|(reader, ..)| reader).collect())
     }
 
     fn add_calendars(&mut self, graph: &Graph, reader: SignalId, from_ms: u64) {
@@ -172,6 +193,15 @@ impl Grain {
             self.calendars.extend(Calendar::in_graph(graph, dated, reader).map(|calendar| (from_ms, calendar)));
         }
         self.is_by_quarter_hours |= graph.setup(reader).zone_updates > 0;
+    }
+
+    /// Whether a group passes on this piece as it is.
+    #[inline]
+    pub fn keeps(&self, piece: &Piece) -> bool {
+        // An invoice must see that nobody knows a lump's quarter hour. A long span would only become very many sums.
+        let is_blurred =
+            || matches!(piece.original, Original::Lump(_)) && quarter_hour_of(piece.at_ms).end < piece.until_ms;
+        self.is_each || (self.has_fine_lines && (piece.until_ms - piece.at_ms > SUMMED_MS_MAX || is_blurred()))
     }
 
     /// The times around this one that no reader's calendar or wiring cuts.
@@ -202,7 +232,9 @@ impl Grain {
         let periods = self.calendars.iter().map(|&(from_ms, ref calendar)| {
             if time_ms < from_ms { 0..from_ms } else { common(from_ms..u64::MAX, period_of(calendar, time_ms)) }
         });
-        let stretch = periods.chain(self.is_by_quarter_hours.then(|| quarter_hour_of(time_ms))).fold(uncut, common);
+        let stretch = periods
+            .chain((self.is_by_quarter_hours || self.has_fine_lines).then(|| quarter_hour_of(time_ms)))
+            .fold(uncut, common);
         let mut known = self.known.borrow_mut();
         if known.len() >= KNOWN_MAX {
             known.clear();
@@ -241,7 +273,7 @@ fn wired_from_ms(graph: &Graph, reader: SignalId, input: SignalId) -> u64 {
     times.filter(|times| !times.is_empty()).map(|times| times.start).min().unwrap_or(0)
 }
 
-fn takes_amounts(graph: &Graph, reader: SignalId, id: SignalId) -> bool {
+pub(crate) fn takes_amounts(graph: &Graph, reader: SignalId, id: SignalId) -> bool {
     let is_wired =
         || [graph.dated_before(), graph.dated()].iter().any(|it| it.wires(reader).iter().any(|it| it.input == id));
     // Version 4 told each amount to any kind of a user's, though one that reads only a value hears none.
@@ -295,12 +327,57 @@ pub(crate) struct Teller<'a, N: Number> {
     sum: N::Sum,
     doubt: IntSum,
     total: N::Sum,
+    excess: Option<Excess>,
+}
+
+/// While a [`Teller`] keeps only a few amounts.
+struct Excess {
+    /// Of what it had told before.
+    lens: [usize; 4],
+    len_max: usize,
+    is_reached: bool,
 }
 
 impl<'a, N: Number> Teller<'a, N> {
     pub fn new(key: u64, bounds: Bounds<'a>, out: &'a mut Amounts) -> Self {
-        let (sum, doubt, total) = Default::default();
-        Self { key, bounds, out, stretch: 0..0, first_ms: 0, arrival: None, undated: Undated::Each, sum, doubt, total }
+        let ((sum, doubt, total, excess), undated) = (Default::default(), Undated::Each);
+        Self { key, bounds, out, stretch: 0..0, first_ms: 0, arrival: None, undated, sum, doubt, total, excess }
+    }
+
+    pub fn bounds(&self) -> Bounds<'a> {
+        self.bounds
+    }
+
+    /// If it tells each amount, it tells none of the next unless they are few. Tells whether that is so.
+    pub(super) fn begin_deferring(&mut self, deferring: &Deferring, graph: &Graph) -> bool {
+        let len_max = self.out.len().saturating_add(Batches::few_max(graph.rule_set()));
+        let may_defer = self.bounds.is_none() && deferring.is_some();
+        self.excess = may_defer.then(|| Excess { lens: self.out.lens(), len_max, is_reached: false });
+        may_defer
+    }
+
+    /// Notes the recipe in their place, if they were not.
+    pub(super) fn end_deferring(&mut self, deferring: &mut Deferring, recipe: impl FnOnce() -> Recipe) {
+        if let Some((all, _)) = deferring.as_mut().zip(self.excess.take().filter(|it| it.is_reached)) {
+            all.push(Deferred { key: self.key, recipe: recipe() });
+        }
+    }
+
+    /// Whether it will tell none of so many further amounts, and so only adds them up.
+    pub fn drops(&mut self, count: impl FnOnce() -> usize) -> bool {
+        let Some(excess) = &mut self.excess else { return false };
+        excess.is_reached = excess.is_reached || self.out.len() + count() > excess.len_max;
+        let is_reached = excess.is_reached;
+        self.drop_excess();
+        is_reached
+    }
+
+    #[inline]
+    fn drop_excess(&mut self) {
+        if let Some(excess) = self.excess.as_mut().filter(|it| it.is_reached || self.out.len() > it.len_max) {
+            excess.is_reached = true;
+            self.out.truncate(excess.lens);
+        }
     }
 
     /// From now on it sums undated amounts too. Those of a key's past may be of any number of waves.
@@ -328,7 +405,8 @@ impl<'a, N: Number> Teller<'a, N> {
     pub fn run(&mut self, run: Run) {
         if self.bounds.is_none() {
             run.add_to::<N>(&mut self.total);
-            return self.out.push(run);
+            self.out.push(run);
+            return self.drop_excess();
         }
         self.cut(run, |sum, steps| run.steps(steps).add_to::<N>(sum), |step| run.piece(step));
     }
@@ -341,10 +419,6 @@ impl<'a, N: Number> Teller<'a, N> {
     /// Each step times its price. `N` is `i64`, and `amount` gives a step as it is to be cut, unless it is nothing.
     pub fn priced_run(&mut self, run: Run, prices: &[i64], amount: impl Fn(usize) -> Option<Piece>) {
         let piece = |step: usize| amount(step).unwrap_or_else(|| run.piece(step)).times(prices[step]);
-        if self.bounds.is_none() {
-            let steps = (0..prices.len()).filter(|&step| run.ints[step] != 0 && prices[step] != 0);
-            return steps.for_each(|step| self.piece(&piece(step)));
-        }
         let add = |sum: &mut N::Sum, steps: Range<usize>| {
             let cost = run.steps(steps.clone()).weighed(&prices[steps.clone()]);
             match cost.and_then(|cost| N::sum_of_tally(|| cost)) {
@@ -352,7 +426,12 @@ impl<'a, N: Number> Teller<'a, N> {
                 None => steps.for_each(|step| piece(step).add_to::<N>(sum)),
             }
         };
-        self.cut(run, add, piece);
+        let steps = (0..prices.len()).filter(|&step| run.ints[step] != 0 && prices[step] != 0);
+        match self.bounds.is_some() {
+            true => self.cut(run, add, piece),
+            false if self.drops(|| steps.clone().count()) => add(&mut self.total, 0..prices.len()),
+            false => steps.for_each(|step| self.piece(&piece(step))),
+        }
     }
 
     /// Takes the steps between two bounds together, and one that a bound cuts as a piece.
@@ -374,14 +453,16 @@ impl<'a, N: Number> Teller<'a, N> {
         crate::types::work::step();
         if self.leaves_alone(piece) {
             piece.add_to::<N>(&mut self.total);
-            return self.out.pieces.push(piece.clone());
+            self.out.pieces.push(piece.clone());
+            return self.drop_excess();
         }
         self.each_part(piece, |teller, part| part.add_to::<N>(&mut teller.sum));
     }
 
     pub fn doubt(&mut self, doubt: &Piece) {
         if self.leaves_alone(doubt) {
-            return self.out.doubts.push(doubt.clone().of_key(self.key));
+            self.out.doubts.push(doubt.clone().of_key(self.key));
+            return self.drop_excess();
         }
         self.each_part(doubt, |teller, part| part.add_to::<i64>(&mut teller.doubt));
     }

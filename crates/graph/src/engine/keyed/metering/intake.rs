@@ -1,16 +1,17 @@
 //! Collects what a keyed reactor is to count in a wave, key by key.
 
+use super::deferred::Recipe;
 use super::pull::{ALWAYS, join};
 use super::wiring::{Lead, Wiring};
-use super::{Bounds, Puller, Sought};
+use super::{Bounds, Deferring, Puller, Sought, Teller};
 use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, News, PartView, Run};
 use crate::engine::metering::batches::Batches;
 use crate::engine::metering::prices::Version;
+use crate::engine::plain::pieces;
 use crate::engine::plain::taps::Supply;
-use crate::engine::plain::{pieces, widen};
 use crate::storage::store::{Lost, Sample};
 use crate::types::piece::Piece;
-use crate::{Change, Error, Result, SignalId, Sort, Value};
+use crate::{Change, Error, Number, Result, SignalId, Sort, Value};
 use itertools::Itertools;
 use std::borrow::Cow;
 use std::cell::RefCell;
@@ -35,6 +36,7 @@ pub(crate) struct KeyedIntake {
 /// One reason to visit a key, with the place of its lead.
 enum IntakeItem<'a> {
     Nothing,
+    Deferred,
     Run(usize, Run<'a>),
     Piece(usize, &'a Piece),
     Doubt(usize, &'a Piece),
@@ -55,6 +57,8 @@ pub(crate) struct KeyNews<'a> {
     pub amounts: &'a mut Amounts,
     /// A new key gets all amounts of its plain inputs, and these were gone.
     pub lost: Lost,
+    /// Its inputs have [deferred](super::Deferred) further amounts.
+    pub has_deferred: bool,
 }
 
 impl KeyedIntake {
@@ -104,7 +108,7 @@ impl KeyedIntake {
     }
 
     pub fn leads(&self, wave: KeyedWave) -> &[Lead] {
-        self.wiring.leads(if wave.facts.is_edit_wave() { Version::Former } else { Version::Present })
+        self.wiring.in_wave(wave)
     }
 
     /// Whether the part begins in this wave, with the [past wirings](crate::Graph::forebears) of one that it replaces.
@@ -212,6 +216,7 @@ impl KeyedIntake {
             if !matches!(lead.tap.supply, Supply::Track(_)) {
                 let changes = part.news(lead.input).changes.iter();
                 items.extend(changes.map(|change| (change.key, IntakeItem::Change(place, change))));
+                items.extend(part.news(lead.input).deferred.iter().map(|it| (it.key, IntakeItem::Deferred)));
             }
             if let Some(amounts) = led_by(lead, part) {
                 items.extend(amounts.pieces.iter().map(|piece| (piece.key, IntakeItem::Piece(place, piece))));
@@ -224,11 +229,12 @@ impl KeyedIntake {
         items.sort_by_key(|&(key, _)| key);
         let (amounts, has_plain) = (&mut *self.room.borrow_mut(), leads.iter().any(|lead| !lead.is_keyed));
         for items in items.chunk_by(|one, next| one.0 == next.0) {
-            let (key, mut lost) = (items[0].0, Lost::default());
+            let (key, mut lost, mut has_deferred) = (items[0].0, Lost::default(), false);
             amounts.clear();
             for (_, item) in items {
                 match *item {
                     IntakeItem::Nothing => {}
+                    IntakeItem::Deferred => has_deferred = true,
                     IntakeItem::Run(place, run) => leads[place].pass_run(run, &ALWAYS, amounts),
                     IntakeItem::Piece(place, piece) => leads[place].pass_piece(key, piece, &ALWAYS, amounts),
                     IntakeItem::Doubt(place, doubt) => leads[place].pass_doubt(key, doubt, &ALWAYS, amounts),
@@ -247,49 +253,93 @@ impl KeyedIntake {
             } else {
                 amounts.pieces.extend(plain.pieces.iter().map(|piece| piece.clone().of_key(key)));
             }
-            each(KeyNews { key, amounts, lost });
+            each(KeyNews { key, amounts, lost, has_deferred });
         }
     }
 
     /// In an edit's wave, adds what the former or the present wiring lets through, from where the two differ and at
     /// least from the start of the times on, until their end.
     pub fn restate(&self, version: Version, sought: &Sought, out: &mut Batches) -> Lost {
-        let mut lost = Lost::default();
-        for lead in self.wiring.leads(version).iter().take_while(|_| sought.part.wave.facts.is_edit_wave()) {
-            let [times, needed] = [&self.wiring.changed, &self.wiring.recounted].map(|all| {
-                let own = all.iter().find(|&&(input, _)| input == lead.input);
-                own.map_or(u64::MAX, |&(_, from_ms)| from_ms).min(sought.times.start)..sought.times.end
-            });
-            let gone = self.puller.pull_lead(lead, &Sought { times, ..*sought }, out);
-            widen(&mut lost.dated, gone.dated, &needed);
-            widen(&mut lost.undated, gone.undated, &needed);
-        }
-        lost
+        self.puller.restate(&self.wiring, (version, sought.times.clone()), &Sought { times: ALWAYS, ..*sought }, out)
     }
 
-    /// Brings a key's news from the former wiring to the present one.
-    pub fn rewire(&self, part: PartView, bounds: Bounds, KeyNews { key, amounts, lost }: &mut KeyNews) {
-        let sought = Sought { part, key: *key, times: u64::MAX..u64::MAX, bounds };
-        join(lost, sought.gather(amounts, |out| self.pull_rewired(&sought, out)));
+    /// Adds what is deferred to a key's news. Much of it may be summed between the bounds.
+    #[inline]
+    pub fn add_deferred(&self, part: PartView, bounds: Bounds, news: &mut KeyNews) {
+        if std::mem::take(&mut news.has_deferred) {
+            let sought = Sought { part, key: news.key, times: ALWAYS, bounds };
+            sought.gather(news.amounts, |out| self.puller.pull_deferred(&self.wiring, &sought, out));
+        }
+    }
+
+    /// The same, if that has nothing but runs. Only an edit restates those, so there are few in any other wave.
+    pub fn add_deferred_runs(&self, part: PartView, news: &mut KeyNews) {
+        let mut runs = Some(Amounts::default());
+        self.each_deferred(part, news.key, |amounts| {
+            runs.take_if(|_| !amounts.pieces.is_empty() || !amounts.doubts.is_empty());
+            runs.iter_mut().for_each(|runs| runs.extend(amounts));
+        });
+        runs.iter().for_each(|runs| news.amounts.extend(runs));
+        news.has_deferred = runs.is_none();
+    }
+
+    /// Gives it to `take` instead, batch by batch.
+    pub fn each_deferred(&self, part: PartView, key: u64, take: impl FnMut(&mut Amounts)) {
+        let sought = Sought { part, key, times: ALWAYS, bounds: None };
+        sought.in_batches(&mut Amounts::default(), take, |out| self.puller.pull_deferred(&self.wiring, &sought, out));
+    }
+
+    /// Completes a key's news, and brings them from the former wiring to the present one.
+    #[inline]
+    pub fn complete(&self, part: PartView, bounds: Bounds, news: &mut KeyNews) {
+        self.add_deferred(part, bounds, news);
+        if self.wiring.is_changed_in(part.wave) {
+            let sought = Sought { part, key: news.key, times: ALWAYS, bounds };
+            join(
+                &mut news.lost,
+                sought.gather(news.amounts, |out| self.puller.pull_rewired(&self.wiring, &sought, out)),
+            );
+        }
+    }
+
+    /// Whether that adds anything, which may then be any number of amounts.
+    #[inline]
+    pub fn is_restated(&self, part: PartView, news: &KeyNews) -> bool {
+        news.has_deferred || self.wiring.is_changed_in(part.wave)
     }
 
     /// The same for a reactor that needs each amount. It gives `take` all the news, and leaves none.
-    pub fn rewire_in_batches(&self, part: PartView, news: &mut KeyNews, take: impl FnMut(&mut Amounts)) {
-        let sought = Sought { part, key: news.key, times: u64::MAX..u64::MAX, bounds: None };
-        join(&mut news.lost, sought.in_batches(news.amounts, take, |out| self.pull_rewired(&sought, out)));
+    pub fn complete_in_batches(&self, part: PartView, news: &mut KeyNews, take: impl FnMut(&mut Amounts)) {
+        let (sought, is_restated) =
+            (Sought { part, key: news.key, times: ALWAYS, bounds: None }, self.is_restated(part, news));
+        let pull = |out: &mut Batches| is_restated.then(|| self.puller.pull_restated(&self.wiring, &sought, out));
+        join(&mut news.lost, sought.in_batches(news.amounts, take, pull).unwrap_or_default());
     }
 
-    fn pull_rewired(&self, sought: &Sought, out: &mut Batches) -> Lost {
-        if !sought.part.wave.facts.is_edit_wave() || self.wiring.changed.is_empty() {
-            return Lost::default();
-        }
-        let undo = |former: &mut Amounts, out: &mut Amounts| {
-            former.undo();
-            out.extend(former);
+    /// Tells a key's complete news as they are, and shows them to `count`. It leaves none.
+    pub fn relay<N: Number>(
+        &self,
+        part: PartView,
+        news: &mut KeyNews,
+        (teller, deferring): (&mut Teller<N>, &mut Deferring),
+        mut count: impl FnMut(&Amounts),
+    ) {
+        let (graph, bounds) = (part.wave.graph(), teller.bounds());
+        let defers = self.is_restated(part, news) && teller.begin_deferring(deferring, graph);
+        let told = defers.then(|| news.amounts.clone());
+        let mut take = |amounts: &mut Amounts| {
+            count(amounts);
+            teller.amounts(amounts);
         };
-        let mut lost = out.through(undo, |former| self.restate(Version::Former, sought, former));
-        join(&mut lost, self.restate(Version::Present, sought, out));
-        lost
+        if bounds.is_none() && !graph.joins_paths(self.id) {
+            self.complete_in_batches(part, news, take);
+        } else {
+            self.complete(part, bounds, news);
+            graph.joins_paths(self.id).then(|| pieces::join_all(news.amounts, N::TYPE));
+            take(news.amounts);
+            news.amounts.clear();
+        }
+        told.into_iter().for_each(|told| teller.end_deferring(deferring, || Recipe::Counted(told)));
     }
 
     /// Fails if one of its present meters shows an error for the key.

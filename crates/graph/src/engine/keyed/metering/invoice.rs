@@ -52,6 +52,7 @@ struct Brought {
     place: usize,
     amounts: Amounts,
     lost: Lost,
+    has_deferred: bool,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -135,6 +136,12 @@ impl<N> InvoicePast<'_, N> {
         let needs_each = is_fine && self.terms.rule_set < RuleSet::Six;
         work(&Sought { part: self.part, key: self.key, times, bounds: if needs_each { None } else { Some(&bounds) } })
     }
+
+    fn add_deferred(&self, place: usize, amounts: &mut Amounts) {
+        let (_, intake) = self.intakes.iter().find(|it| it.0 == place).expect("it has brought them");
+        let mut news = KeyNews { key: self.key, amounts, lost: Lost::default(), has_deferred: true };
+        self.with_sought(&self.terms.inputs[place], ALWAYS, |it| intake.add_deferred(self.part, it.bounds, &mut news));
+    }
 }
 
 impl<N> Past for InvoicePast<'_, N> {
@@ -159,6 +166,11 @@ impl<N> Past for InvoicePast<'_, N> {
     fn changed(&self, source: SignalId) -> Cow<'_, [Changed]> {
         if self.gapless == Some(source) { Vec::new() } else { self.heard.changed(source) }.into()
     }
+}
+
+/// The most by which an undated one lies apart from its wave's time.
+fn skew_of(amounts: &Amounts) -> u64 {
+    amounts.pieces.iter().filter_map(|piece| piece.arrival).map(|it| it.behind_ms.unsigned_abs()).max().unwrap_or(0)
 }
 
 fn hull(lost: Lost, wave: KeyedWave) -> Option<Range<u64>> {
@@ -243,9 +255,9 @@ where
         for is_plain in [false, true] {
             for &(place, ref intake) in self.intakes(part.wave).iter().filter(|it| it.1.is_plain() == is_plain) {
                 let more = keys.iter().copied().take_while(|_| is_plain);
-                intake.each_key(part, intake.all(part), shown, more, |KeyNews { key, amounts, lost }| {
+                intake.each_key(part, intake.all(part), shown, more, |KeyNews { key, amounts, lost, has_deferred }| {
                     let amounts = std::mem::replace(amounts, spare.pop().unwrap_or_default());
-                    all.push(Brought { key, place, amounts, lost });
+                    all.push(Brought { key, place, amounts, lost, has_deferred });
                 });
             }
             keys.extend(all[std::mem::replace(&mut known, all.len())..].iter().map(|it| it.key));
@@ -317,8 +329,8 @@ where
     ) -> Result<(Option<Result<Value>>, u64)> {
         let &InvoicePast { part, key, terms, intakes, heard, .. } = past;
         for (place, intake) in intakes.iter().take_while(|_| part.wave.facts.is_edit_wave()) {
-            let mut own = KeyNews { key, amounts: &mut news[*place], lost };
-            past.with_sought(&terms.inputs[*place], ALWAYS, |sought| intake.rewire(part, sought.bounds, &mut own));
+            let mut own = KeyNews { key, amounts: &mut news[*place], lost, has_deferred: false };
+            past.with_sought(&terms.inputs[*place], ALWAYS, |sought| intake.complete(part, sought.bounds, &mut own));
             lost = own.lost;
         }
         book.lose(hull(lost, part.wave));
@@ -383,10 +395,10 @@ where
         books.later_versions = later_versions(self.graph.rule_set());
         let mut brought = self.collect(part, out.shown, &mut keys, &mut spare);
         keys.iter().filter_map(|&key| books.tips.get(key)).for_each(Tip::prefetch);
-        let arrivals = brought.iter().flat_map(|it| &it.amounts.pieces).filter_map(|piece| piece.arrival);
-        books.skew_ms = arrivals.chain([arrival]).map(|it| it.behind_ms.unsigned_abs()).fold(books.skew_ms, u64::max);
+        let skews_ms = brought.iter().map(|it| skew_of(&it.amounts)).chain([arrival.behind_ms.unsigned_abs()]);
+        let mut skew_ms = skews_ms.fold(books.skew_ms, u64::max);
         let mut news = vec![Amounts::default(); self.terms().map_or(0, |terms| terms.inputs.len())];
-        let (mut rest, skew_ms) = (&mut brought[..], books.skew_ms);
+        let mut rest = &mut brought[..];
         for key in keys {
             part.evict::<Self>(key).into_iter().for_each(|words| Self::unpack(books, key, words));
             let count = rest.iter().take_while(|it| it.key == key).count();
@@ -398,6 +410,11 @@ where
             }
             let past =
                 self.terms().map(|terms| InvoicePast { part, key, terms, intakes, skew_ms, heard, gapless: None });
+            for it in own.iter().filter(|it| it.has_deferred) {
+                past.iter().for_each(|past| past.add_deferred(it.place, &mut news[it.place]));
+                skew_ms = skew_ms.max(skew_of(&news[it.place]));
+            }
+            let past = past.map(|past| InvoicePast { skew_ms, ..past });
             let before = meter.zip(books.tips.get(key).and_then(Tip::reach)).filter(|_| !are_all_due);
             let reach = before.and_then(|(meter, before)| heard.reach(part, meter, before, past.as_ref().ok()?));
             let followed = meter.and_then(|meter| meter.id).filter(|_| reach.is_some());
@@ -411,10 +428,14 @@ where
                     due_ms => books.due_ms = books.due_ms.min(due_ms),
                 }
             }
-            news.iter_mut().for_each(Amounts::clear);
+            // The room goes to another key, and all keys of a part hold theirs at once.
+            match part.wave.facts.is_edit_wave() || own.iter().any(|it| it.has_deferred) {
+                true => news.fill_with(Amounts::default),
+                false => news.iter_mut().for_each(Amounts::clear),
+            }
         }
         spare.extend(brought.into_iter().map(|it| it.amounts));
-        self.spare = spare;
+        (self.spare, books.skew_ms) = (spare, skew_ms);
         self.skews_ms.insert(part.index, skew_ms);
         if !books.rows.is_empty() {
             out.wake_at_clock(if books.backlog.is_empty() { books.due_ms } else { 0 });

@@ -1,19 +1,15 @@
 //! `sum` and `linear`, by key. The value is that of the present inputs. Of running totals, the amounts are passed on.
 
+use super::deferred::Recipe;
 use super::doubts::doubts_of;
 use super::intake::{KeyNews, first_error, value_before, value_of};
-use super::pull::join;
-use super::{Bounds, Grain, KeyedIntake, Sought, Teller};
-use crate::engine::keyed::{KeyMap, KeyedWave, Operator, Output, PartView, Reach};
-use crate::engine::metering::prices::Version;
-use crate::engine::metering::quotient::{placed, replace};
-use crate::engine::plain::pieces::{condense, join_all};
+use super::pull::{ALWAYS, join};
+use super::{Deferring, Grain, KeyedIntake, Sought, Teller};
+use crate::engine::keyed::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach};
+use crate::engine::metering::batches::Batches;
 use crate::model::terms::LinearParams;
-use crate::storage::store::Lost;
-use crate::types::piece::Piece;
-use crate::{Data, ExactSum, IntSum, Number, RuleSet, SignalId, Value};
+use crate::{Data, ExactSum, IntSum, Number, SignalId, Value};
 use std::borrow::Cow;
-use std::ops::Range;
 
 pub(crate) struct KeyedLinear<N> {
     params: LinearParams<N>,
@@ -69,34 +65,36 @@ impl<N: Number> Operator for KeyedLinear<N> {
         let LinearSetup { intake, grain, is_total, keeps_numerators, divides } =
             self.setup.as_ref().expect("the wave has begun");
         let (wave, graph, shown) = (part.wave, part.wave.graph(), out.shown);
-        let (has_values, joins) = (intake.has_plain_values(wave, false), graph.joins_paths(intake.id));
+        let (has_values, mut untold) = (intake.has_plain_values(wave, false), Amounts::default());
         intake.each_key(part, intake.all(part), shown, shown.keys_if(has_values), |mut news| {
             let key = news.key;
             if *is_total {
-                grain.with_bounds(wave, key, |bounds| {
-                    intake.rewire(part, bounds.filter(|_| !divides), &mut news);
-                    if joins {
-                        join_all(news.amounts, N::TYPE);
+                let mut numerator = keeps_numerators.then(|| numerators.entry(key));
+                let mut grow = |growth: IntSum| {
+                    let Some(numerator) = &mut numerator else { return Default::default() };
+                    let before =
+                        if intake.succeeds(part) { sum_of_forebear(intake, part, key, growth) } else { **numerator };
+                    **numerator = before;
+                    numerator.add_sum(&growth);
+                    [before, **numerator]
+                };
+                untold.clear();
+                let told = if grain.is_wanted { &mut *out.amounts } else { &mut untold };
+                let quotient = grain.with_bounds(wave, key, |bounds| {
+                    let (mut teller, mut quotient) = (Teller::<N>::new(key, bounds, told), None);
+                    if *keeps_numerators && *divides {
+                        quotient = Some(divide(intake, part, &mut news, (&mut teller, &mut out.deferring), grow));
+                    } else {
+                        let mut growth = IntSum::default();
+                        let count = |it: &Amounts| _ = keeps_numerators.then(|| it.add_to::<i64>(&mut growth));
+                        intake.relay(part, &mut news, (&mut teller, &mut out.deferring), count);
+                        grow(growth);
                     }
-                    if *keeps_numerators {
-                        let numerator = numerators.entry(key);
-                        if intake.succeeds(part) {
-                            *numerator = sum_of_forebear(intake, part, key, &news);
-                        }
-                        let before = *numerator;
-                        news.amounts.add_to::<i64>(numerator);
-                        if *divides {
-                            out.amounts.numerators.push((key, *numerator));
-                            divide(intake, part, bounds, [before, *numerator], &mut news);
-                        }
-                    }
-                    if grain.is_wanted {
-                        let mut teller = Teller::<N>::new(key, bounds, out.amounts);
-                        teller.amounts(news.amounts);
-                        doubts_of(&news.lost, wave).for_each(|doubt| teller.doubt(&doubt));
-                        teller.finish();
-                    }
+                    doubts_of(&news.lost, wave).for_each(|doubt| teller.doubt(&doubt));
+                    teller.finish();
+                    quotient
                 });
+                out.amounts.numerators.extend(quotient.map(|numerator| (key, numerator)));
             }
             let has_key = |&input| graph.space(input).is_some() && part.values(input).get(key).is_some();
             part.start(key, || self.value(wave, |input| value_before(part, input, key)));
@@ -106,54 +104,42 @@ impl<N: Number> Operator for KeyedLinear<N> {
     }
 }
 
-/// Turns the growth of a key's numerator into that of its quotient. Each amount can change the rounding of all later ones.
-fn divide(
+/// Tells the growth of a key's quotient, and gives its numerator. `grow` gives that before and after it has grown.
+fn divide<N: Number>(
     intake: &KeyedIntake,
     part: PartView,
-    bounds: Bounds,
-    [before, after]: [IntSum; 2],
-    KeyNews { key, amounts, lost }: &mut KeyNews,
-) {
-    let (KeyedIntake { id, puller, .. }, is_edit) = (intake, part.wave.facts.is_edit_wave());
-    let growth = Vec::from_iter(amounts.each().map(placed));
-    let divisions = puller.divisions(part.wave, *id);
-    let edited_ms = is_edit.then(|| divisions[0].differs_from(&divisions[1])).flatten();
-    let firsts = growth.iter().map(|piece| piece.from_ms.min(piece.wired_times().start));
-    let Some(first_ms) = firsts.chain(edited_ms).min() else { return };
-    let sought = Sought { part, key: *key, times: first_ms..u64::MAX, bounds };
-    let doubts = std::mem::take(&mut amounts.doubts);
-    amounts.clear();
-    amounts.doubts = doubts;
-    let expired = sought.gather(amounts, |out| {
-        let (version, mut ungrown) = (if is_edit { Version::Former } else { Version::Present }, after);
-        ungrown.remove_sum(&before);
-        puller.terms(*id, &sought, &mut Vec::new(), &mut |slice| {
-            let grown = Vec::from_iter(growth.iter().filter_map(|piece| piece.clip(slice.times.clone())));
-            grown.iter().for_each(|piece| ungrown.remove_sum(&piece.sum::<i64>()));
-            let [mut before, after] = [before, after].map(|numerator| slice.numerator(numerator));
-            before.add_sum(&ungrown);
-            let former =
-                condense(slice.terms.iter().cloned().chain(grown.into_iter().map(Piece::undone)).collect(), true);
-            let old = puller.divided(*id, version, &sought, former, before);
-            replace(old.collect(), puller.divided(*id, Version::Present, &sought, slice.terms, after), &mut out.pieces);
-            out.spill();
-        })
-    });
-    // Before its first divisor nothing rounds, so no amount of then depends on another.
-    let graph = part.wave.graph();
-    let rounds_from_ms = || graph.undivided_until_ms(*id).min(edited_ms.unwrap_or(u64::MAX));
-    let matters = |times: &Range<u64>| graph.rule_set() < RuleSet::Five || rounds_from_ms() < times.end;
-    join(lost, Lost { dated: expired.dated.filter(matters), undated: expired.undated.filter(matters) });
+    news: &mut KeyNews,
+    (teller, deferring): (&mut Teller<N>, &mut Deferring),
+    grow: impl FnOnce(IntSum) -> [IntSum; 2],
+) -> IntSum {
+    let (sought, mut numerators) =
+        (Sought { part, key: news.key, times: ALWAYS, bounds: teller.bounds() }, Default::default());
+    let grow = |growth| {
+        numerators = grow(growth);
+        numerators
+    };
+    let pull = |out: &mut Batches| {
+        intake.puller.divide((intake.id, intake.is_restated(part, news)), news.amounts, grow, &sought, out)
+    };
+    let mut room = Amounts::default();
+    teller.begin_deferring(deferring, part.wave.graph());
+    let lost = match sought.bounds {
+        Some(_) => sought.gather(&mut room, pull),
+        None => sought.in_batches(&mut room, |amounts| teller.amounts(amounts), pull),
+    };
+    teller.amounts(&room);
+    teller.end_deferring(deferring, || Recipe::Divided(news.amounts.clone(), numerators));
+    join(&mut news.lost, lost);
+    numerators[1]
 }
 
-/// All that a key had had before this wave, by the wirings that it takes over.
-fn sum_of_forebear(intake: &KeyedIntake, part: PartView, key: u64, news: &KeyNews) -> IntSum {
+/// All that a key had had before it grew in this wave, by the wirings that it takes over.
+fn sum_of_forebear(intake: &KeyedIntake, part: PartView, key: u64, growth: IntSum) -> IntSum {
     let value = |input| i64::from_value(&value_before(part, input, key)).ok();
     part.wave.graph().sum_of_forebear(intake.id, value).unwrap_or_else(|| {
-        let (mut amounts, mut sum) = (news.amounts.clone(), IntSum::default());
-        amounts.undo();
-        let sought = Sought { part, key, times: 0..u64::MAX, bounds: None };
-        intake.in_batches(&sought, &mut amounts, |amounts| amounts.add_to::<i64>(&mut sum));
+        let (sought, mut sum) = (Sought { part, key, times: ALWAYS, bounds: None }, IntSum::default());
+        intake.in_batches(&sought, &mut Amounts::default(), |amounts| amounts.add_to::<i64>(&mut sum));
+        sum.remove_sum(&growth);
         sum
     })
 }

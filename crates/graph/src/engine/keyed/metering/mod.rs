@@ -6,6 +6,8 @@
 mod bill;
 mod close;
 mod costs;
+mod deferred;
+mod dividing;
 mod doubts;
 mod early;
 mod grain;
@@ -23,8 +25,9 @@ mod wiring;
 
 pub(crate) use bill::KeyedBill;
 pub(crate) use close::KeyedClose;
+pub(crate) use deferred::{Deferred, Deferring};
 pub(crate) use doubts::{doubt_in, doubts_of, is_dated};
-pub(crate) use grain::{Bounds, Grain, Sums, Teller, common};
+pub(crate) use grain::{Bounds, Grain, Sums, Teller, common, takes_amounts};
 pub(crate) use intake::{KeyNews, KeyedIntake, amounts_of, value_of};
 pub(crate) use invoice::KeyedInvoices;
 pub(crate) use linear::KeyedLinear;

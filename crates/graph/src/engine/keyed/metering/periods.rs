@@ -199,18 +199,29 @@ fn add<N: Number>(
 }
 
 impl<N: Number, K: PeriodKind<N>> ByPeriods<N, K> {
-    /// Books a key's news, and in an edit's wave all that it restates.
+    /// Books a key's news, and in an edit's wave all that it restates. Gives the time of the last amount too.
     fn follow(
         &self,
         part: PartView,
         news: &mut KeyNews,
         periods: &mut K::Periods,
         doubts: &mut Doubts,
-    ) -> Result<&Calendar> {
+    ) -> Result<(&Calendar, Option<u64>)> {
         let (intake, calendars) = self.setup.as_ref().expect("the wave has begun");
         let [former, calendar] = calendars.as_ref().map_err(Error::clone)?;
         periods.begin(calendar, part.wave.facts.arrival().clock_ms())?;
-        if part.wave.facts.is_edit_wave() {
+        let (is_edit_wave, mut deferred) = (part.wave.facts.is_edit_wave(), Ok(0));
+        if news.has_deferred {
+            let (phase, calendar) = if is_edit_wave { (Phase::Former, former) } else { (Phase::Now, calendar) };
+            intake.each_deferred(part, news.key, |amounts| {
+                let add = |end_ms: u64| {
+                    add(amounts, phase, calendar, periods, doubts).map(|()| end_ms.max(amounts.times().end))
+                };
+                deferred = deferred.clone().and_then(add);
+            });
+        }
+        let end_ms = deferred.map(|end_ms| if is_edit_wave { 0 } else { end_ms })?;
+        if is_edit_wave {
             let from_ms = calendar.differs_from(former);
             let bounds = |time_ms| common(period_of(former, time_ms), period_of(calendar, time_ms));
             let has_old_bounds = calendar.zone_updates() > 0;
@@ -233,7 +244,7 @@ impl<N: Number, K: PeriodKind<N>> ByPeriods<N, K> {
         news.amounts.doubts.extend(doubts_of(&news.lost, part.wave));
         add(news.amounts, Phase::Now, calendar, periods, doubts)?;
         doubts.periods.retain(|_, doubt| doubt.amount != IntSum::default());
-        Ok(calendar)
+        Ok((calendar, news.amounts.times().end.max(end_ms).checked_sub(1)))
     }
 }
 
@@ -319,20 +330,22 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
             let row = all.entry(key);
             part.evict::<Self>(key).into_iter().for_each(|[sum, ..]| row.sum = sum);
             let is_calm = !is_all_due && clock_ms < row.due_ms && input.is_ok() && news.lost == Lost::default();
-            if let Some(has_grown) = is_calm.then(|| row.close_again(news.amounts)).flatten() {
+            if is_calm && news.has_deferred && row.closings > 0 {
+                intake.add_deferred_runs(part, &mut news);
+            }
+            if let Some(has_grown) = (is_calm && !news.has_deferred).then(|| row.close_again(news.amounts)).flatten() {
                 let value = row.stated::<N>().filter(|_| has_grown).map(|stated| K::stated(row.open.end, stated));
                 return value
                     .into_iter()
                     .for_each(|it| out.set(key, it.unwrap_or_else(|error| error.into_value(name))));
             }
             let (mut periods, mut doubts) = (row.unpack::<N, K>(), rows.doubts.remove(key).unwrap_or_default());
-            let settled = self.follow(part, &mut news, &mut periods, &mut doubts).and_then(|calendar| {
+            let settled = self.follow(part, &mut news, &mut periods, &mut doubts).and_then(|(calendar, last_ms)| {
                 // Its doubts may all lie before this reactor's wiring.
                 let (graph, total) = (facts.graph(), facts.graph().inputs(intake.id)[0]);
                 let is_dated =
                     |it: &Error| is_dated(it, graph, total) || (it.is_unknown() && !doubts.periods.is_empty());
                 let is_dated = input.as_ref().is_err_and(is_dated);
-                let last_ms = news.amounts.times().end.checked_sub(1);
                 let now = Now { calendar, clock_ms, expired_ms, input: if is_dated { Ok(()) } else { input }, last_ms };
                 self.kind.settle(&mut periods, &mut doubts, now)
             });

@@ -1,6 +1,6 @@
 //! Works out one key's amounts of any running total from the facts.
 
-use super::costs::Costs;
+use super::costs::{Charging, Costs};
 use super::doubts::lasting_doubt_in;
 use super::grain::common;
 use super::wiring::{Lead, Wiring};
@@ -12,6 +12,7 @@ use crate::engine::metering::quotient::{Divisions, place_of, placed};
 use crate::engine::metering::tracks::Tracks;
 use crate::engine::plain::taps::Supply;
 use crate::engine::plain::{deeper, pieces, widen};
+use crate::model::source::expiry::DAY_MS;
 use crate::storage::store::Lost;
 use crate::types::piece::{Factor, Original, Piece, Scalar};
 use crate::{Data, ExactSum, IntSum, Number, RuleSet, SignalId, Sort, Tracking};
@@ -34,8 +35,35 @@ pub(crate) struct Puller {
     joined: RefCell<Option<JoinedPulls>>,
 }
 
-/// By the signal and the times.
-type JoinedPulls = FxHashMap<(SignalId, Range<u64>), (Amounts, Lost)>;
+/// A signal and some times, and whether it is only what the open wave has added to its amounts.
+type PullName = (SignalId, Range<u64>, bool);
+type JoinedPulls = FxHashMap<PullName, (Amounts, Lost)>;
+
+/// What one pass learns of terms that come in batches.
+#[derive(Default)]
+pub(super) struct Survey {
+    /// Of the last batch that had any.
+    pub terms: Vec<Piece>,
+    /// One for each earlier batch.
+    pub ends_ms: Vec<u64>,
+    pub sum: IntSum,
+    /// Such a term is found by one time and counts at another, so no time parts the terms.
+    pub has_strays: bool,
+}
+
+impl Survey {
+    /// Gives the batch's terms.
+    pub fn add(&mut self, batch: &Amounts) -> &[Piece] {
+        if batch.step_count() + batch.pieces.len() == 0 {
+            return &[];
+        }
+        self.ends_ms.extend(self.terms.iter().map(|term| term.from_ms).max());
+        self.terms = Vec::from_iter(batch.each().map(placed));
+        batch.add_to::<i64>(&mut self.sum);
+        self.has_strays |= self.terms.iter().any(|term| term.window() != term.wired_times());
+        &self.terms
+    }
+}
 
 /// What a total divides in some times.
 pub(super) struct Slice {
@@ -64,7 +92,7 @@ pub(crate) struct Sought<'a> {
 }
 
 impl Sought<'_> {
-    fn each(&self) -> Self {
+    pub(super) fn each(&self) -> Self {
         Self { bounds: None, ..self.clone() }
     }
 
@@ -101,9 +129,12 @@ impl Sought<'_> {
                 _ => floats.piece(piece),
             }
         }
+        // A long one would be cut at each bound.
+        let (short, long): (Vec<_>, Vec<_>) = batch.doubts.iter().partition(|it| it.to_ms - it.from_ms <= DAY_MS);
+        short.into_iter().for_each(|doubt| ints.doubt(doubt));
         _ = (ints.finish(), floats.finish());
         out.pieces.extend(of_floats.pieces.into_iter().chain(uncut));
-        out.doubts.extend_from_slice(&batch.doubts);
+        out.doubts.extend(long.into_iter().cloned());
     }
 
     fn teller<'t, N: Number>(&'t self, out: &'t mut Amounts) -> Teller<'t, N> {
@@ -182,7 +213,7 @@ impl Puller {
         } else if graph.divides(id) {
             let numerator = part.ledger(id).expect("a total that divides has one").numerator(key);
             let mut doubts = Vec::new();
-            let lost = self.terms(id, sought, &mut doubts, &mut |slice| {
+            let lost = self.terms(id, &sought.each(), (Some(&mut doubts), &[]), &mut |slice| {
                 if slice.times.start < times.end {
                     let numerator = slice.numerator(numerator);
                     out.pieces.extend(self.divided(id, Version::Present, sought, slice.terms, numerator));
@@ -207,15 +238,22 @@ impl Puller {
         })
     }
 
-    /// Works out each such sum only once, however many paths lead to it.
     fn joined(&self, id: SignalId, sought: &Sought, out: &mut Batches) -> Lost {
-        let (name, is_outermost) = ((id, sought.times.clone()), self.joined.borrow().is_none());
+        self.only_once((id, sought.times.clone(), false), out, |amounts| {
+            // An amount that one path had summed would not be joined, and so round otherwise than in its wave.
+            let lost = self.pull_inputs(id, Version::Present, &sought.each(), &mut Batches::whole(amounts));
+            pieces::join_all(amounts, sought.part.wave.graph().value_type(id));
+            lost
+        })
+    }
+
+    /// Works out each sum that joins paths only once, however many paths lead to it.
+    pub(super) fn only_once(&self, name: PullName, out: &mut Batches, pull: impl FnOnce(&mut Amounts) -> Lost) -> Lost {
+        let is_outermost = self.joined.borrow().is_none();
         let known = self.joined.borrow_mut().get_or_insert_default().remove(&name);
         let (amounts, lost) = known.unwrap_or_else(|| {
             let mut amounts = Amounts::default();
-            // An amount that one path had summed would not be joined, and so round otherwise than in its wave.
-            let lost = self.pull_inputs(id, Version::Present, &sought.each(), &mut Batches::whole(&mut amounts));
-            pieces::join_all(&mut amounts, sought.part.wave.graph().value_type(id));
+            let lost = pull(&mut amounts);
             (amounts, lost)
         });
         out.extend(&amounts);
@@ -225,20 +263,33 @@ impl Puller {
         lost
     }
 
+    /// For one batch of a bill's amounts.
+    pub(super) fn charging<N: Number, T>(
+        &self,
+        bill: SignalId,
+        sought: &Sought,
+        out: &mut Amounts,
+        work: impl FnOnce(&mut Charging<N>) -> T,
+    ) -> T {
+        let (wave, mut all) = (&sought.part.wave, self.costs.borrow_mut());
+        let costs = all.entry(bill).or_insert_with(|| Costs::of(*wave, bill));
+        let mut charging = costs.charging(wave, sought.key, sought.teller::<N>(out));
+        let result = work(&mut charging);
+        charging.teller.finish();
+        result
+    }
+
     fn priced<N: Number>(&self, bill: SignalId, sought: &Sought, out: &mut Batches) -> Lost {
-        let (&Sought { part, key, .. }, mut unpriced) = (sought, Lost::default());
-        let doubts_held = part.wave.graph().rule_set() >= RuleSet::Five;
+        let (doubts_held, mut unpriced) = (sought.part.wave.graph().rule_set() >= RuleSet::Five, Lost::default());
         let price = |amounts: &mut Amounts, out: &mut Amounts| {
-            let mut all = self.costs.borrow_mut();
-            let costs = all.entry(bill).or_insert_with(|| Costs::of(part.wave, bill));
-            let mut charging = costs.charging(&part.wave, key, sought.teller::<N>(out));
-            charging.charge(amounts, Version::Present);
-            let priceless = charging.unpriced.priceless.iter().chain(&charging.unpriced.holding.after);
-            priceless.for_each(|it| widen(&mut unpriced.dated, Some(it.wired_times()), &ALWAYS));
-            for held in charging.unpriced.holding.after.iter().filter(|_| doubts_held) {
-                charging.teller.doubt(&lasting_doubt_in(&held.wired_times()));
-            }
-            charging.teller.finish();
+            self.charging::<N, _>(bill, sought, out, |charging| {
+                charging.charge(amounts, Version::Present);
+                let priceless = charging.unpriced.priceless.iter().chain(&charging.unpriced.holding.after);
+                priceless.for_each(|it| widen(&mut unpriced.dated, Some(it.wired_times()), &ALWAYS));
+                for held in charging.unpriced.holding.after.iter().filter(|_| doubts_held) {
+                    charging.teller.doubt(&lasting_doubt_in(&held.wired_times()));
+                }
+            });
         };
         let mut lost = out.through(price, |amounts| self.pull_inputs(bill, Version::Present, &sought.each(), amounts));
         join(&mut lost, unpriced);
@@ -246,35 +297,29 @@ impl Puller {
     }
 
     /// Gives what a total divides from the start of the times on, in slices that follow each other and cover all time.
+    /// Some end at the `cuts_ms`. With bounds, some terms are sums.
     ///
     /// The numerator is worked back from its end. So where the terms fill several batches, it first adds them all up.
     pub(super) fn terms(
         &self,
         id: SignalId,
         sought: &Sought,
-        doubts: &mut Vec<Piece>,
+        (mut doubts, cuts_ms): (Option<&mut Vec<Piece>>, &[u64]),
         each: &mut dyn FnMut(Slice),
     ) -> Lost {
-        let since = Sought { times: sought.times.start..u64::MAX, ..sought.each() };
-        let (mut terms, mut ends_ms, mut later) = (Vec::new(), Vec::new(), IntSum::default());
-        let (mut first_ms, mut has_strays) = (since.times.start, false);
-        let survey = |batch: &mut Amounts| {
-            doubts.append(&mut batch.doubts);
-            if !batch.is_empty() {
-                ends_ms.extend(terms.iter().map(|term: &Piece| term.from_ms).max());
-                terms = Vec::from_iter(batch.each().map(placed));
-                batch.add_to::<i64>(&mut later);
-                let undated = || terms.iter().filter(|term| term.arrival.is_some());
-                first_ms = undated().map(|term| term.from_ms).fold(first_ms, u64::min);
-                has_strays |= undated().any(|term| term.window() != term.wired_times());
-            }
+        let since = Sought { times: sought.times.start..u64::MAX, ..*sought };
+        let (mut survey, mut first_ms) = (Survey::default(), since.times.start);
+        let take = |batch: &mut Amounts| {
+            doubts.iter_mut().for_each(|doubts| doubts.append(&mut batch.doubts));
+            let undated = survey.add(batch).iter().filter(|term| term.arrival.is_some());
+            first_ms = undated.map(|term| term.from_ms).fold(first_ms, u64::min);
         };
         let pull = |times, out: &mut Batches| self.pull_inputs(id, Version::Present, &Sought { times, ..since }, out);
-        let mut lost = since.in_batches(&mut Amounts::default(), survey, |out| pull(since.times.clone(), out));
+        let mut lost = since.in_batches(&mut Amounts::default(), take, |out| pull(since.times.clone(), out));
         // An undated term may lie before its wave's time, and rounds by all that lies between.
         if first_ms < since.times.start {
-            doubts.clear();
-            return self.terms(id, &Sought { times: first_ms..u64::MAX, ..since }, doubts, each);
+            doubts.iter_mut().for_each(|doubts| doubts.clear());
+            return self.terms(id, &Sought { times: first_ms..u64::MAX, ..since }, (doubts, cuts_ms), each);
         }
         // A lost term hides how all before it rounds.
         for times in lost.dated.iter_mut().chain(&mut lost.undated) {
@@ -282,11 +327,12 @@ impl Puller {
                 times.start = times.start.min(since.times.start);
             }
         }
+        let Survey { terms, mut ends_ms, sum: mut later, has_strays } = survey;
+        ends_ms.extend(cuts_ms);
         if ends_ms.is_empty() {
             each(Slice { times: ALWAYS, terms, later: IntSum::default() });
             return lost;
         }
-        // Such a term is found by one time and counts at another, so no time parts the terms.
         ends_ms.retain(|_| !has_strays);
         for (start_ms, end_ms) in ends_ms.into_iter().chain([0, u64::MAX]).sorted().dedup().tuple_windows() {
             let mut amounts = Amounts::default();

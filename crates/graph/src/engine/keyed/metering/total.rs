@@ -110,18 +110,16 @@ impl<N: Number> Operator for KeyedTotal<N> {
             let (key, sum) = (news.key, sums.entry(news.key));
             part.evict::<Self>(key).into_iter().for_each(|[int]| *sum = sum_of::<N>(int));
             grain.with_bounds(wave, key, |bounds| {
-                intake.rewire(part, bounds, &mut news);
-                doubts.add(key, &news.amounts.doubts);
+                untold.clear();
+                let mut teller = Teller::<N>::new(key, bounds, if grain.is_wanted { out.amounts } else { &mut untold });
+                intake.relay(part, &mut news, (&mut teller, &mut out.deferring), |it| doubts.add(key, &it.doubts));
                 for doubt in doubts_of(&news.lost, wave).chain(left_out.remove(&key)) {
-                    news.amounts.doubts.push(doubt.clone());
+                    teller.doubt(&doubt);
                     unknown.entry(key).or_default().push(doubt);
                 }
                 if self.leaves_out_forgotten {
-                    news.amounts.doubts.extend(unknown.remove(&key).into_iter().flatten().map(Piece::undone));
+                    unknown.remove(&key).into_iter().flatten().for_each(|doubt| teller.doubt(&doubt.undone()));
                 }
-                untold.clear();
-                let mut teller = Teller::<N>::new(key, bounds, if grain.is_wanted { out.amounts } else { &mut untold });
-                teller.amounts(news.amounts);
                 sum.add_sum(&teller.finish());
             });
             let known = unknown.get(&key).map_or(Ok(()), |doubts| Err(Error::left_out(doubts[0].from_ms)));

@@ -1,7 +1,7 @@
 //! A keyed reactor's dated wiring, before and after the latest edit.
 
 use super::common;
-use crate::engine::keyed::{Amounts, Run, Shape};
+use crate::engine::keyed::{Amounts, KeyedWave, Run, Shape};
 use crate::engine::metering::prices::Version;
 use crate::engine::plain::taps::{Supply, Tap};
 use crate::types::piece::{Phase, Piece, Scalar};
@@ -105,6 +105,16 @@ impl Wiring {
         let [changed, recounted] =
             [&self.changed, &self.recounted].map(|all| all.iter().copied().filter(|it| it.0 == input).collect());
         Self { former: own(&self.former), present: own(&self.present), changed, recounted }
+    }
+
+    /// Those that the open wave's news go by.
+    pub fn in_wave(&self, wave: KeyedWave) -> &[Lead] {
+        self.leads(if wave.facts.is_edit_wave() { Version::Former } else { Version::Present })
+    }
+
+    #[inline]
+    pub fn is_changed_in(&self, wave: KeyedWave) -> bool {
+        wave.facts.is_edit_wave() && !self.changed.is_empty()
     }
 
     /// The former ones are those before the latest edit, in any wave.

@@ -72,6 +72,14 @@ pub(crate) fn barring<T>(kinds: &Option<Barred>, run: impl FnOnce() -> T) -> T {
     outcome
 }
 
+/// The same in place of those that are barred now, which then are again.
+pub(crate) fn barring_instead<T>(kinds: Option<Barred>, run: impl FnOnce() -> T) -> T {
+    let own = BARRED.replace(kinds);
+    let outcome = run();
+    BARRED.set(own);
+    outcome
+}
+
 /// Those of the reader that runs.
 pub(crate) fn barred() -> Option<Barred> {
     BARRED.with_borrow(Clone::clone)

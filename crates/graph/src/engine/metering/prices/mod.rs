@@ -18,7 +18,7 @@ mod source;
 
 pub(crate) use account::{Account, Pricing, Pull, is_nothing, parts, priced};
 pub(crate) use columns::{IRREGULAR, is_on_a_grid};
-pub(crate) use formula::{Barred, Unworked, add_bar, barred, barring, run_afresh};
+pub(crate) use formula::{Barred, Unworked, add_bar, barred, barring, barring_instead, run_afresh};
 pub(crate) use held::Holding;
 pub(crate) use keyed::{KeyedFacts, KeyedSource, Mapped, NewestReadings};
 pub(crate) use price::{Price, UnitCost, Version};
