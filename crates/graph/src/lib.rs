@@ -106,6 +106,8 @@ pub use storage::table::{Key, Row, Table, TimeSeries};
 pub use top::harness::Harness;
 pub use top::keyed_harness::KeyedHarness;
 #[doc(hidden)]
+pub use top::weighing::Heft;
+#[doc(hidden)]
 pub use types::amend::{Amend, Amending};
 #[doc(hidden)]
 pub use types::amounts::{Run, Shape};

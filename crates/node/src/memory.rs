@@ -2,6 +2,7 @@
 
 use crate::mailbox::{Mailbox, Message};
 use crate::process;
+use crate::shares::READ_BUDGET;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -43,23 +44,27 @@ impl Room {
 pub fn watch(mailbox: &Arc<Mailbox>, limit: Option<u64>) -> io::Result<()> {
     let (mailbox, mut present, mut told_total) = (Arc::downgrade(mailbox), Memory::Ample, None);
     let (idle, mut told) = (process::resident_bytes().unwrap_or(0), None::<(MemoryUse, Instant)>);
+    mailbox.upgrade().into_iter().for_each(|it| it.send(Message::Input(Input::ReadBudget(READ_BUDGET.clone()))));
     let gauge = move || {
         while let Some(mailbox) = mailbox.upgrade() {
+            let in_use = READ_BUDGET.in_use();
             let rooms = rooms(limit);
             // What the allocator keeps for later is no shortage.
             #[cfg(feature = "mimalloc")]
-            let rooms = if rooms.iter().any(|room| room.level(Memory::Low) > Memory::Ample) {
-                crate::hoard::give_back();
-                self::rooms(limit)
-            } else {
-                rooms
-            };
+            let rooms =
+                if READ_BUDGET.take_shortage() || rooms.iter().any(|room| room.level(Memory::Low) > Memory::Ample) {
+                    crate::hoard::give_back();
+                    self::rooms(limit)
+                } else {
+                    rooms
+                };
             if let Some(total) = rooms.iter().map(|room| room.total).min() {
                 if told_total.replace(total) != Some(total) {
                     mailbox.send(Message::Input(Input::MemoryLimit(total)));
                 }
                 let taken = process::resident_bytes().unwrap_or(0).saturating_sub(idle);
                 let memory_use = memory_use(&rooms, taken, (total / TOLD_PART).max(1));
+                READ_BUDGET.gauge(total as usize, memory_use.room.before_exhausted as usize + in_use);
                 if told.is_none_or(|(known, when)| known.room != memory_use.room || when.elapsed() > TELL_EVERY) {
                     told = Some((memory_use, Instant::now()));
                     mailbox.send(Message::Input(Input::MemoryUse(memory_use)));

@@ -4,7 +4,7 @@ use crate::SharedFrame;
 use crate::mailbox::{Mailbox, Message};
 use crate::metrics::{METERS, count_refusal};
 use crate::process::{cores, named, spawn_vital};
-use crate::shares::{LIGHT_BYTES_MAX, MEMORY, READERS_BYTES_MAX};
+use crate::shares::{LIGHT_BYTES_MAX, MEMORY};
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
 use std::io;
@@ -16,9 +16,8 @@ use wavefront_core::{Hub, HubInput, HubOutput, Input, Micros, Reading, Refusal, 
 
 /// A replay rests while each of its sinks has this much unread.
 pub const BACKED_UP_BYTES: usize = 4 << 20;
-/// Unread frames of one sink. Once all together pass the second bound, each gets an equal share of that instead.
+/// Unread frames of one sink. Once all together pass the limit of [`MEMORY`], each gets an equal share of that instead.
 const SINK_BUFFER_BYTES_MAX: usize = 32 << 20;
-const ALL_SINK_BUFFERS_BYTES_MAX: usize = READERS_BYTES_MAX;
 
 pub enum FrameRecipient {
     Once(oneshot::Sender<Result<Arc<SharedFrame>, Refusal>>),
@@ -267,14 +266,14 @@ impl Recipients {
 
     /// Gives the readers that were dropped for having fallen behind, or for lack of memory.
     fn send(&mut self, readers: &[RequestId], frame: SharedFrame) -> Vec<RequestId> {
-        if SharedFrame::all_bytes() > ALL_SINK_BUFFERS_BYTES_MAX {
+        if SharedFrame::all_bytes() > MEMORY.limit() {
             take_back(&mut self.left_behind);
         }
         let (frame, mut dropped) = self.charge(readers, frame);
         dropped.iter().for_each(|&id| self.turn_away(id));
         let frame = &frame.queued(readers.len() * size_of::<Item>());
-        let buffer_bytes_max = match SharedFrame::all_bytes() > ALL_SINK_BUFFERS_BYTES_MAX {
-            true => SINK_BUFFER_BYTES_MAX.min(ALL_SINK_BUFFERS_BYTES_MAX / self.subscriptions.max(1)),
+        let buffer_bytes_max = match SharedFrame::all_bytes() > MEMORY.limit() {
+            true => SINK_BUFFER_BYTES_MAX.min(MEMORY.limit() / self.subscriptions.max(1)),
             false => SINK_BUFFER_BYTES_MAX,
         };
         for &id in readers {

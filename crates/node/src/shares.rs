@@ -6,18 +6,21 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 use tokio::sync::Notify;
 use wavefront_core::history::Cost;
-use wavefront_core::{Refusal, is_within_share};
+use wavefront_core::{ReadBudget, Refusal, Reservation, is_within_share};
 
-pub const READERS_BYTES_MAX: usize = 1 << 30;
+const READERS_BYTES_MAX: usize = 1 << 30;
 /// A frame or an answer of no more goes into its socket at once, and is never refused for its size.
 pub const LIGHT_BYTES_MAX: usize = 64 << 10;
 
-/// What is held for readers until they take it. A process runs one node.
-pub static MEMORY: LazyLock<Arc<Pool>> = LazyLock::new(|| Pool::new(READERS_BYTES_MAX));
+/// A process runs one node.
+pub static READ_BUDGET: LazyLock<ReadBudget> = LazyLock::new(ReadBudget::default);
+/// The part of that which is held for readers until they take it.
+pub static MEMORY: LazyLock<Arc<Pool>> = LazyLock::new(|| Pool::within(READERS_BYTES_MAX, READ_BUDGET.clone()));
 static INQUIRIES: LazyLock<[Arc<Pool>; 3]> = LazyLock::new(|| Cost::ALL.map(|cost| Pool::new(cost.limit())));
 
 pub struct Pool {
-    limit: usize,
+    limit_max: usize,
+    budget: ReadBudget,
     /// In all, and by holder. Admins have none.
     taken: Mutex<(usize, HashMap<Option<String>, usize>)>,
     refused: Notify,
@@ -28,6 +31,7 @@ pub struct Place {
     pool: Arc<Pool>,
     holder: Option<String>,
     size: usize,
+    reservation: Reservation,
 }
 
 /// One thing counts as half of the limit at most, or some could never be read.
@@ -42,11 +46,19 @@ pub fn admit(holder: Option<&str>, costs: &[Cost]) -> Result<Vec<Place>, Refusal
 
 impl Pool {
     pub fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { limit, taken: Mutex::default(), refused: Notify::new() })
+        Self::within(limit, ReadBudget::default())
+    }
+
+    fn within(limit_max: usize, budget: ReadBudget) -> Arc<Self> {
+        Arc::new(Self { limit_max, budget, taken: Mutex::default(), refused: Notify::new() })
+    }
+
+    pub fn limit(&self) -> usize {
+        self.limit_max.min(self.budget.limit())
     }
 
     pub fn empty_place(self: &Arc<Self>, holder: Option<&str>) -> Place {
-        Place { pool: self.clone(), holder: holder.map(String::from), size: 0 }
+        Place { pool: self.clone(), holder: holder.map(String::from), size: 0, reservation: self.budget.reservation() }
     }
 
     pub fn take(self: &Arc<Self>, holder: Option<&str>) -> Option<Place> {
@@ -67,11 +79,11 @@ impl Place {
             return true;
         }
         let (all, by_holder) = &mut *self.pool.taken.lock();
-        let (own, limit) = (by_holder.entry(self.holder.clone()).or_default(), self.pool.limit);
+        let (own, limit) = (by_holder.entry(self.holder.clone()).or_default(), self.pool.limit());
         let wanted = (*own - self.size + size, *all - self.size + size);
         let has_room =
             if self.holder.is_some() { is_within_share(wanted.0, wanted.1, limit) } else { wanted.1 <= limit };
-        if size > self.size && !has_room {
+        if (size > self.size && !has_room) || !self.reservation.hold(size) {
             self.pool.refused.notify_waiters();
             return false;
         }
@@ -80,7 +92,7 @@ impl Place {
     }
 
     pub fn fit_bytes(&mut self, bytes: usize) -> bool {
-        self.resize(if bytes > LIGHT_BYTES_MAX { bytes.min(self.pool.limit / 2) } else { 0 })
+        self.resize(if bytes > LIGHT_BYTES_MAX { bytes.min(self.pool.limit() / 2) } else { 0 })
     }
 
     pub fn hold_bytes(&mut self, bytes: usize) -> Result<(), Refusal> {
@@ -111,6 +123,15 @@ mod tests {
         assert!(hold(Some("b"), 7 << 20).is_some() && hold(None, 8 << 20).is_some() && hold(None, 9 << 20).is_none());
         drop(taken);
         assert!(hold(Some("a"), usize::MAX).is_some());
+    }
+
+    #[test]
+    fn answers_get_only_what_the_node_has_free_beside_its_replays() {
+        let budget = ReadBudget::default();
+        let (pool, mut replay) = (Pool::within(READERS_BYTES_MAX, budget.clone()), budget.reservation());
+        budget.gauge(1000 << 20, 100 << 20);
+        assert!(replay.hold(70 << 20));
+        assert!(!pool.empty_place(None).fit_bytes(31 << 20) && pool.empty_place(None).fit_bytes(30 << 20));
     }
 
     #[test]

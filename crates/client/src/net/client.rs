@@ -164,8 +164,13 @@ impl Client {
     /// The frame has values only [by number](Frame::by_number).
     pub async fn read_numbers(&self, graph: u64, numbers: Range<u32>) -> Result<Frame, Error> {
         let numbers = Some(Numbers { first: numbers.start, count: numbers.len() as u32 });
-        let request =
-            &ReadRequest { patterns: strings(["*"]), numbers, known_graph: Some(graph), ..Default::default() };
+        let request = &ReadRequest {
+            patterns: strings(["*"]),
+            keys: self.keys.clone(),
+            numbers,
+            known_graph: Some(graph),
+            ..Default::default()
+        };
         let response =
             self.cluster.call_large(|mut stub: Stub| async move { stub.read(request.clone()).await }).await?;
         match response.signals {

@@ -53,6 +53,8 @@ pub enum Input {
     Build(u64),
     /// The most bytes of memory that the node may use.
     MemoryLimit(u64),
+    /// What readers draw on from now on. The driver gauges it.
+    ReadBudget(super::read_budget::ReadBudget),
     /// It has changed, or has not been told for a while.
     MemoryUse(crate::health::MemoryUse),
     Done(Done),

@@ -7,6 +7,7 @@ pub mod bus;
 mod io;
 pub mod job;
 pub mod pages;
+pub mod read_budget;
 mod repair;
 pub mod stripe_cache;
 
@@ -27,6 +28,7 @@ use bus::{MessageBus, Route};
 use job::{Job, JobId, Task};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use read_budget::ReadBudget;
 use repair::RepairBudget;
 use stripe_cache::StripeCache;
 use wavefront_graph::{Chunk, Kinds};
@@ -44,6 +46,7 @@ pub struct Context {
     pub bus: MessageBus,
     pub packet_cost: PacketCost,
     pub repair: RepairBudget,
+    pub read_budget: ReadBudget,
     pub blob_cache: BlobCache,
     pub stripe_cache: StripeCache,
     pub blob_loads: BlobLoads,
@@ -81,6 +84,7 @@ impl Context {
             release,
             packet_cost: PacketCost::default(),
             repair: RepairBudget::default(),
+            read_budget: ReadBudget::default(),
             rng,
             blob_cache: BlobCache::default(),
             stripe_cache: StripeCache::default(),

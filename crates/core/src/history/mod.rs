@@ -13,6 +13,7 @@ mod explain_keys;
 pub(crate) mod export;
 pub(crate) mod format;
 pub(crate) mod frames;
+mod loading;
 mod log_reader;
 mod pass;
 pub(crate) mod passes;

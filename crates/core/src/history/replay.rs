@@ -5,6 +5,7 @@ use super::evaluator::Bench;
 use super::explain::Explainer;
 use super::export::Pager;
 use super::frames::FrameReplay;
+use super::loading::{LoadFailure, StateLoad};
 use super::log_reader::{Haul, LogReader, blobs_of};
 use super::passes::Passes;
 use super::playback::Playback;
@@ -20,12 +21,9 @@ use crate::protocol::block::Block;
 use crate::protocol::cursor::Cursor;
 use crate::protocol::findings::{Explanation, Page, Scanned, SetAsideReport};
 use crate::protocol::quarantine::Quarantine;
-use crate::protocol::state::{CellState, ChunkEntry, Found, Head, Reach};
 use crate::protocol::view::ClusterState;
-use crate::store::StateFetch;
 use crate::types::timeout::{BEHIND, OPERATION_US};
 use crate::types::{Invariant, Micros, Progress, Refusal, Wave, holds};
-use std::sync::Arc;
 
 const REPLAY_STEP_NS: u64 = 1_000_000;
 
@@ -35,10 +33,8 @@ pub struct Replay {
     subject: Result<Box<ReplaySubject>, JobId>,
     /// How many quarantines had withheld waves when it began to run.
     withheld: Option<usize>,
-    /// Of the states that its playback waits for, with the oldest checkpoint that they may be of.
-    state_fetch: Option<Box<StateFetch>>,
-    /// While that is only of their heads, to learn whether they are too large.
-    weighed: Option<Arc<Home>>,
+    /// Of the states that its playback waits for.
+    load: Option<StateLoad>,
     after: Wave,
     /// It has failed because its states are.
     pub is_too_large: bool,
@@ -87,8 +83,7 @@ impl Replay {
             log_reader,
             subject: Ok(Box::new(subject)),
             withheld: None,
-            state_fetch: None,
-            weighed: None,
+            load: None,
             after,
             is_too_large: false,
             asked_us: None,
@@ -97,6 +92,15 @@ impl Replay {
 
     pub fn job(&self) -> Option<JobId> {
         self.subject.as_ref().err().copied()
+    }
+
+    pub fn waits_for_memory(&self) -> bool {
+        self.load.as_ref().is_some_and(StateLoad::is_waiting)
+    }
+
+    /// Nobody needs its results yet, so the time that it has waited for memory does not count.
+    pub fn excuse_wait(&mut self, cx: &Context) {
+        self.load.iter_mut().for_each(|load| load.excuse_wait(cx));
     }
 
     /// Whether it has come to an end of its own.
@@ -148,9 +152,8 @@ impl Replay {
 
     pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) -> Result<(), Refusal> {
         let (false, Ok(subject)) = (self.is_done(), &mut self.subject) else { return Ok(()) };
-        // Any node can run one cell.
-        let bytes_max =
-            if matches!(**subject, ReplaySubject::Passes(_)) { usize::MAX } else { state_bytes_max(cx, cluster_state) };
+        // Any node can run one cell, and without keys a reader cannot ask for less.
+        let may_refuse = cluster_state.program.graph().has_keys() && !matches!(**subject, ReplaySubject::Passes(_));
         let withheld = cluster_state.view.quarantines.iter().filter(|quarantine| quarantine.is_withheld()).count();
         if *self.withheld.get_or_insert(withheld) != withheld {
             return Err(Refusal::Unavailable(
@@ -168,30 +171,25 @@ impl Replay {
         }
         if let Some(playback) = subject.playback() {
             if let Some((states, found)) = playback.take_awaited() {
-                let home = Arc::new(Home { states, wave: self.after, owner: None });
-                let bytes = home.states.iter().map(|state| state.bytes).sum::<usize>();
-                self.state_fetch = Some(Box::new(match bytes > bytes_max {
-                    true => StateFetch::new(cx, self.weighed.insert(home).states.clone(), Reach::Head, found),
-                    false => StateFetch::hot(cx, home, found),
-                }));
+                let home = Home { states, wave: self.after, owner: None };
+                self.load = Some(StateLoad::new(cx, playback, (home, found), may_refuse));
             }
-            while let Some(fetch) = &mut self.state_fetch {
-                let found =
-                    fetch.poll(cx).map_err(|lost| refusal(cx, cluster_state, self.after, fetch.awaited(), lost))?;
-                let Some(found) = found else {
+            if let Some(load) = &mut self.load {
+                match load.poll(cx, playback) {
+                    Ok(Some(found)) => playback.supply(found),
                     // As for the log's blobs: an expired one that nobody has is not on its way either.
-                    let oldest = cluster_state.marks.history;
-                    let is_gone = self.after < oldest && fetch.is_in_doubt(cx);
-                    return if is_gone { Err(Refusal::HistoryGone { oldest }) } else { Ok(()) };
-                };
-                self.state_fetch = None;
-                match self.weighed.take() {
-                    Some(home) => {
-                        check_size(cx, &home.states, &found).inspect_err(|_| self.is_too_large = true)?;
-                        self.state_fetch = Some(StateFetch::hot(cx, home, found).into());
+                    Ok(None) if self.after < cluster_state.marks.history && load.is_in_doubt(cx) => {
+                        return Err(Refusal::HistoryGone { oldest: cluster_state.marks.history });
                     }
-                    None => playback.supply(found),
+                    Ok(None) => return Ok(()),
+                    Err(LoadFailure::Lost(key, lost)) => return Err(refusal(cx, cluster_state, self.after, key, lost)),
+                    Err(LoadFailure::Crowded) => return Err(Refusal::TooManyReaders),
+                    Err(LoadFailure::TooLarge(refusal)) => {
+                        self.is_too_large = true;
+                        return Err(refusal);
+                    }
                 }
+                self.load = None;
             }
         }
         let is_hungry = match &mut **subject {
@@ -208,24 +206,6 @@ impl Replay {
         }
         Ok(())
     }
-}
-
-fn state_bytes_max(cx: &Context, cluster_state: &ClusterState) -> usize {
-    if cluster_state.program.graph().has_keys() { cx.settings.replay_state_bytes } else { usize::MAX }
-}
-
-/// Pages are read as they are needed, and do not count.
-fn check_size(cx: &Context, states: &[CellState], found: &Found) -> Result<(), Refusal> {
-    let hot = |head: Head| {
-        head.root.len() + head.chunks.iter().filter(|it| !it.is_page()).map(ChunkEntry::len).sum::<usize>()
-    };
-    let (bytes, limit) =
-        (states.iter().flat_map(|state| state.head(found)).map(hot).sum::<usize>(), cx.settings.replay_state_bytes);
-    if bytes <= limit {
-        return Ok(());
-    }
-    let problem = format!("that needs a replay with {bytes} bytes of state, and replay_state_bytes is {limit}");
-    Err(Refusal::Invalid(format!("{problem}: ask for fewer keys or signals, or for the present")))
 }
 
 /// For a replay from this checkpoint, whose fetch has failed.

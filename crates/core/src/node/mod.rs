@@ -159,6 +159,7 @@ impl Node {
             Input::MemoryLimit(bytes) => {
                 self.follower.symptoms.memory_mib = (bytes >> 20).try_into().unwrap_or(u32::MAX)
             }
+            Input::ReadBudget(budget) => self.cx.read_budget = budget,
             Input::MemoryUse(memory_use) => {
                 self.cells.is_memory_tight = memory_use.is_tight();
                 self.follower.on_memory_use(&mut self.cx, memory_use);

@@ -11,7 +11,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use wavefront_graph::{
-    Engine, Graph, IdRuns, Judgement, Kept, Recollections, SavedState, SignalId, SignalState, Use, Value, WaveTime,
+    Engine, Graph, Heft, IdRuns, Judgement, Kept, Recollections, SavedState, SignalId, SignalState, Use, Value,
+    WaveTime,
 };
 
 const WORK_NS_PER_SIGNAL: u64 = 300;
@@ -47,6 +48,8 @@ pub enum Purpose {
     Judging,
     /// The leader raises the rules by it. It has only each signal's [`Recollection`](wavefront_graph::Recollection).
     Recollecting,
+    /// The leader weighs the edit by it. It has only each part's [`Heft`] from this time on. From version 7 on.
+    Weighing(u64),
 }
 
 #[derive(Default)]
@@ -74,6 +77,7 @@ impl Transfer {
                 return Ok(answers(&states, |signal, state| graph.former_stays(signal, state)));
             }
             Purpose::Recollecting => return Ok(answers(&states, |signal, state| graph.recollect(signal, state))),
+            Purpose::Weighing(from_ms) => return Ok(answers(&states, |_, state| Graph::heft(state, from_ms))),
             Purpose::Moving | Purpose::Starting => {}
         }
         for (_, state) in states.iter_mut().filter(|(signal, _)| values.binary_search(signal).is_ok()) {
@@ -167,7 +171,9 @@ impl Moves {
         let recollected = (!bridge.raises_rules()).then(|| old.graph.to_recollect()).into_iter().flatten();
         let recollected = recollected.chain(bridge.relinked.iter().copied());
         let asked = asked.map(|it| (it, Purpose::Judging)).chain(recollected.map(|it| (it, Purpose::Recollecting)));
-        for (was, purpose) in bridge.ended().map(|it| (it, Purpose::Starting)).chain(asked) {
+        let weighed = bridge.is_edit().then(|| new.graph.weighed(&old.graph)).into_iter().flatten();
+        let weighed = weighed.flat_map(|was| old.graph.holders_of(was)).map(|it| (it, bridge.weighing()));
+        for (was, purpose) in bridge.ended().map(|it| (it, Purpose::Starting)).chain(asked).chain(weighed) {
             wanted.entry((old.cell_of(was), purpose)).or_default().entry(was).or_default();
         }
         for (_, was) in bridge.replaced_prices() {
@@ -213,6 +219,41 @@ impl Bridge {
         let of_signal =
             |was| self.old.graph.holders_of(was).map(|it| kept[&it].clone()).reduce(Kept::and).unwrap_or_default();
         self.new.graph.judge(&self.old.graph, time, of_signal).map_err(|error| error.to_string())
+    }
+
+    fn weighing(&self) -> Purpose {
+        Purpose::Weighing(self.new.graph.edited_from_ms().unwrap_or(u64::MAX))
+    }
+
+    /// Refuses an edit that no nodes have the memory for. `rooms` has what each has free, if all have told that.
+    pub fn weigh(&self, contents: &[Option<SavedState>], rooms: &[u64], runners: usize) -> Result<(), String> {
+        /// Even an exhausted node has this much left.
+        const LIGHT_BYTES_MAX: u64 = 32 << 20;
+        let hefts = self.answers::<Heft>(self.weighing(), contents)?;
+        if hefts.is_empty() || rooms.is_empty() {
+            return Ok(());
+        }
+        let (old, graph) = (&self.old.graph, &self.new.graph);
+        let heft = |was| old.holders_of(was).map(|it| hefts[&it]).fold(Heft::default(), Heft::and);
+        let cells =
+            |ids: &mut dyn Iterator<Item = SignalId>| BTreeSet::from_iter(ids.map(|it| self.new.cell_of(it))).len();
+        let burdens = graph.weigh(old, heft, |id| cells(&mut graph.parts_of(id, true)) as u64);
+        let Some(&(heaviest, _, problem)) = burdens.iter().max_by_key(|(_, bytes, _)| *bytes) else { return Ok(()) };
+        let (copies, bytes) = (runners.min(rooms.len()), burdens.iter().fold(0, |sum, it| it.1.saturating_add(sum)));
+        let nodes = copies * cells(&mut graph.holders_of(heaviest));
+        let mut rooms = rooms.to_vec();
+        rooms.sort_unstable();
+        let (needed, room) = (bytes.saturating_mul(copies as u64), rooms.iter().rev().take(nodes).sum::<u64>());
+        if bytes <= LIGHT_BYTES_MAX || needed <= room {
+            return Ok(());
+        }
+        Err(format!(
+            "this edit needs over {} MB of memory, and the nodes that could take it have {} MB free. Add memory, or \
+             change it: reactor {:?} {problem}",
+            needed >> 20,
+            room >> 20,
+            graph.name(heaviest)
+        ))
     }
 
     /// With any, the hold was only for these.
@@ -273,7 +314,7 @@ impl Bridge {
             let taken = match transfer.purpose {
                 Purpose::Moving => &mut known,
                 Purpose::Starting => &mut for_starting,
-                Purpose::Judging | Purpose::Recollecting => continue,
+                Purpose::Judging | Purpose::Recollecting | Purpose::Weighing(_) => continue,
             };
             let states = cell_state::open(content)?.states;
             for (id, state) in states.iter().filter_map(|(was, state)| Some((*replaced.get(was)?, state))) {

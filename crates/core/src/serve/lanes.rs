@@ -162,6 +162,9 @@ impl Lanes {
     pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) -> Result<(), Refusal> {
         for place in 0..self.lanes.len() {
             let (end, lane) = (self.end(place), &mut self.lanes[place]);
+            if place > 0 {
+                lane.replay.excuse_wait(cx);
+            }
             if lane.reached < end && lane.waiting_bytes < WAITING_BYTES_MAX {
                 lane.replay.flush(cx, cluster_state)?;
             }

@@ -108,7 +108,8 @@ impl Rerun {
     }
 
     pub fn tick(&mut self, around: &mut Surroundings) -> ServeStep {
-        if !self.may_send || self.jobs().next().is_some() {
+        let waits = self.lanes.iter().flat_map(|lanes| lanes.replays().next()).any(Replay::waits_for_memory);
+        if !self.may_send || waits || self.jobs().next().is_some() {
             self.moved_us = around.cx.mono_us();
         }
         around.check_progress(self.moved_us)

@@ -1,7 +1,9 @@
-//! The clients' end of [scans](crate::protocol::scan). It holds one page of each cell, and opens none.
+//! The clients' end of [scans](crate::protocol::scan). It holds the first page of each cell and then a few at a time,
+//! and opens none.
 
 use super::Surroundings;
 use crate::context::Context;
+use crate::context::read_budget::Reservation;
 use crate::history::withheld;
 use crate::program::Program;
 use crate::program::plan::CellId;
@@ -18,6 +20,11 @@ use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use wavefront_graph::SeriesQuery;
+
+/// So many cells at a time are asked for a further page, or have one here that the client has yet to take.
+const PAGES_AHEAD: usize = 16;
+/// What a full page of rows or of values usually takes, with its twin's copy or its decoded form.
+const PAGE_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
 pub struct Scans(BTreeMap<u64, Scan>);
@@ -42,6 +49,7 @@ struct Scan {
     sources: Vec<ScannedCell>,
     /// The cells whose fingerprints it waits for.
     recorded: Vec<CellId>,
+    _reservation: Reservation,
 }
 
 struct ScannedCell {
@@ -118,6 +126,32 @@ pub fn is_doubted(program: &Program, query: &SeriesQuery) -> bool {
     !program.own_cells.is_empty() && query.step_ms.is_some() && graph.is_total(signal) && graph.runs_own_price(signal)
 }
 
+/// How many a scan may hold at once. The first page of values has no keyed signal, and one key's rows are few.
+fn full_pages(cells: &[(CellId, Sought)]) -> usize {
+    match cells.first() {
+        Some((_, Sought::Values(_))) => cells.len().min(2 * PAGES_AHEAD),
+        Some((_, Sought::Series(query) | Sought::Gaps(query, _))) if query.key.is_none() && cells.len() > 1 => {
+            cells.len()
+        }
+        _ => 0,
+    }
+}
+
+/// The cells that are being asked for a page, or may be now.
+fn in_turn(sources: &mut [ScannedCell]) -> impl Iterator<Item = &mut ScannedCell> {
+    // Later pages may fill their room, so those that the client needs next have their own.
+    let (rank, mut ahead) = (sources.iter().filter_map(ScannedCell::rank).min(), [0; 2]);
+    for source in sources.iter().filter(|it| it.has_begun() && (it.page.is_some() || it.asked.is_some())) {
+        ahead[usize::from(source.rank() == rank)] += 1;
+    }
+    sources.iter_mut().filter(|source| source.page.is_none() && source.next.is_some()).filter(move |source| {
+        let (is_new, ahead) =
+            (source.has_begun() && source.asked.is_none(), &mut ahead[usize::from(source.rank() == rank)]);
+        *ahead += usize::from(is_new);
+        !is_new || *ahead <= PAGES_AHEAD
+    })
+}
+
 fn unavailable(cause: &str) -> Refusal {
     Refusal::Unavailable(cause.into())
 }
@@ -131,7 +165,9 @@ impl Scans {
         cells: Vec<(CellId, Sought)>,
     ) {
         let wide = || self.0.values().filter(|scan| scan.sources.len() > 1).count();
-        if self.0.len() >= Cost::Scan.limit() || (cells.len() > 1 && wide() >= Cost::WideScan.limit()) {
+        let mut reservation = around.cx.read_budget.reservation();
+        let is_crowded = self.0.len() >= Cost::Scan.limit() || (cells.len() > 1 && wide() >= Cost::WideScan.limit());
+        if is_crowded || !reservation.reserve_between([0, PAGE_BYTES * full_pages(&cells)]) {
             return around.cx.reply(request, Reply::Refused(Refusal::TooManyReaders));
         }
         let (id, now_us) = (ScanId { token: around.cx.rng.random(), attempt: 0 }, around.cx.mono_us());
@@ -148,6 +184,7 @@ impl Scans {
             course: None,
             is_settled: false,
             has_shares: false,
+            _reservation: reservation,
             is_exact: cells.len() > 1,
             sources: cells.into_iter().map(|(cell, sought)| ScannedCell::new(cell, sought)).collect(),
         };
@@ -308,7 +345,7 @@ impl Scan {
         let (view, wave, is_exact) = (&cluster_state.view, self.wave.unwrap_or(0), self.is_exact);
         // Runners that only seem to be down keep their shares for so long.
         let may_wait = self.is_settled && cx.since(self.answered_us) < LASTING_US;
-        for source in self.sources.iter_mut().filter(|source| source.page.is_none()) {
+        for source in in_turn(&mut self.sources) {
             let (Some(place), cell) = (source.next, source.cell) else { continue };
             let is_due = source.asked.as_mut().is_none_or(|asked| asked.try_again(cx.mono_us(), cx.allow(RETRY)));
             let repeats = source.asked.get_or_insert(Retry::after(cx.mono_us())).repeats;
@@ -344,5 +381,33 @@ impl Scan {
             awaited.into_iter().take(count).for_each(|&node| cx.send(node, Message::Scan(self.id, request.clone())));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::SeedableRng;
+
+    #[test]
+    fn a_scan_of_many_cells_holds_few_pages_and_gets_them_all_in_order() {
+        let (cells, ranks) = (300, 3);
+        let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1);
+        let place = |rank| (rank <= ranks).then_some(ScanPlace { rank, page: (rank, 0) });
+        let begun = |cell| ScannedCell { next: place(1), ..ScannedCell::new(cell, Sought::Values([].into())) };
+        let (mut sources, mut taken) = (Vec::from_iter((0..cells).map(begun)), Vec::new());
+        for _ in 0..10_000 {
+            in_turn(&mut sources).for_each(|source| source.asked = Some(Retry::after(0)));
+            assert!(sources.iter().filter(|it| it.asked.is_some() || it.page.is_some()).count() <= 2 * PAGES_AHEAD);
+            for source in sources.iter_mut().filter(|it| it.asked.is_some() && random.random_ratio(1, 3)) {
+                let rank = source.next.unwrap().rank;
+                (source.page, source.next, source.asked) = (Some((rank, Bytes::new())), place(rank + 1), None);
+            }
+            let rank = sources.iter().filter_map(ScannedCell::rank).min();
+            taken.extend(
+                sources.iter_mut().filter_map(|it| it.page.take_if(|page| Some(page.0) == rank)).map(|it| it.0),
+            );
+        }
+        assert!(taken.is_sorted() && taken.len() == cells as usize * ranks as usize);
     }
 }

@@ -2,6 +2,7 @@
 
 use super::{ServeStep, Surroundings, tell};
 use crate::context::Context;
+use crate::context::read_budget::Reservation;
 use crate::dataflow::inlet::Inlet;
 use crate::history::withheld::{self, Withheld};
 use crate::program::plan::CellId;
@@ -12,13 +13,15 @@ use crate::protocol::stream::{Consumer, Course, Flow, Producer, Slice, Stream};
 use crate::protocol::view::ClusterState;
 use crate::protocol::{ByCell, Selection};
 use crate::types::timeout::{ANSWER, OVERDUE, RETRY};
-use crate::types::{Micros, NodeId, Wave, planted};
+use crate::types::{Micros, NodeId, Refusal, Wave, planted};
 use std::sync::Arc;
 use wavefront_graph::SignalId;
 
 /// While the hub has this much to deal out, further waves wait here. Once too many do, its sinks are left to a replay.
 const WINDOW_BYTES: usize = 8 * HANDFUL_BYTES;
 const QUEUED_BYTES_MAX: usize = 32 << 20;
+/// A snapshot's parts are unpacked, joined and encoded.
+const SNAPSHOT_COPIES: usize = 3;
 
 pub struct Watch {
     pub token: u64,
@@ -45,6 +48,8 @@ pub struct Watch {
     moved_us: Micros,
     /// The latest wave that any cell had brought, and when that was.
     front: (Option<Wave>, Micros),
+    /// For the copies that its readers will make of a large snapshot.
+    reservation: Reservation,
 }
 
 fn behind(cluster_state: &ClusterState) -> End {
@@ -94,6 +99,7 @@ impl Watch {
             withheld: Withheld::default(),
             moved_us: around.cx.mono_us(),
             front: (None, 0),
+            reservation: around.cx.read_budget.reservation(),
         };
         watch.connect(cluster_state);
         watch.until = watch.began_in.and(Some(present.view.since));
@@ -189,6 +195,9 @@ impl Watch {
             }
             Some(_) => cluster_state.marks.saved,
         };
+        if self.position.is_none() {
+            self.reserve_snapshot(around.cx).map_err(|it| around.refuse(it))?;
+        }
         self.inlets.iter_mut().for_each(|inlet| inlet.on_checkpoint(cluster_state.marks.checkpoint));
         while self.at_hub_bytes < WINDOW_BYTES
             && let Some((wave, slices)) = self.next_wave(cluster_state, saved)
@@ -202,6 +211,7 @@ impl Watch {
             if self.is_read {
                 return Err(None);
             }
+            self.reservation.reserve(0);
         }
         let is_held = self.at_hub_bytes >= WINDOW_BYTES;
         if is_held {
@@ -226,6 +236,17 @@ impl Watch {
             (true, Some(_)) => return Err(Some(behind(cluster_state))),
         }
         Ok(())
+    }
+
+    fn reserve_snapshot(&mut self, cx: &Context) -> Result<(), Refusal> {
+        let bytes = self.inlets.iter().flat_map(Inlet::parts).map(|part| part.bytes.len()).sum::<usize>();
+        match self.reservation.reserve(bytes * SNAPSHOT_COPIES) {
+            true => Ok(()),
+            false if cx.read_budget.is_beyond(bytes * (SNAPSHOT_COPIES + 1)) => Err(Refusal::Invalid(
+                "this node lacks the memory for a snapshot of all those keys: name fewer signals, or some keys".into(),
+            )),
+            false => Err(Refusal::TooManyReaders),
+        }
     }
 
     fn next_wave(&mut self, cluster_state: &ClusterState, saved: Wave) -> Option<(Wave, Vec<Slice>)> {

@@ -43,7 +43,9 @@ pub enum Refusal {
     #[error("{}", Self::SequenceGap { expected: *expected })]
     Noted { expected: u64, note: bytes::Bytes },
     /// Only a node's own clients get it, so it never travels between nodes.
-    #[error("this node has too many readers, in all or of this token: try again later, or at another node")]
+    #[error(
+        "this node has too many readers, in all, of this token or for its memory: try again later, or at another node"
+    )]
     TooManyReaders,
 }
 

@@ -6,3 +6,4 @@ pub(crate) mod keyed_harness;
 mod kinds;
 #[cfg(feature = "rehearsal")]
 mod rehearsal;
+pub(crate) mod weighing;

@@ -194,11 +194,13 @@ pub fn run(
     let site = Site::find(nodes, wanted, kinds)?;
     let (plan, targets) = Plan::new(&site, traffic, options)?;
     let (Site { status, control, client, graph_number, .. }, sending, plan) = (site, plan.load.sending, Arc::new(plan));
+    // Unverified, only a wave is needed, and a graph may have millions of keys.
+    let client = if plan.options.no_verify && plan.graph.has_keys() { client.with_keys([0]) } else { client };
     let read_page = |first: u32| {
         let read = client.read_numbers(graph_number, first..first + PAGE_SIGNALS);
         control.block_on(read).context("cannot read the signals' values")
     };
-    // The last page has the reactors that depend on most, so it shows earlier writes. Unverified, only a wave is needed.
+    // The last page has the reactors that depend on most, so it shows earlier writes.
     let last_page = (plan.graph.len() as u32).saturating_sub(PAGE_SIGNALS);
     let pages = if plan.options.no_verify { last_page..last_page + 1 } else { 0..plan.graph.len() as u32 };
     let read_at = |wave| control.block_on(client.read_at(&plan.patterns, wave)).ok();

@@ -145,3 +145,31 @@ fn a_replay_past_its_limit_is_refused_and_one_of_a_single_key_is_not() {
     assert!(status == 400 && refusal.to_string().contains("replay_state_bytes is 20000"), "{refusal}");
     assert_eq!(node.get(&format!("{past}&keys={}", key(7)))["values"]["used"]["keys"][key(7).to_string()], 21);
 }
+
+#[test]
+fn an_edit_that_no_node_has_the_memory_for_is_refused_and_a_lighter_one_is_not() {
+    let mut graph = graph();
+    graph["reactors"].as_array_mut().unwrap().push(json!({"name": "all", "kind": "group_sum", "inputs": ["used"]}));
+    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&graph), &["memory_bytes=1000000000"]);
+    let (node, start_ms, steps) = (cluster.node(0), two_days_ago(), 100_000);
+    for meter in 1..=20 {
+        let series =
+            json!({"source": "wh", "key": meter, "at_ms": start_ms, "step_ms": 1000, "values": vec![1; steps]});
+        eventually("the readings are taken", || node.try_write(meter, json!([series])).1["wave"].as_u64());
+    }
+    let add = |reactors: &Value, from_ms: u64| {
+        let edit = json!({"edit": {"reactors": reactors}, "from_ms": from_ms}).to_string();
+        eventually("the edit is judged", || Some(node.call("POST", "/v1/graph", &edit)).filter(|it| it.0 != 503))
+    };
+    let gross = json!([
+        {"name": "gross", "kind": "linear", "inputs": ["all"], "params": {"weights": [1.25]}},
+        {"name": "yearly", "kind": "close", "inputs": ["gross"], "params": {"zone": "UTC", "period": "year"}},
+    ]);
+    let (status, refusal) = add(&gross, 0);
+    assert!(status == 400 && refusal.to_string().contains("would store every amount"), "{status} {refusal}");
+    let lines = json!([{"name": "demand", "of": "all", "price": 1, "highest": 1}]);
+    let params = json!({"zone": "UTC", "period": "day", "lines": lines});
+    assert_eq!(add(&json!([{"name": "demand", "kind": "invoice", "inputs": ["all"], "params": params}]), 0).0, 200);
+    assert_eq!(add(&gross, start_ms + 99_000_000).0, 200);
+    assert_eq!(node.values("gross")["gross"], 1.25 * 20.0 * steps as f64);
+}

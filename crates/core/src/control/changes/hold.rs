@@ -33,6 +33,8 @@ pub struct Hold {
     bridge: Arc<Bridge>,
     /// The new program's.
     pub sharding: Sharding,
+    /// The memory that each node had free when it began. Empty unless all have told that.
+    rooms: Vec<u64>,
     transfers: Vec<Option<CellState>>,
     /// The large transfers, each with the first runner that has asked to write it, and its size. They are allowed
     /// together, so that none is written for a change that cannot fit.
@@ -54,13 +56,20 @@ enum HoldStep {
 }
 
 impl Hold {
-    pub fn new(cx: &Context, (wave, time): (Wave, WaveTime), bridge: Arc<Bridge>, sharding: Sharding) -> Self {
+    pub fn new(
+        cx: &Context,
+        (wave, time): (Wave, WaveTime),
+        bridge: Arc<Bridge>,
+        sharding: Sharding,
+        rooms: Vec<u64>,
+    ) -> Self {
         let (transfers, advanced_us) = (vec![None; bridge.moves.transfers.len()], cx.mono_us());
         Self {
             wave,
             time,
             bridge,
             sharding,
+            rooms,
             transfers,
             asked: BTreeMap::new(),
             blob_refs: vec![],
@@ -175,6 +184,7 @@ impl Hold {
             transfers,
             found,
             packer,
+            rooms: (self.rooms.clone(), cx.settings.runners),
         }))
     }
 

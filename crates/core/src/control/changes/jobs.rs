@@ -31,6 +31,8 @@ pub struct CarryOver {
     pub transfers: Vec<(CellState, bool)>,
     pub found: Found,
     pub packer: StatePacker,
+    /// What each node has free, and how many run each cell.
+    pub rooms: (Vec<u64>, usize),
 }
 
 pub struct Carried {
@@ -63,12 +65,21 @@ impl Task for CarryOver {
 
     fn run(self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome {
         let is_reshared = self.sharding != self.pack.sharding();
-        let Self { pack: Pack { mut draft, mut dedup_table }, bridge, sharding, time, transfers, found, mut packer } =
-            self;
+        let Self {
+            pack: Pack { mut draft, mut dedup_table },
+            bridge,
+            sharding,
+            time,
+            transfers,
+            found,
+            mut packer,
+            rooms,
+        } = self;
         let read = |(state, is_read): &(CellState, bool)| is_read.then(|| state.open(&found)).transpose();
         let contents = transfers.iter().map(read).collect::<Result<Vec<_>, _>>()?;
         let evidence = bridge.evidence(&contents)?;
         let judgement = bridge.judge(&evidence, time).map_err(|cause| Refused { cause, evidence: Some(evidence) })?;
+        bridge.weigh(&contents, &rooms.0, rooms.1)?;
         transfers.iter().filter(|(_, is_read)| *is_read).for_each(|(state, _)| packer.keep_cold_pages(state, &found));
         let (mut patches, mut inherited, mut places) = (vec![], vec![], IndexSet::<usize, FxBuildHasher>::default());
         for (cell, Patch { saved, transfers }) in bridge.patches(&contents, work_ns)?.into_iter().enumerate() {

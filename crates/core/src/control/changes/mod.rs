@@ -372,7 +372,9 @@ impl Leader {
                 self.order_transfer(cx, &next.bridge, wave, number, (twin, allowed));
             }
         }
-        let hold = Hold::new(cx, (wave, self.clock.last()), next.bridge.clone(), self.sharding_for(cx, new));
+        let rooms = self.peers.up().map(|(_, peer)| Some(peer.memory_use?.room.before_exhausted));
+        let rooms = rooms.collect::<Option<_>>().unwrap_or_default();
+        let hold = Hold::new(cx, (wave, self.clock.last()), next.bridge.clone(), self.sharding_for(cx, new), rooms);
         self.changes.enter(cx, ChangeStage::Holding(next, hold.into()));
     }
 

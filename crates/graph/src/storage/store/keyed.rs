@@ -218,6 +218,16 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         key.map_or(self.len, |key| self.head(key).len)
     }
 
+    /// About how many data lie from this time on, if each key's are evenly spread, and the longest time that one key's span.
+    pub fn spread_since(&self, from_ms: u64) -> [u64; 2] {
+        let later = self.heads().filter(|(_, head)| head.len > 0 && head.newest_ms >= from_ms);
+        later.fold([0, 0], |[count, longest_ms], (_, KeyHead { oldest_ms, newest_ms, len, .. })| {
+            let length_ms = newest_ms - oldest_ms.max(from_ms);
+            let own = u128::from(len) * (u128::from(length_ms) + 1) / (u128::from(newest_ms - oldest_ms) + 1);
+            [count + own as u64, longest_ms.max(length_ms)]
+        })
+    }
+
     /// In order of key.
     pub fn heads(&self) -> impl Iterator<Item = (u64, KeyHead)> {
         let open =

@@ -163,6 +163,11 @@ impl Series {
         reach_ms
     }
 
+    /// As [`KeyedStore::spread_since`], of the dated and of the undated ones.
+    pub fn spreads_since(&self, from_ms: u64) -> [[u64; 2]; 2] {
+        [&self.dated, self.undated()].map(|store| store.spread_since(from_ms))
+    }
+
     /// How many data it keeps of one key, or of all.
     pub fn len(&self, key: Option<u64>) -> u64 {
         self.dated.len(key) + self.undated().len(key) + self.straddlers.as_ref().map_or(0, |it| it.len(key))
