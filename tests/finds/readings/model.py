@@ -328,6 +328,15 @@ class Model:
     def age(self, at: int) -> int:
         return self.now - at - sum(max(0, end - max(start, at)) for start, end in self.outages)
 
+    def stands_alone(self, name: str) -> bool:
+        readers = {reader: it for reader, it in self.reactors.items() if name in it["inputs"]}
+        return all(
+            len(it["inputs"]) == 1
+            and not any(it.get("params", {}).get(delay) for delay in ("on_delay_ms", "off_delay_ms"))
+            and (it["kind"] == "threshold" or self.stands_alone(reader))
+            for reader, it in readers.items()
+        )
+
     def react(self, name, it):
         kind, params, inputs, now = it["kind"], it.get("params", {}), it["inputs"], self.now
         values = [self.value[i] for i in inputs]
@@ -360,6 +369,8 @@ class Model:
         if kind in ("fresh", "fresh_sum", "fresh_keys", "stale_keys"):
             newest = {(i, key): (at, v) for i, _, key, at, v in rows}
             fresh = {meter: v for meter, (at, v) in newest.items() if self.age(at) < params["ms"]}
+            if kind == "fresh_sum" and any(now - newest[meter][0] >= params["ms"] for meter in fresh):
+                return self.value.get(name, ERROR) if self.stands_alone(name) else ERROR
             return {
                 "fresh": len({i for i, _ in fresh}),
                 "fresh_keys": len(fresh),

@@ -143,6 +143,7 @@ impl<R: Reactor, C: Coding> Body for Typed<R, C> {
             let (passed, &Board { room, dated_room, rule_set, .. }) = (call.passed.take(), call.wires.board);
             let wave = &mut Wave {
                 moment: call.moment,
+                shown: call.shown,
                 params: self.params.get(),
                 wake_ms,
                 passed,

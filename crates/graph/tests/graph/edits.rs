@@ -102,6 +102,34 @@ fn an_added_alarm_is_refused_while_its_source_has_shown_only_a_zero_that_nobody_
     assert_eq!(verdict(&rig, &added), Ok(()));
 }
 
+#[test]
+fn so_is_one_that_compares_a_reading_with_such_a_zero() {
+    use crate::rig::{Rig, reactor};
+    let over = json!({"names": ["load", "limit"], "value": "load > limit", "type": "bool"});
+    let formula = [reactor("alarm", "formula", &["load", "limit"], over)];
+    let headroom = |weights: [i64; 2], limits| {
+        let room = reactor("room", "linear", &["limit", "load"], json!({"weights": weights}));
+        [room, reactor("alarm", "threshold", &["room"], limits)]
+    };
+    let below = headroom([1, -1], json!({"on_below": 0, "off_above": 10, "on_delay_ms": 5000}));
+    let mut rig = Rig::new(&[json!({"name": "load"})]);
+    rig.write("load", 500).wave(1000);
+    let is_refused = |limit: Json, reactors: &[Json]| {
+        let (old, saved) = (rig.engine.graph(), rig.engine.save());
+        let whole = serde_json::from_value(json!({"sources": [{"name": "load"}, limit], "reactors": reactors}));
+        let edited = old.edited(&old.edit_to_file(&whole.unwrap()).unwrap()).unwrap();
+        let state = |id| Some((id, saved[edited.graph.predecessor(id, old)?.index()].1.clone()));
+        edited.doubted.check(&edited.graph, &edited.doubted.signals(&edited.graph).filter_map(state).collect()).is_err()
+    };
+    for reactors in [&formula[..], &below] {
+        assert!(is_refused(json!({"name": "limit"}), reactors));
+        assert!(!is_refused(json!({"name": "limit", "initial": 0}), reactors));
+        assert!(!is_refused(json!({"name": "limit", "starts_empty": true}), reactors));
+    }
+    let both_count = headroom([-1, -1], json!({"on_below": -400, "off_above": -300}));
+    assert!(!is_refused(json!({"name": "limit"}), &both_count), "no reading of it would clear that");
+}
+
 /// Half of its input, and half of what it showed.
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 struct Smooth(i64);

@@ -273,7 +273,7 @@ fn an_outage_is_no_part_of_the_age_of_a_reading_that_waited_for_its_end() {
         let later = [rig.get("fresh"), rig.get("stale_keys")["count"].clone()];
         (resent, later, rig.wave(NOW + 2 * HOUR + 2750).get("fresh"))
     });
-    assert_eq!(ends, [(json!(500), [0, 2].map(Json::from), json!(0)), (json!(1100), [1, 1].map(Json::from), json!(0))]);
+    assert_eq!(ends, [(json!(500), [0, 2].map(Json::from), json!(0)), (json!(1000), [1, 1].map(Json::from), json!(0))]);
 }
 
 #[test]
@@ -281,7 +281,7 @@ fn an_age_leaves_out_exactly_the_gaps_of_over_a_second() {
     for seed in 0..20 {
         let random = &mut Random::seed_from_u64(seed);
         let (mut rig, mut time) = (Rig::new(&watching("tx")), WaveTime::from(NOW));
-        let (mut waves, mut heard_ms) = (vec![(NOW, 0)], None);
+        let (mut waves, mut heard_ms, mut taken_ms) = (vec![(NOW, 0)], None, 0);
         rig.wave(time);
         for _ in 0..200 {
             let gap_ms = [10, 10, 240, 900, 1000, 1001, HOUR][random.random_range(0..7)];
@@ -291,10 +291,13 @@ fn an_age_leaves_out_exactly_the_gaps_of_over_a_second() {
             if random.random_ratio(1, 20) {
                 let (at_ms, then_ms) = waves[waves.len().saturating_sub(random.random_range(1..20))];
                 rig.reading("tx", 1, 1, Some(at_ms));
-                heard_ms = heard_ms.max(Some(then_ms));
+                (heard_ms, taken_ms) = (heard_ms.max(Some(then_ms)), taken_ms.max(at_ms));
             }
             let is_fresh = heard_ms.is_some_and(|heard_ms| uptime_ms - heard_ms < 3000);
-            assert_eq!([rig.wave(time).get("fresh") == 1, rig.get("fresh_sum") == 1], [is_fresh; 2], "seed {seed}");
+            // A sum holds what it has shown, but takes no reading that is too old by the clocks.
+            let has_sum = is_fresh && (time.time_ms - taken_ms < 3000 || rig.get("fresh_sum") == 1);
+            let shown = [rig.wave(time).get("fresh") == 1, rig.get("fresh_sum") == 1];
+            assert_eq!(shown, [is_fresh, has_sum], "seed {seed}");
         }
     }
 }
@@ -423,14 +426,15 @@ fn a_meter_that_is_moved_goes_on_where_it_was() {
 }
 
 #[test]
-fn a_moved_last_source_keeps_the_key_of_its_undated_update() {
+fn a_moved_last_source_is_unknown_while_other_keys_of_it_may_be_fresh() {
     let signals = |input| {
         [source("tx", "last"), source("other", "last"), reactor("load", "fresh_sum", &[input], json!({"ms": HOUR}))]
     };
     let mut rig = Rig::new(&signals("other"));
     rig.reading("tx", 5, 900, None).wave(NOW);
-    assert_eq!(rig.edit_to(&signals("tx")).wave(NOW + 1).get("load"), 900);
-    assert_eq!(rig.reading("tx", 5, 800, None).wave(NOW + 1).get("load"), 800);
+    assert!(rig.edit_to(&signals("tx")).wave(NOW + 1).error("load").contains("other meters"));
+    assert!(rig.reading("tx", 5, 800, None).wave(NOW + 1).wave(NOW + HOUR - 1).error("load").contains("other meters"));
+    assert_eq!(rig.wave(NOW + HOUR).get("load"), 800);
 }
 
 #[test]

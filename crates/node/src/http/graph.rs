@@ -107,7 +107,7 @@ fn plan(program: &Program, log: &ChangeLog, body: &[u8]) -> Result<Plan, ApiErro
     Patterns::check_count(request.drop_state.iter().filter(|pattern| pattern.contains('*')).count())?;
     let in_force = program.graph();
     let edit = match (request.graph, request.edit.take(), request.revert) {
-        (Some(whole), None, None) => in_force.edit_to(&in_force.successor(&parse_graph(whole)?).map_err(invalid)?),
+        (Some(whole), None, None) => in_force.edit_to_file(&parse_graph(whole)?).map_err(invalid)?,
         (None, Some(edit), None) => edit,
         (None, None, Some(id)) => return Ok(plan_revert(program, log, id, request)?),
         _ => return Err(Refusal::Invalid("give either `graph`, `edit` or `revert`".into()).into()),

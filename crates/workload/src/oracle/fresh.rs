@@ -6,7 +6,7 @@ use super::rules::Facts;
 use super::rules::readings::Entry;
 use super::rules::time::NEVER;
 use serde_json::{Value as Json, json};
-use wavefront_graph::{Graph, SignalId, Value};
+use wavefront_graph::{Data, Graph, RuleSet, SignalId, Value};
 
 pub const KINDS: [&str; 6] = ["fresh", "fresh_sum", "fresh_keys", "stale_keys", "stale_count", "rate"];
 const STALE_LISTED_MAX: usize = 100;
@@ -17,12 +17,16 @@ pub struct Freshness {
     per_ms: u64,
     /// When each that it has lived through began and ended.
     outages: Vec<(u64, u64)>,
+    /// Its last sum, if that is known: `Some(None)` after an error.
+    shown: Option<Option<Number>>,
 }
 
 struct Heard {
     input: usize,
     key: u64,
     is_fresh: bool,
+    /// Whether it would be stale if outages counted.
+    is_overdue: bool,
     is_retired: bool,
     value: Number,
     span_ms: u64,
@@ -40,10 +44,22 @@ pub fn watched(graph: &Graph, facts: &Facts) -> Vec<SignalId> {
     inputs.flat_map(|input| leaves(graph, facts, input)).copied().collect()
 }
 
+fn stands_alone(graph: &Graph, id: SignalId) -> bool {
+    graph.ids().filter(|&it| !graph.is_source(it) && graph.inputs(it).contains(&id)).all(|reader| {
+        let is_alarm = ["threshold", "formula"].contains(&graph.kind(reader)) && graph.value_type(reader) == bool::TYPE;
+        let delays_ms =
+            ["on_delay_ms", "off_delay_ms"].map(|it| super::params(graph, reader)[it].as_u64().unwrap_or(0));
+        graph.inputs(reader).len() == 1
+            && graph.kind(reader) != "model"
+            && delays_ms == [0; 2]
+            && (is_alarm || stands_alone(graph, reader))
+    })
+}
+
 impl Freshness {
     pub fn new(kind: &str, params: &Json) -> Option<Self> {
         let (ms, per_ms) = (params["ms"].as_u64().unwrap_or(NEVER), params["per_ms"].as_u64().unwrap_or(3_600_000));
-        KINDS.contains(&kind).then(|| Self { kind: kind.into(), ms, per_ms, outages: Vec::new() })
+        KINDS.contains(&kind).then(|| Self { kind: kind.into(), ms, per_ms, outages: Vec::new(), shown: None })
     }
 
     pub fn inherit(&mut self, earlier: Self) {
@@ -83,7 +99,9 @@ impl Freshness {
                     let is_uncovered = meter.has_expired(last) && meter.entries.items().last() != Some(last);
                     let needs_amount = metering.is_some() && ["fresh_sum", "rate"].contains(&&*self.kind);
                     (!is_fresh || !is_uncovered || !needs_amount).then_some(())?;
-                    meters.push(Heard { input, key, is_fresh, is_retired, value, span_ms });
+                    let is_overdue =
+                        meter.entries.items().iter().filter(|it| it.counts).all(|it| now_ms - it.heard_ms() >= self.ms);
+                    meters.push(Heard { input, key, is_fresh, is_overdue, is_retired, value, span_ms });
                 }
             }
         }
@@ -92,6 +110,25 @@ impl Freshness {
     }
 
     pub fn judge(&mut self, view: &View) -> Verdict {
+        let verdict = self.verdict(view);
+        self.shown = match verdict {
+            Verdict::Comes(sum) => Some(Some(sum)),
+            Verdict::Is(_) => Some(None),
+            _ => None,
+        };
+        verdict
+    }
+
+    /// While a meter is overdue, a sum stays as it was if nothing is added to it.
+    fn held(&self, view: &View) -> Verdict {
+        match self.shown.filter(|_| stands_alone(view.graph, view.id)) {
+            Some(Some(sum)) => Verdict::Comes(sum),
+            None if self.shown.is_none() && stands_alone(view.graph, view.id) => Verdict::Open,
+            _ => Verdict::Is(view.error("a meter has had no fresh reading since an outage of the cluster")),
+        }
+    }
+
+    fn verdict(&mut self, view: &View) -> Verdict {
         if view.is_start {
             self.outages.clone_from(&view.books().outages);
         }
@@ -109,6 +146,9 @@ impl Freshness {
             "fresh" => count(fresh.chunk_by(|one, next| one.input == next.input).count()),
             "fresh_keys" => count(fresh.len()),
             "stale_count" => count(stale.len()),
+            "fresh_sum" | "rate" if view.graph.rule_set() >= RuleSet::Seven && fresh.iter().any(|it| it.is_overdue) => {
+                self.held(view)
+            }
             "fresh_sum" | "rate" if are_all_retired => Verdict::Comes(Number::ZERO),
             "rate" => {
                 let rate = |it: &Heard| Number::from(it.value.as_f64() * self.per_ms as f64 / it.span_ms as f64);

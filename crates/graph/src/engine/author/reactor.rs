@@ -147,6 +147,8 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
 /// The wave in which a reactor runs, and the reactor's params.
 pub struct Wave<'a, P = ()> {
     pub(crate) moment: Moment,
+    /// The reactor's value before this run.
+    pub(crate) shown: &'a crate::Value,
     pub(crate) params: &'a P,
     pub(crate) wake_ms: &'a mut Option<u64>,
     /// `None` if no reader needs it.

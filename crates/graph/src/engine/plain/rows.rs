@@ -5,6 +5,7 @@ use super::facts::Facts;
 use super::taps::Supply;
 use crate::engine::metering::prices::{Price, barring, priced};
 use crate::engine::rows::{FORGOTTEN, RowPage, SeriesQuery, Sheet, SourcePast, UNPRICED};
+use crate::model::source::merged::UNKNOWN_KEY;
 use crate::storage::store::{Lost, Sample};
 use crate::types::amounts::Amounts;
 use crate::types::piece::{Arrival, Piece};
@@ -43,7 +44,8 @@ impl Circuit {
         let sample = |(key, (time_ms, value))| Sample::undated(key, value, Arrival { wave: 0, time_ms, behind_ms: 0 });
         let heard = newest.into_iter().flat_map(|newest| newest.undated()).map(sample);
         let standing = self.held.sources.standing_undated(slot).into_iter().filter(|_| !series.has_undated());
-        let last_undated = BTreeMap::from_iter(heard.chain(standing).map(|sample| (sample.key, sample)));
+        let mut last_undated = BTreeMap::from_iter(heard.chain(standing).map(|sample| (sample.key, sample)));
+        let lost_keys_ms = last_undated.remove(&UNKNOWN_KEY).map(|lost| lost.time_ms);
         let Lost { dated, undated } = facts.with_unkept(slot, series.lost());
         // The newest update that is gone is still known.
         let mut unkept = Vec::from_iter(dated.into_iter().chain(undated).map(|times| times.start..times.end - 1));
@@ -52,7 +54,7 @@ impl Circuit {
             let first_ms = |last: &Sample| series.since(last.key, 0).next().map_or(last.time_ms, |first| first.time_ms);
             unkept.extend(unknown.map(|last| 0..first_ms(last)));
         }
-        SourcePast::Plain { series, last_undated, unkept }
+        SourcePast::Plain { series, last_undated, unkept, lost_keys_ms }
     }
 
     /// One page of a plain signal or a part, from this key on. Also gives the key with which the next begins.

@@ -176,6 +176,10 @@ impl Circuit {
                 Some(_) => held.sources.standing_undated(slot),
                 None => Vec::new(),
             };
+            let lost = || {
+                (graph.is_source(id) && graph.rule_set() >= RuleSet::Seven).then(|| held.sources.lost_meters(slot))?
+            };
+            let standing = || standing().into_iter().chain(lost()).collect();
             facts.tracks.get_or_insert_default().set(wanted, (graph.rule_set(), graph.settlement()), series, standing);
         } else if !graph.is_source(id) {
             facts.tracks = None;

@@ -14,6 +14,7 @@ pub struct Doubted {
     unset: Vec<SignalId>,
     /// What they rest on that the change touches or leads to.
     affected: Vec<SignalId>,
+    limits: super::unset_limits::UnsetLimits,
 }
 
 /// What alarms take of a signal.
@@ -96,7 +97,13 @@ impl Graph {
 
 impl Doubted {
     /// Those that a change affects. A stored graph does not tell which zeros were stated, so all count that it does not list.
-    pub(super) fn after(graph: &Graph, plan: &ChangePlan, is_listed: impl Fn(SignalId) -> bool) -> Self {
+    /// `unstated` has the sources that it lists without an `initial`, rising.
+    pub(super) fn after(
+        graph: &Graph,
+        plan: &ChangePlan,
+        is_listed: impl Fn(SignalId) -> bool,
+        unstated: &[SignalId],
+    ) -> Self {
         if !graph.setups.iter().any(|setup| setup.kind.traits.is_alarm) {
             return Self::default();
         }
@@ -104,7 +111,12 @@ impl Doubted {
             |&source: &SignalId| graph.starts_at_zero(source) && graph.space(source).is_none() && !is_listed(source);
         let ChangePlan { added, replaced, migrated, rewired, retuned, .. } = plan;
         let changed = [added, replaced, migrated, rewired, retuned].into_iter().flatten();
-        let changed = changed.filter_map(|name| graph.find(name)).collect();
+        let changed = Vec::from_iter(changed.filter_map(|name| graph.find(name)));
+        let is_new = |source| added.iter().chain(replaced).any(|name| name == graph.name(source));
+        let is_unstated =
+            |source| unstated.binary_search(&source).is_ok() && (graph.space(source).is_none() || is_new(source));
+        let limits =
+            super::unset_limits::UnsetLimits::after(graph, &changed, |source| is_zero(&source) || is_unstated(source));
         let mut unset = Vec::from_iter(graph.ids().take(graph.source_count()).filter(is_zero));
         let (alarms, is_affected) = resting_on(graph, &unset, Some(changed));
         // An author's code runs only on the leader, which knows what is in quarantine.
@@ -119,16 +131,18 @@ impl Doubted {
         alarms.sort_unstable();
         let signals = upstream(graph, alarms.iter().copied());
         unset.retain(|source| signals.contains(source));
-        Self { alarms, unset, affected: signals.into_iter().filter(|id| is_affected[id.index()]).collect() }
+        Self { alarms, unset, affected: signals.into_iter().filter(|id| is_affected[id.index()]).collect(), limits }
     }
 
-    pub(super) fn unset(&self) -> &[SignalId] {
-        &self.unset
+    pub(super) fn unset(&self) -> impl Iterator<Item = SignalId> {
+        self.unset.iter().chain(&self.limits.sources).copied()
     }
 
     /// The alarms and all that they rest on, rising.
     pub fn signals(&self, graph: &Graph) -> impl Iterator<Item = SignalId> {
-        upstream(graph, self.alarms.iter().copied()).into_iter()
+        let mut signals = upstream(graph, self.alarms.iter().copied());
+        signals.extend(self.limits.signals(graph));
+        signals.into_iter()
     }
 
     /// Refuses one that would come on by the present states of the [signals](Self::signals), as a source has shown only its default.
@@ -155,8 +169,9 @@ impl Doubted {
             shown(id).map(|shown| read.map(|(_, input)| input).find(is_blind).unwrap_or(shown).clone())
         };
         let alarms = blamed(graph, alarms, &unset, &value, &kept).into_iter().map(|(alarm, _)| alarm).collect();
-        // One that is off at the start is on for what it has read.
-        refuse(blamed(graph, alarms, &unset, &unwritten, &|id, _| failed(id)))
+        // One that is off at the start is on for what it has read, unless it compares that with a default.
+        refuse(blamed(graph, alarms, &unset, &unwritten, &|id, _| failed(id)))?;
+        self.limits.check(graph, states, value, |source| !has_changed(source))
     }
 }
 
@@ -242,17 +257,18 @@ fn start(
     for id in upstream(graph, alarms.iter().copied()).into_iter().filter(|&id| !graph.is_source(id)) {
         let value = |&input: &SignalId| values.get(&input).map_or_else(|| source_value(input), |it| it.0.clone());
         let inputs = Vec::from_iter(graph.inputs(id).iter().map(value));
-        if let Some(value) = kept(id, &inputs) {
-            values.insert(id, (value, false));
-            continue;
-        }
-        let mut instance = graph.instance(id);
-        crate::types::guard::name_subject("reactor", graph.name(id));
-        let value = instance.start(&inputs).clone();
-        // An alarm with a delay asks to be woken. A model does so whatever it shows.
-        let is_delayed = instance.wake_ms().is_some() && !graph.setup(id).kind.traits.is_formula;
-        let is_on = value == Value::Bool(true) || is_delayed;
-        values.insert(id, (value, is_on));
+        values.insert(id, kept(id, &inputs).map_or_else(|| started(graph, id, &inputs), |value| (value, false)));
     }
     values
+}
+
+/// The reactor's first value on these inputs, and whether it is on.
+pub(super) fn started(graph: &Graph, id: SignalId, inputs: &[Value]) -> (Value, bool) {
+    let mut instance = graph.instance(id);
+    crate::types::guard::name_subject("reactor", graph.name(id));
+    let value = instance.start(inputs).clone();
+    // An alarm with a delay asks to be woken. A model does so whatever it shows.
+    let is_delayed = instance.wake_ms().is_some() && !graph.setup(id).kind.traits.is_formula;
+    let is_on = value == Value::Bool(true) || is_delayed;
+    (value, is_on)
 }

@@ -1,10 +1,20 @@
 //! Works out the edit between two graphs.
 
 use super::alarms::Doubted;
-use crate::{Edit, Graph, KeySpaceSpec, Rewire, SignalId};
+use crate::{Edit, Graph, GraphError, GraphSpec, KeySpaceSpec, Rewire, RuleSet, SignalId};
 use std::collections::BTreeSet;
 
 impl Graph {
+    /// The edit that leads to a whole graph. A source without an `initial` has none in the edit either.
+    #[doc(hidden)]
+    pub fn edit_to_file(&self, whole: &GraphSpec) -> Result<Edit, GraphError> {
+        let mut edit = self.edit_to(&self.successor(whole)?);
+        let unstated = whole.sources.iter().filter(|it| it.initial.is_null() && self.rule_set() >= RuleSet::Seven);
+        let unstated = BTreeSet::from_iter(unstated.map(|it| &it.name));
+        edit.sources.iter_mut().filter(|it| unstated.contains(&it.name)).for_each(|it| it.initial = Default::default());
+        Ok(edit)
+    }
+
     /// The edit that gives this graph the signals of the other. It leaves the order of those that stay.
     pub fn edit_to(&self, new: &Graph) -> Edit {
         let (namesakes, mut edit) = (new.namesakes(self), Edit::default());
@@ -38,9 +48,9 @@ impl Graph {
         edit.remove_keys = self.spaces.specs().into_keys().filter(|name| new.spaces.named(name).is_none()).collect();
         // The whole graph was checked, so it has stated these zeros.
         let listed = BTreeSet::from_iter(edit.sources.iter().map(|source| source.name.as_str()));
-        let doubted = Doubted::after(new, &self.plan_by(new, &namesakes), |id| listed.contains(new.name(id)));
+        let doubted = Doubted::after(new, &self.plan_by(new, &namesakes), |id| listed.contains(new.name(id)), &[]);
         let prices = new.new_zero_prices(self).into_iter().filter(|&source| !listed.contains(new.name(source)));
-        let stated = BTreeSet::from_iter(doubted.unset().iter().copied().chain(prices));
+        let stated = BTreeSet::from_iter(doubted.unset().chain(prices));
         edit.sources.extend(stated.into_iter().map(|source| new.source_spec(source)));
         edit
     }

@@ -409,7 +409,7 @@ impl<'a> EditDraft<'a> {
         graph.check_keyed_prices(&unset)?;
         graph
             .check_keyed_prices(&Vec::from_iter(graph.new_zero_prices(old).into_iter().filter(|&it| !is_listed(it))))?;
-        let doubted = Doubted::after(&graph, &plan, is_listed);
+        let doubted = Doubted::after(&graph, &plan, is_listed, &unset);
         let only_dates = !plan.changes_signals() && !self.has_unknown_name;
         match self.idle {
             Some(mistake) if !plan.is_empty() && !only_dates => Err(mistake),

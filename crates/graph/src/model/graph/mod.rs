@@ -37,6 +37,7 @@ pub mod spaces;
 pub(crate) mod tables;
 mod takeovers;
 mod undo;
+mod unset_limits;
 pub mod uses;
 mod wirings;
 

@@ -107,6 +107,18 @@ pub(super) fn undated_event(merged: &Merged, dates: KeyDates, book: Option<&Logb
     Some(Sample::undated(key, Value::Error("it was not kept".into()), arrival))
 }
 
+impl super::Sources {
+    /// Stands for the undated updates of keys that it has not kept, at the time of the last. Its value is an error.
+    pub fn lost_meters(&self, slot: u32) -> Option<Sample> {
+        let (merged, dates, series) = (&self.merged[slot as usize], self.dates.get(slot), self.series(slot));
+        let times = self.undated_times(slot).filter(|_| !merged.is_by_key() && dates.0[KEYED] > 0)?;
+        let last_ms = if merged.undated_key() == 0 { time_of(dates.0[KEYED]) } else { times.end - 1 };
+        let time_ms = if series.has_undated() { series.gap_ms().checked_sub(1)?.min(last_ms) } else { last_ms };
+        let arrival = Arrival { wave: 1, time_ms, behind_ms: 0 };
+        Some(Sample::undated(UNKNOWN_KEY, Value::Error("it was not kept".into()), arrival))
+    }
+}
+
 /// The hull of the wave times of its undated updates.
 pub(super) fn undated_times(merged: &Merged, dates: KeyDates, book: Option<&Logbook>) -> Option<Range<u64>> {
     let first = if merged.is_by_key() { 0 } else { dates.0[FIRST_UNDATED] };

@@ -6,10 +6,11 @@ use crate::engine::keyed::KeyView;
 use crate::engine::live::Wires;
 use crate::engine::metering::tracks::{Gain, is_no_meter};
 use crate::engine::plain::Facts;
+use crate::model::source::merged::UNKNOWN_KEY;
 use crate::storage::store::Series;
 use crate::types::outages::Outages;
 use crate::types::time::GAP_MS_MAX;
-use crate::{Data, Error, ExactSum, Number, SignalId, Tracking, Updates, View, Wave};
+use crate::{Data, Error, ExactSum, Graph, Number, RuleSet, SignalId, Tracking, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,6 +46,8 @@ pub(super) enum Lack {
     Unkept,
     /// The reading is a dial's first, or was not believed.
     Rise,
+    /// It stands for [meters that nothing has noted](UNKNOWN_KEY).
+    Keys,
     /// It says that the meter has been taken out.
     Meter,
 }
@@ -64,10 +67,10 @@ struct Feeder {
 pub(crate) struct Roll<N: Number> {
     /// By id.
     feeders: Vec<Feeder>,
-    pub(super) fresh: BTreeMap<MeterId, LastReport<N>>,
+    fresh: BTreeMap<MeterId, LastReport<N>>,
     /// The same, each after its `heard_ms`.
     ageing: BTreeSet<(u64, MeterId)>,
-    pub(super) stale: BTreeSet<MeterId>,
+    stale: BTreeSet<MeterId>,
     /// They are neither fresh nor stale.
     retired: BTreeSet<MeterId>,
     /// These three are of the fresh ones.
@@ -75,6 +78,10 @@ pub(crate) struct Roll<N: Number> {
     sum: N::Sum,
     /// By [`Lack`].
     lacking: [usize; Lack::Meter as usize],
+    /// Some meter is fresh only since outages do not count.
+    is_overdue: bool,
+    /// Some source has had meters that nothing has noted.
+    has_lost_keys: bool,
 }
 
 impl<N: Number> Census<N> {
@@ -105,10 +112,17 @@ impl<N: Number> Census<N> {
         }
         // It must hear of outages in which nothing is fresh too, since a reading from within one may come later.
         wave.wake_after_outage();
+        roll.is_overdue = false;
         let Some(ms) = ms else { return roll };
+        let has_values = matches!(detail, Detail::Values | Detail::Rates { .. }) && wave.rule_set() >= RuleSet::Seven;
         while let Some(&(heard_ms, meter)) = roll.ageing.first() {
-            let left_ms = ms.saturating_sub(outages.age_ms(heard_ms, now_ms));
+            let mut left_ms = ms.saturating_sub(outages.age_ms(heard_ms, now_ms));
             if left_ms > 0 {
+                match ms.saturating_sub(now_ms.saturating_sub(heard_ms)) {
+                    _ if !has_values => {}
+                    0 => roll.is_overdue = true,
+                    true_ms => left_ms = true_ms,
+                }
                 // Each key runs after an outage anyway.
                 wave.wake_at(now_ms.saturating_add(if view.is_some() { left_ms } else { left_ms.min(GAP_MS_MAX) }));
                 break;
@@ -117,6 +131,29 @@ impl<N: Number> Census<N> {
             roll.stale.insert(meter);
         }
         roll
+    }
+}
+
+impl Graph {
+    /// Whether no reactor combines it with another signal or key, or takes it to have held all through an outage.
+    fn stands_alone(&self, id: SignalId) -> bool {
+        let mut unvisited = self.readers(id).to_vec();
+        while let Some(reader) = unvisited.pop() {
+            let setup = self.setup(reader);
+            let has_delay =
+                || ["on_delay_ms", "off_delay_ms"].iter().any(|it| setup.params_json()[it].as_u64() > Some(0));
+            let is_model = setup.kind.traits.is_formula && setup.has_state();
+            if self.inputs(reader).len() > 1
+                || self.gathers(reader)
+                || is_model
+                || (setup.kind.traits.is_alarm && has_delay())
+            {
+                return false;
+            }
+            // No value passes an alarm.
+            unvisited.extend(self.readers(reader).iter().filter(|_| !setup.kind.traits.is_alarm));
+        }
+        true
     }
 }
 
@@ -167,6 +204,7 @@ impl Feeder {
         let heard_ms = newest.heard_ms(key).max(newest.unkeyed_ms.filter(|_| detail == Detail::Inputs))?;
         let no_meter = self.behind.and_then(Tracking::no_meter);
         let value = match self.behind {
+            _ if key == UNKNOWN_KEY && view.is_none() => Err(Lack::Keys),
             _ if no_meter.is_some() && is_no_meter(no_meter, &newest.value(key, series)?) => Err(Lack::Meter),
             _ if matches!(detail, Detail::Inputs | Detail::Keys) => Ok(N::default()),
             None => match newest.value(key, series)? {
@@ -183,8 +221,37 @@ impl Feeder {
 }
 
 impl<N: Number> Roll<N> {
-    /// Of the fresh meters. Where all are retired, nothing flows.
-    pub(super) fn total(&self) -> crate::Result<N> {
+    /// Of the fresh meters. Their values from before an outage are never added to later ones, here or in any reader.
+    pub(super) fn total<T: Data, P>(&self, inputs: &View<Updates<T>>, wave: &Wave<P>) -> crate::Result<N> {
+        if !self.is_overdue {
+            return self.sum_of_fresh();
+        }
+        let facts = inputs.facts();
+        let may_hold = || !wave.inputs_are_new() && facts.graph().stands_alone(facts.reactor());
+        let shown = N::from_value(wave.shown).ok().filter(|_| may_hold());
+        shown.ok_or_else(|| Error::new("a meter has had no fresh reading since an outage of the cluster"))
+    }
+
+    pub(super) fn fresh_count(&self) -> crate::Result<i64> {
+        if self.lacking[Lack::Keys as usize] > 0 {
+            return Err(Error::new("its source had undated updates of other meters before this reactor read it"));
+        }
+        Ok(self.fresh.len() as i64)
+    }
+
+    pub(super) fn stale(&self) -> crate::Result<&BTreeSet<MeterId>> {
+        if self.has_lost_keys {
+            return Err(Error::new(
+                "its source had undated updates before this reactor read it, and did not keep their keys: \
+                 send the readings to a new source, and read that",
+            ));
+        }
+        Ok(&self.stale)
+    }
+
+    /// Where all are retired, nothing flows.
+    fn sum_of_fresh(&self) -> crate::Result<N> {
+        self.fresh_count()?;
         if self.lacking[Lack::Forgotten as usize] > 0 {
             return Err(Error::new(
                 "a meter's readings are withdrawn back to an expired one, whose amount is forgotten",
@@ -241,6 +308,7 @@ impl<N: Number> Roll<N> {
             self.retired.insert(meter);
             return;
         }
+        self.has_lost_keys |= matches!(report.value, Err(Lack::Keys));
         self.inputs += usize::from(!self.has_fresh(meter.0));
         report.value.err().into_iter().for_each(|lack| self.lacking[lack as usize] += 1);
         self.sum.add(report.value.unwrap_or_default());

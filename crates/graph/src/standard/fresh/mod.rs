@@ -52,7 +52,7 @@ impl<N: Number> Reactor for FreshSum<N> {
     const VERSION: u32 = 2;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<N> {
-        self.0.take(&inputs, Detail::Values, Some(wave.params().ms), wave).total()
+        self.0.take(&inputs, Detail::Values, Some(wave.params().ms), wave).total(&inputs, wave)
     }
 
     fn tracking(_: &FreshParams) -> Option<Tracking> {
@@ -75,7 +75,7 @@ impl Reactor for FreshKeys {
     const VERSION: u32 = 2;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<i64> {
-        Ok(self.0.take(&inputs, Detail::Keys, Some(wave.params().ms), wave).fresh.len() as i64)
+        self.0.take(&inputs, Detail::Keys, Some(wave.params().ms), wave).fresh_count()
     }
 
     fn tracking(_: &FreshParams) -> Option<Tracking> {
@@ -109,7 +109,7 @@ impl Reactor for StaleKeys {
     const VERSION: u32 = 2;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<Stale> {
-        let stale = &self.0.take(&inputs, Detail::Keys, Some(wave.params().ms), wave).stale;
+        let stale = self.0.take(&inputs, Detail::Keys, Some(wave.params().ms), wave).stale()?;
         let meters = stale.iter().take(LISTED_MAX).map(|&(input, key, _)| (inputs.get(input).name().to_owned(), key));
         Ok(Stale { count: stale.len(), meters: meters.collect() })
     }
@@ -133,7 +133,7 @@ impl Reactor for StaleCount {
     type Params = FreshParams;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<i64> {
-        Ok(self.0.take(&inputs, Detail::Keys, Some(wave.params().ms), wave).stale.len() as i64)
+        Ok(self.0.take(&inputs, Detail::Keys, Some(wave.params().ms), wave).stale()?.len() as i64)
     }
 
     fn tracking(_: &FreshParams) -> Option<Tracking> {
@@ -168,7 +168,7 @@ impl Reactor for MeanRate {
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<RateParams>) -> Result<f64> {
         let &RateParams { per_ms, ms } = wave.params();
-        self.0.take(&inputs, Detail::Rates { per_ms }, ms, wave).total()
+        self.0.take(&inputs, Detail::Rates { per_ms }, ms, wave).total(&inputs, wave)
     }
 
     fn tracking(_: &RateParams) -> Option<Tracking> {

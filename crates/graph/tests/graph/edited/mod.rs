@@ -2,6 +2,7 @@
 
 mod by_name;
 mod corrections;
+mod false_alarms;
 mod forgotten;
 mod levels;
 mod moves;

@@ -246,3 +246,31 @@ fn a_refusal_names_the_signal_or_the_limit() {
     let without_step = SeriesQuery::new(rig.whole.graph(), rig.id("both"), None, 0..1, None).unwrap_err();
     assert!(without_step.to_string().contains("needs step_ms"));
 }
+
+#[test]
+fn a_group_that_has_lost_its_last_member_has_the_same_rows_wherever_the_series_starts() {
+    let mut rig = KeyedRig::new(&[
+        per("meter", json!({"name": "p"})),
+        per("meter", json!({"name": "feeder_of"})),
+        per("group", reactor("load", "group_sum", &["feeder_of", "p"], Json::Null)),
+        per("group", reactor("known", "sum_known", &["load"], Json::Null)),
+    ])
+    .uncut();
+    let moves = [(0, 1), (HOUR, 2), (3 * HOUR + 1, 3), (3 * HOUR + 2, 4)].map(|(ms, to)| ("feeder_of", ms, to));
+    for (name, after_ms, value) in [("p", 0, 5)].into_iter().chain(moves) {
+        rig.write(name, 7, value, Some(START + after_ms)).wave(START + after_ms);
+    }
+    rig.wave(START + DAY);
+    let want =
+        BTreeMap::from([(1, 0), (2, 0), (3, 0), (4, 5)].map(|(key, load)| ((key, START + 4 * HOUR), json!(load))));
+    for (from_ms, key) in [START, START + 2 * HOUR, START + 4 * HOUR]
+        .into_iter()
+        .flat_map(|it| [None, Some(1), Some(3)].map(|key| (it, key)))
+    {
+        let mut rows = series(&rig, "known", key, [from_ms, START + 5 * HOUR], HOUR).unwrap();
+        rows.retain(|&(_, at_ms), _| at_ms == START + 4 * HOUR);
+        let mut want = want.clone();
+        want.retain(|&(own, _), _| key.is_none_or(|key| key == own));
+        assert_eq!(rows, want, "from {from_ms}, key {key:?}");
+    }
+}

@@ -243,6 +243,19 @@ fn a_mending_edit_fills_a_period_that_began_before_its_reactor() {
 }
 
 #[test]
+#[should_panic = "an open bug"]
+fn a_mending_edit_leaves_a_removed_meter_in_a_period_that_began_before_its_reactor() {
+    let signals = chain(&["register"], &["a", "b"]);
+    let mut rig = under(RuleSet::Three, &signals[..signals.len() - 1]);
+    rig.reading("a", 0, 100, Some(NOW + 1)).reading("a", 0, 108, Some(NOW + HOUR)).wave(NOW + 2 * HOUR);
+    rig.edit_to(&signals).wave(NOW + 3 * HOUR);
+    rig.reading("b", 0, 0, Some(NOW + 3 * HOUR)).reading("b", 0, 2, Some(NOW + 4 * HOUR)).wave(NOW + 4 * HOUR);
+    rig.edit_to(&chain(&["register"], &["a"])).wave(NOW + 5 * HOUR);
+    assert_eq!(raise_after_edits(&mut rig, Some(NOW + 5 * HOUR)).wave(NOW + 6 * HOUR).get("today"), 2);
+    assert_eq!(edit(&mut rig, json!({}), 0), 10, "an open bug");
+}
+
+#[test]
 fn a_mending_edit_that_gives_other_periods_under_version_5_spreads_each_rise_once() {
     let mut rig = under(RuleSet::Three, &chain(&["register"], &["a", "b"]));
     rig.reading("a", 0, 100, Some(NOW - HOUR)).reading("a", 0, 108, Some(NOW + HOUR)).wave(NOW + 2 * HOUR);

@@ -5,6 +5,7 @@ use crate::engine::keyed::groups::group_of;
 use crate::{Engine, Graph, SignalId, Value};
 use itertools::Itertools;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// By signal of the [upstream](super::Upstream), those that it may have and that are needed, rising.
 /// A plain source has its meters, and a plain reactor the key 0.
@@ -60,9 +61,9 @@ impl WantedKeys {
         pasts: &BTreeMap<SignalId, SourcePast>,
         from_ms: u64,
     ) -> Self {
-        // What the mapping names for a key from the first step on.
+        // A group stays a key once it has had a member, so former ones count too.
         let named = |mapping: SignalId, key: u64| {
-            let values = pasts[&mapping].of_key(key).values_from(from_ms);
+            let values = pasts[&mapping].of_key(key).values_from(0);
             values.iter().map(Some).chain([unmapped(graph, mapping)]).map(group_of).collect_vec()
         };
         let needed = needed(graph, level, key, pasts, from_ms, &named);
@@ -89,6 +90,36 @@ impl WantedKeys {
             all.push(keys);
         }
         Self(all)
+    }
+
+    /// Times at which groups had members that none of these steps would see. A step then makes those groups known.
+    pub fn former_groups(
+        &self,
+        graph: &Graph,
+        pasts: &BTreeMap<SignalId, SourcePast>,
+        (times, step_ms): (&Range<u64>, u64),
+    ) -> BTreeSet<u64> {
+        let mut found = BTreeSet::new();
+        for id in graph.ids().skip(graph.source_count()) {
+            let KeyLink::Groups { mapping, .. } = KeyLink::of(graph, id) else { continue };
+            let (mut ends, mut seen) = (BTreeMap::<u64, [u64; 2]>::new(), BTreeSet::new());
+            for past in self.of(mapping).iter().map(|&key| pasts[&mapping].of_key(key)) {
+                let mut present = past.values_from(u64::MAX - 1).pop().map(|it| group_of(Some(&it)));
+                for (value, stood) in past.former_values() {
+                    let (group, last_ms) = (group_of(value.as_ref().or(unmapped(graph, mapping))), stood.end - 1);
+                    present = if stood.contains(&times.start) { Some(group) } else { present };
+                    let since_step_ms = last_ms.checked_sub(times.start).map(|it| it % step_ms);
+                    if last_ms < times.end && since_step_ms.is_none_or(|it| last_ms - it < stood.start) {
+                        let [first_ms, latest_ms] = ends.entry(group).or_insert([last_ms; 2]);
+                        (*first_ms, *latest_ms) = (last_ms.min(*first_ms), last_ms.max(*latest_ms));
+                    }
+                }
+                seen.extend(present);
+            }
+            ends.retain(|group, _| !seen.contains(group) && self.of(id).binary_search(group).is_ok());
+            found.extend(ends.into_values().flatten());
+        }
+        found
     }
 
     pub fn of(&self, id: SignalId) -> &[u64] {

@@ -40,6 +40,8 @@ pub struct LevelRows {
     /// The times that are left.
     times: Range<u64>,
     step_ms: u64,
+    /// The times that are left of [steps without a row](WantedKeys::former_groups), falling.
+    silent: Vec<u64>,
     /// Of all sources.
     key_count: u64,
     rows: BTreeMap<u64, Vec<SeriesRow>>,
@@ -69,16 +71,17 @@ impl LevelRows {
         let pasts = pasts.chain(upstream.inlets.iter().filter_map(|it| Some((it.heard?, it.source))));
         let pasts = BTreeMap::from_iter(pasts.map(|(id, source)| (id, circuit.source_past(source))));
         let keys = WantedKeys::new(&upstream.graph, upstream.level, query.key, &pasts, times.start);
+        let silent = Vec::from_iter(keys.former_groups(&upstream.graph, &pasts, (&times, step_ms)).into_iter().rev());
         let key_count = upstream.inlets.iter().map(|inlet| inlet.keys(&keys).len().max(1) as u64).sum();
         let step_count = times.end.saturating_sub(times.start).div_ceil(step_ms);
-        if step_count.saturating_mul(key_count) > WORK_MAX {
+        if (step_count + silent.len() as u64).saturating_mul(key_count) > WORK_MAX {
             let problem = format!("the steps times the keys of its sources come to more than {WORK_MAX}");
             return Err(Error::new(format!("{problem}: ask for one key, longer steps or a shorter time")));
         }
         RowPage::check_count(step_count as usize * keys.of(upstream.level).len())?;
         let scratch = Engine::new(upstream.graph.clone(), &Vec::from_iter(upstream.graph.units()), &mut |_| None)?;
         let (key, orders, rows) = (query.key, vec![None; upstream.inlets.len()], BTreeMap::new());
-        Ok(Self { upstream, scratch, wave: 0, orders, keys, key, times, step_ms, key_count, rows })
+        Ok(Self { upstream, scratch, wave: 0, orders, keys, key, times, step_ms, silent, key_count, rows })
     }
 
     pub fn is_done(&self) -> bool {
@@ -87,14 +90,14 @@ impl LevelRows {
 
     /// Runs the next stretch, and gives a guess at the time that this takes.
     pub fn work(&mut self, engine: &Engine) -> Result<u64> {
-        let all = std::iter::successors(Some(self.times.start), |time_ms| time_ms.checked_add(self.step_ms));
-        let steps = all.take_while(|&it| it < self.times.end).take((STRETCH_WORK / self.key_count).max(1) as usize);
-        let steps = Vec::from_iter(steps);
-        self.times.start = steps.last().map_or(self.times.end, |last| last.saturating_add(self.step_ms));
+        let (steps, have_rows): (Vec<_>, Vec<_>) =
+            (0..(STRETCH_WORK / self.key_count).max(1)).map_while(|_| self.next_step()).unzip();
         let (mut news, mut unkept) = (Vec::from_iter(steps.iter().map(|_| Vec::new())), Vec::new());
         for (inlet, own) in self.upstream.inlets.iter().enumerate() {
             let source = engine.source_past(own.source)?;
             unkept.extend(source.unkept().into_iter().map(|times| (inlet, 0, times)));
+            let lost_keys_ms = source.lost_keys_ms().filter(|_| own.heard.is_some());
+            unkept.extend(lost_keys_ms.map(|last_ms| (inlet, 0, 0..last_ms.saturating_add(own.heard_for_ms))));
             for &key in own.keys(&self.keys).iter() {
                 let past = source.of_key(key);
                 unkept.extend(past.unkept().map(|times| (inlet, key, times)));
@@ -102,15 +105,27 @@ impl LevelRows {
             }
         }
         unkept.retain(|(.., times)| steps.first().is_some_and(|&first| first < times.end));
-        for (&time_ms, news) in steps.iter().zip(news) {
+        for ((&time_ms, news), has_rows) in steps.iter().zip(news).zip(have_rows) {
             self.wave += 1;
             self.scratch.begin(self.wave, time_ms);
             news.into_iter().for_each(|news| self.write(news));
             self.scratch.run(&mut |_, _| {});
             let unkept = unkept.iter().filter(|(.., times)| times.contains(&time_ms));
-            self.add_rows(time_ms, unkept.map(|&(inlet, key, _)| (inlet, key)), engine.graph());
+            if has_rows {
+                self.add_rows(time_ms, unkept.map(|&(inlet, key, _)| (inlet, key)), engine.graph());
+            }
         }
         Ok(WORK_NS * self.key_count * steps.len() as u64)
+    }
+
+    /// Its time, and whether it has rows.
+    fn next_step(&mut self) -> Option<(u64, bool)> {
+        let next_ms = self.times.clone().next()?;
+        if let Some(time_ms) = self.silent.pop_if(|&mut it| it < next_ms) {
+            return Some((time_ms, false));
+        }
+        self.times.start = next_ms.saturating_add(self.step_ms);
+        Some((next_ms, true))
     }
 
     fn write(&mut self, StretchNews { inlet, key, report }: StretchNews) {
@@ -135,7 +150,7 @@ impl LevelRows {
     fn add_rows(&mut self, at_ms: u64, unkept: impl Iterator<Item = (usize, u64)>, real: &Graph) {
         let (Upstream { graph, level, inlets }, scratch) = (&self.upstream, &self.scratch);
         let errors = Vec::from_iter(unkept.flat_map(|(inlet, key)| {
-            let UpstreamInlet { source, shown, heard } = inlets[inlet];
+            let UpstreamInlet { source, shown, heard, .. } = inlets[inlet];
             shown.into_iter().chain(heard).map(move |id| (id, key, source))
         }));
         let unknown = self.keys.unknown(scratch, *level, errors);

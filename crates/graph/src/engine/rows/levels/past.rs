@@ -16,6 +16,8 @@ pub(crate) enum SourcePast<'a> {
         last_undated: BTreeMap<u64, Sample>,
         /// Times of which the source lacks updates, whatever their keys.
         unkept: Vec<Range<u64>>,
+        /// Until then it had undated updates whose keys nothing has noted.
+        lost_keys_ms: Option<u64>,
     },
     Keyed {
         /// Rising, of the parts that are held.
@@ -62,6 +64,10 @@ impl<'a> SourcePast<'a> {
         if let Self::Plain { unkept, .. } = self { unkept.clone() } else { Vec::new() }
     }
 
+    pub(super) fn lost_keys_ms(&self) -> Option<u64> {
+        if let Self::Plain { lost_keys_ms, .. } = self { *lost_keys_ms } else { None }
+    }
+
     pub(super) fn of_key(&self, key: u64) -> KeyPast<'a> {
         match self {
             Self::Plain { series, last_undated, .. } => {
@@ -88,6 +94,14 @@ impl KeyPast<'_> {
     /// The one that stood at this time, and all later ones.
     pub(super) fn values_from(&self, time_ms: u64) -> Vec<Value> {
         self.since(self.start_ms(time_ms)).chain(self.last_undated.clone()).map(|sample| sample.value).collect()
+    }
+
+    /// Each value that has given way to another, with the times for which it stood. `None` is that before the first.
+    pub(super) fn former_values(&self) -> Vec<(Option<Value>, Range<u64>)> {
+        let samples = self.since(0).merge_by(self.last_undated.clone(), |one, other| one.time_ms <= other.time_ms);
+        let steps = [(None, 0)].into_iter().chain(samples.map(|it| (Some(it.value), it.time_ms)));
+        let ended = steps.tuple_windows().map(|((value, from_ms), (_, until_ms))| (value, from_ms..until_ms));
+        ended.filter(|(_, times)| !times.is_empty()).collect()
     }
 
     /// Reports each of these rising times at which the key differs from the time before.

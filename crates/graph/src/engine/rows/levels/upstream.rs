@@ -27,6 +27,8 @@ pub(super) struct UpstreamInlet {
     pub shown: Option<SignalId>,
     /// It gets each meter's value dated when that was last heard of, for the kinds that go by ages.
     pub heard: Option<SignalId>,
+    /// For so long after a meter's last update, those must know of it.
+    pub heard_for_ms: u64,
 }
 
 impl UpstreamInlet {
@@ -75,11 +77,14 @@ impl Upstream {
     /// The level has no [obstacle](Graph::obstacle_to_series).
     pub fn of(real: &Graph, level: SignalId) -> Result<Self> {
         let (mut spec, mut shown, mut heard) = (GraphSpec::default(), BTreeSet::new(), BTreeMap::new());
+        let mut heard_for_ms = BTreeMap::<SignalId, u64>::new();
         for id in real.upstream_of(level).into_iter().filter(|&id| !real.is_source(id)) {
             let mut reactor = real.reactor_spec(id);
             for (&input, name) in real.inputs(id).iter().zip(&mut reactor.inputs) {
                 if real.goes_by_meters(id) {
                     name.clone_from(heard.entry(input).or_insert_with(|| unused_name(real, input)));
+                    let ms = reactor.params["ms"].as_u64().filter(|_| reactor.kind == "fresh_sum").unwrap_or(u64::MAX);
+                    heard_for_ms.entry(input).and_modify(|it| *it = ms.max(*it)).or_insert(ms);
                 } else if real.is_source(input) {
                     shown.insert(input);
                 }
@@ -101,6 +106,7 @@ impl Upstream {
             source,
             shown: graph.find(real.name(source)),
             heard: heard.get(&source).and_then(|name| graph.find(name)),
+            heard_for_ms: heard_for_ms.get(&source).copied().unwrap_or(0),
         });
         Ok(Self { inlets: inlets.collect(), level: graph.find(real.name(level)).expect("it is in the spec"), graph })
     }
