@@ -239,7 +239,7 @@ fn the_past_of_a_removed_signal_is_read_by_name() {
     let (_cluster, node, shell) = start(1);
     let first = write(&node, 1, json!([reading("north", 0, 5)]));
     write(&node, 2, json!([reading("north", 1, 2)]));
-    shell.ok("edit --remove most");
+    shell.ok("edit --remove most --drop-state most");
     shell.ok("edit --remove feeder/used --drop-state feeder/used");
     shell.ok("edit --remove used --drop-state used");
     let read = node.get(&format!("/v1/read?signals=used&keys=north&wave={first}"));
