@@ -6,8 +6,8 @@
 
 **Cause.** 409 was sent again for ever.
 
-**Fix.** It is waited out for 3 s if the message may be a repeat, and otherwise for about a minute. Then the message is set aside and counted. It is not taken for delivered, since a 409 may mean something else.
+**Fix.** It is waited out for about a minute. Then the message is set aside and counted. It is not taken for delivered, since a 409 may mean something else.
 
-**Cost.** With such a receiver, the repeats after a restart are listed and counted too.
+**Cost.** With such a receiver, each repeat after a restart delays the later alarms by that minute, and is listed and counted. A wait of 3 s for possible repeats was undone: a model tester saw it drop alarms that had never been sent.
 
 **Tests.** `webhooks::a_receiver_that_answers_409_to_repeats_gets_the_later_messages`.

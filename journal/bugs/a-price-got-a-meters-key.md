@@ -6,6 +6,6 @@
 
 **Cause.** The price was written with the meter's key, which outranks the correction's 0.
 
-**Fix.** Beside a source that takes meters, a plain `last` source gets no key, in `import` and in `write`.
+**Still open.** A fix gave no key to a plain `last` source beside one that takes meters. It was undone, since a model tester got three wrong bills from it: dials with a key each merged into key 0, a price that 0.6.0 had imported outranked its correction, and one withdrawn row withdrew everyone's price. The merge rule does not tell a price from a dial, so the source must say whether it has keys.
 
-**Tests.** `ambiguity_tests::a_price_beside_a_meters_reading_does_not_get_its_key`.
+**Tests.** `ambiguity_tests::a_rows_key_is_for_each_of_its_columns` guards against that fix.

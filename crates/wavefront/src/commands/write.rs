@@ -2,7 +2,6 @@
 
 use super::print;
 use super::target::Target;
-use crate::import::keyless_among;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::Timestamp;
 use std::ffi::OsString;
@@ -23,8 +22,7 @@ pub struct WriteArgs {
     /// Sources, each followed by its value as JSON; all land in one wave. With --at, null withdraws a reading
     #[arg(required = true, value_names = ["SOURCE", "VALUE"], num_args = 2.., allow_negative_numbers = true)]
     updates: Vec<String>,
-    /// The key of the updates, which a source with `per` needs: a number or a name. Beside such a source, a plain
-    /// `last` source does not get it [default: 0]
+    /// The key of the updates, which a source with `per` needs: a number or a name [default: 0]
     #[arg(long)]
     key: Option<AnyKey>,
     /// When the reading was taken, such as 2027-01-05T14:30:00+01:00
@@ -106,7 +104,7 @@ pub fn run(args: WriteArgs) -> Result<ExitCode> {
     })
 }
 
-/// Looks the sources up if a key or a value may be a name, or the key may not be for all of them.
+/// Looks the sources up if a key or a value may be a name.
 async fn batch_of(
     client: &Client,
     mut updates: Vec<(&str, Update)>,
@@ -116,7 +114,7 @@ async fn batch_of(
     let text_of = |update: &Update| serde_json::from_str::<String>(&update.written_value().to_string()).ok();
     let (name, mut names) = (key.as_ref().and_then(AnyKey::name), vec![]);
     let has_names = name.is_some() || updates.iter().any(|(_, update)| text_of(update).is_some());
-    let found = match has_names || key.is_some() && updates.len() > 1 {
+    let found = match has_names {
         false => vec![],
         true => match client.signals(&Vec::from_iter(updates.iter().map(|&(source, _)| source))).await {
             Err(Error::Invalid(_)) if may_be_a_repeat => vec![],
@@ -124,12 +122,9 @@ async fn batch_of(
         },
     };
     let mut fits = true;
-    let signals = Vec::from_iter(updates.iter().map(|(source, _)| found.iter().find(|it| it.name == *source)));
-    for (((source, update), signal), is_keyless) in updates.iter_mut().zip(&signals).zip(keyless_among(&signals)) {
-        let Some(signal) = signal else { continue };
-        if is_keyless {
-            update.key = 0;
-        } else if let Some(name) = name.filter(|_| !signal.keeps_names) {
+    for (source, update) in &mut updates {
+        let Some(signal) = found.iter().find(|it| it.name == *source) else { continue };
+        if let Some(name) = name.filter(|_| !signal.keeps_names) {
             let space = signal.naming.keys.as_ref();
             names.push((space.with_context(|| format!("source {source:?}: {}", name.unasked_for()))?, name.clone()));
         }

@@ -182,7 +182,6 @@ fn what_a_clocks_column_says_beside_its_time_is_not_overlooked() {
 }
 
 #[test]
-fn a_price_beside_a_meters_reading_does_not_get_its_key() {
-    means("key,time,dial,live\n7,1799190000,1,2", "", &["live 0 2 2027-01-05 23:00", "dial 7 1 2027-01-05 23:00"]);
-    means("key,time,live\n7,1799190000,2", "", &["live 7 2 2027-01-05 23:00"]);
+fn a_rows_key_is_for_each_of_its_columns() {
+    means("key,time,dial,live\n7,1799190000,1,2", "", &["live 7 2 2027-01-05 23:00", "dial 7 1 2027-01-05 23:00"]);
 }

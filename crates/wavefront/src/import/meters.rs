@@ -130,7 +130,7 @@ impl<'a> Meters<'a> {
         let name = name.trim();
         let label = if key_cell.is_empty() { name } else { key_cell };
         let space = source.naming.keys.as_deref();
-        let key_cell = &*self.names.spelled(space.filter(|_| !self.is_legacy()), key_cell);
+        let key_cell = &*self.spelled(space, key_cell)?;
         let of_number = || matching(&self.options.key, Some(key_cell).filter(|it| !it.is_empty())?);
         let told_key = matching(&self.options.key, label).or_else(of_number);
         let was_named = self.stored == Stored::Uuid
@@ -276,7 +276,7 @@ impl<'a> Meters<'a> {
         };
         let bare = Some(units::split(name).0).filter(|bare| self.are_columns && !bare.is_empty()).unwrap_or(name);
         let bare = match space.filter(|_| !self.is_legacy()) {
-            Some(_) => self.names.spelled(space, bare),
+            Some(_) => self.spelled(space, bare)?,
             // A space before its quote has made that part of the cell.
             None => bare.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(bare).into(),
         };
@@ -291,6 +291,20 @@ impl<'a> Meters<'a> {
         );
         let chosen = if hashing == Some(Hashing::Legacy) { legacy() } else { key };
         Ok(Some((chosen, Some(bare).filter(|_| chosen == key && number.is_none()))))
+    }
+
+    /// Only the user knows whether a text was hashed as it stands, before its key space had names.
+    fn spelled<'t>(&self, space: Option<&str>, text: &'t str) -> Result<Cow<'t, str>> {
+        let space = space.filter(|_| !self.is_legacy());
+        let plain = self.names.spelled(space, text);
+        let may_be_hashed = plain != text && self.options.hash_keys.is_some() && plain.parse::<u128>().is_err();
+        ensure!(
+            !may_be_hashed || self.names.is_saved(space, &plain) || matching(&self.options.key, text).is_some(),
+            "the meter {text:?} could count twice, since its plain spelling has another key: \
+             add --key '{text}={}' if --hash-keys has imported it before, and else --key '{text}={plain}'",
+            key_of(text)
+        );
+        Ok(if may_be_hashed && matching(&self.options.key, text).is_some() { text.into() } else { plain })
     }
 
     fn is_legacy(&self) -> bool {

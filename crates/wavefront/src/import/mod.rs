@@ -71,7 +71,6 @@ use anyhow::{Result, anyhow};
 use input::Int96;
 use misread::Misreading;
 use wavefront_client::SignalInfo;
-use wavefront_graph::Merge;
 
 const EXCERPT_CHARS_MAX: usize = 60;
 
@@ -116,14 +115,6 @@ impl<'a, 's: 'a> Reader<'a, 's> {
             draft::Draft::new(self.options, self.is_played),
         )
     }
-}
-
-/// Of the sources that are given one key together, those that it is not for: a plain price beside a meter's reading.
-/// With that key, it would outrank its own correction.
-pub fn keyless_among(sources: &[Option<&SignalInfo>]) -> Vec<bool> {
-    let has_meter = sources.iter().flatten().any(|it| it.per.is_some() || it.merge == Some(Merge::SumByKey));
-    let is_plain = |source: &SignalInfo| source.per.is_none() && source.merge == Some(Merge::Last);
-    sources.iter().map(|source| has_meter && source.is_some_and(is_plain)).collect()
 }
 
 /// A cell as a message quotes it.

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use wavefront_client::{Client, Error, SignalInfo, is_key_name};
-use wavefront_graph::{AnyKey, KeyName, NameTaken, Value, plain_spelling, stands_for_no_key};
+use wavefront_graph::{AnyKey, KeyName, NameTaken, Value, key_of, plain_spelling, stands_for_no_key};
 
 /// A row of sums, or another file's header, has these where a meter should be.
 const HEADINGS: [&str; 8] = ["total", "totals", "grandtotal", "sum", "key", "meter", "meterid", "meternumber"];
@@ -85,7 +85,7 @@ impl<'a> Names<'a> {
         if !(is_lacking || is_heading || values::is_gap(text, "int")) || self.is_saved(space, text) {
             return Ok(());
         }
-        let own = if is_lacking || space.is_none() { "1" } else { text };
+        let own = if is_lacking || space.is_none() { key_of(text).to_string() } else { text.into() };
         bail!(
             "{} may stand for no meter, or for several: fill in the meter or remove the row. \
              If it is one meter, add --key '{text}={own}'",

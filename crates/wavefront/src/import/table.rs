@@ -13,7 +13,7 @@ use super::stamps::{Shown, Stamps};
 use super::times::Stamp;
 use super::units::{self, Conversion};
 use super::values::{self, Quality};
-use super::{ImportOptions, Reader, excerpt, idle, keyless_among, parsed, titles};
+use super::{ImportOptions, Reader, excerpt, idle, parsed, titles};
 use anyhow::{Result, anyhow, bail, ensure};
 use wavefront_client::SignalInfo;
 use wavefront_graph::Merge;
@@ -39,8 +39,6 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
         meters.stored = *meter_place.and_then(|place| stored.get(place)).unwrap_or(&Stored::Text);
         meters.are_columns = header.readings[0].meter.is_some();
         let (qualities, conversions, filled, titles, days) = Default::default();
-        let sources = header.readings.iter().map(|column| meters.source(column.meter.as_deref()?).ok());
-        let keyless = keyless_among(&Vec::from_iter(sources));
         let has_one_length = matches!(options.interval_end, Some(Length::Fixed(_))) && !options.no_spans;
         let mut table = RowTable {
             header,
@@ -51,7 +49,6 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
             stamps,
             days,
             overlaps: has_one_length.then(Overlaps::default),
-            keyless,
             qualities,
             conversions,
             filled,
@@ -120,8 +117,6 @@ struct RowTable<'a, 'b> {
     stamps: Stamps<'a>,
     days: Days,
     overlaps: Option<Overlaps>,
-    /// By reading, whether the row's key is not for its source.
-    keyless: Vec<bool>,
     qualities: Vec<(String, Quality)>,
     conversions: Vec<(String, Conversion)>,
     /// The times of day for which this row has a value.
@@ -257,7 +252,6 @@ impl RowTable<'_, '_> {
                 continue;
             }
             self.check_named(name)?;
-            let key = if self.keyless[reading] { "" } else { key };
             let meter = self.meters.find(name, key, keys).map_err(|problem| match header.may_have_intervals(row) {
                 true => anyhow!("{MAY_BE_INTERVALS}. Only if they are meters: {problem}"),
                 false => problem,
