@@ -314,6 +314,8 @@ fn an_import_saves_its_names_first_or_imports_nothing() {
     shell.fails(&import("taken.csv", &rows, "--source wh"), RIVALS[0]);
     shell.fails("import taken.csv --source rating", "--hash-keys");
     shell.fails("import taken.csv --source meter/name", "cannot be written");
+    let rows = format!("meter,time,value\ncafe\u{301},{time},1\n");
+    shell.fails(&import("accent.csv", &rows, "--source wh --hash-keys"), &key_of("cafe\u{301}").to_string());
     assert_eq!(keys(&node, "used"), used);
 }
 
