@@ -72,22 +72,25 @@ impl<'a> Receiver<'a> {
             .header(CONTENT_TYPE, "application/json")
             .header(USER_AGENT, concat!("wavefront/", env!("CARGO_PKG_VERSION")))
             .header("idempotency-key", id)
-            .body(Full::new(body))?;
+            .body(Full::new(body.clone()))?;
         request.headers_mut().extend(self.authorization.clone().map(|value| (AUTHORIZATION, value)));
         let deadline = Instant::now() + SILENCE_MAX;
         let response = timeout_at(deadline, self.client.request(request)).await;
         let response = response.map_err(|_| anyhow!("it gave no answer within {SILENCE_MAX:?}"))??;
         // The body is read also where the status decides, so that the connection can be used again.
-        let (status, body) = (response.status(), Limited::new(response.into_body(), ANSWER_BYTES_MAX));
-        let body = timeout_at(deadline, body.collect()).await.ok().and_then(Result::ok).unwrap_or_default().to_bytes();
+        let (status, page) = (response.status(), Limited::new(response.into_body(), ANSWER_BYTES_MAX));
+        let page = timeout_at(deadline, page.collect()).await.ok().and_then(Result::ok).unwrap_or_default().to_bytes();
         if status.is_success() {
             return Ok(Answer::Taken);
         }
-        let page = String::from_utf8_lossy(&body);
+        let page = String::from_utf8_lossy(&page);
         let quote = String::from_iter(masked(page.trim(), &self.secrets).chars().take(QUOTED_CHARS_MAX));
         let (cause, page) = (format!("it answered {status}: {quote:?}"), page.to_lowercase());
+        // A page may quote the message, which has users' names.
+        let message = String::from_utf8_lossy(&body).to_lowercase();
+        let is_blamed = |words: &&str| page.contains(words) && !message.contains(words);
         match status {
-            _ if OF_THE_CONNECTION.iter().any(|words| page.contains(words)) => Err(anyhow!(cause)),
+            StatusCode::BAD_REQUEST if OF_THE_CONNECTION.iter().any(is_blamed) => Err(anyhow!(cause)),
             _ if credentials(self.config) != self.credentials => Err(anyhow!(cause)),
             StatusCode::CONFLICT => Ok(Answer::Conflict(cause)),
             _ if FINAL_REFUSALS.contains(&status) => Ok(Answer::Refused(cause)),

@@ -235,9 +235,10 @@ fn a_message_has_its_keys_name_and_its_header_only_the_number() {
 
 #[test]
 fn only_a_refusal_of_the_message_itself_drops_it_and_each_drop_is_counted() {
+    const REFUSAL: Answer = Answer::Page(422, "no such meter: HTTPS server room");
     let receiver = Receiver::start(None, |nth, post| match post.body["value"].as_u64() {
         _ if nth == 0 => Answer::Page(400, "<title>400 The SSL certificate error</title>"),
-        _ if post.body["signal"] == "dropped" && post.body["value"] != 0 => Answer::Status(422),
+        _ if post.body["signal"] == "dropped" && post.body["value"] != 0 => REFUSAL,
         Some(7) if post.headers["authorization"] != "Bearer renewed" => Answer::Status(400),
         Some(8) => Answer::Page(400, "Cannot POST /path-4f1c9a as renewed"),
         _ => TAKEN,
@@ -253,7 +254,7 @@ fn only_a_refusal_of_the_message_itself_drops_it_and_each_drop_is_counted() {
     std::fs::write(shell.0.join("token"), "renewed").unwrap();
     (1..).zip([7, 8, 9]).for_each(|(seq, value)| _ = node.write(seq, "alarm", value));
     receiver.until_it_takes(7);
-    receiver.until("the count", |posts| posts.iter().any(|it| it.answer == Answer::Status(422)));
+    receiver.until("the count", |posts| posts.iter().any(|it| it.answer == REFUSAL));
     node.write(4, "alarm", 10);
     receiver.until_it_takes(10);
     assert_eq!(node.get("/v1/read?signals=dropped")["values"]["dropped"], 1);
