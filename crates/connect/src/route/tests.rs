@@ -312,3 +312,20 @@ fn a_message_may_have_as_many_intervals_as_other_readings() {
         assert_eq!(Rows::of(&message, &routes, &mut Folds::default()).rows.len(), taken);
     }
 }
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_reading_gets_neither_the_value_nor_the_key_of_its_gateway() {
+    let message = r#"{"id": 99, "v": 900, "all": [{"id": 1, "v": 4}, {"id": 2}, {"v": 5}]}"#;
+    let outcomes = read("each = 'all'\nvalue = 'v'\nkey = 'id'", "int", message);
+    assert_eq!(Vec::from_iter(outcomes.iter().map(Result::is_ok)), [true, false, false], "an open bug");
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn uneven_stamps_make_no_intervals_that_overlap() {
+    let ends = Json::from_iter([1000, 900_000].map(|ms| serde_json::json!({"v": 1, "to": NOON_MS + ms})));
+    let outcomes = read("value = 'v'\nuntil = 'to'\ninterval_ms = 900000", "int", &ends.to_string());
+    let starts = Vec::from_iter(outcomes.iter().flatten().filter_map(|update| update.at_ms));
+    assert!(starts.iter().skip(1).all(|&start| start >= NOON_MS + 1000), "an open bug");
+}

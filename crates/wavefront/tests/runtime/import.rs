@@ -1165,3 +1165,43 @@ fn a_gap_withdraws_the_short_intervals_of_an_older_file_that_comes_later() {
         assert_eq!(site.values()["energy"], energy);
     }
 }
+
+/// Imports the files in turn, of which any may be refused.
+fn after_importing(sources: Value, reactors: Value, flags: &str, files: &[&str]) -> Option<Value> {
+    let site = Site::of(json!({"sources": sources, "reactors": reactors}), 1, &[]);
+    let is_taken = |(nth, file)| {
+        let shell = site.save(&format!("{nth}.csv"), file);
+        shell.command(&format!("import {nth}.csv {flags}")).output().unwrap().status.success()
+    };
+    files.iter().enumerate().all(is_taken).then(|| site.values())
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_price_beside_a_meters_reading_can_be_corrected() {
+    let sources = json!([{"name": "wh", "merge": "sum_by_key"}, {"name": "spot"}]);
+    let files = ["key,time,wh,spot\n7,2025-01-05T00:00Z,10,50\n", "time,spot,revision\n2025-01-05T00:00Z,20,1\n"];
+    let values = after_importing(sources, json!([]), "", &files);
+    assert!(values.is_none_or(|values| values["spot"] == 20), "an open bug");
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn no_volume_is_lost_between_two_files_with_uneven_stamps() {
+    let used = json!([{"name": "used", "kind": "total", "inputs": ["wh"]}]);
+    let files = ["end,value\n1736035200,1\n1736036102,1\n", "end,value\n1736037000,1\n1736037901,1\n"];
+    let values = after_importing(json!([{"name": "wh"}]), used, "--source wh --interval-end auto", &files);
+    assert!(values.is_none_or(|values| values["used"] == 4), "an open bug");
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_gas_day_without_a_time_is_not_billed_on_the_day_before() {
+    let days = json!({"zone": "UTC", "period": "day", "day_from": "06:00"});
+    let reactors = json!([
+        {"name": "used", "kind": "total", "inputs": ["gas"]},
+        {"name": "daily", "kind": "close", "inputs": ["used"], "params": days}]);
+    let file = "date,value\n2025-01-05,1\n";
+    let values = after_importing(json!([{"name": "gas"}]), reactors, "--source gas --time-zone UTC", &[file]);
+    assert!(values.is_none(), "an open bug: nothing says when that day begins");
+}

@@ -157,13 +157,13 @@ impl Oracle {
             && is_changed(part)
     }
 
-    /// Whether it is true that a reactor has had other inputs or another kind, so that a change may not fit that time.
-    pub fn confirms_misfit(&self, refusal: &str) -> bool {
+    /// Whether it is true that a reactor has other inputs or another kind at some time from this one on.
+    pub fn confirms_misfit(&self, refusal: &str, from_ms: u64) -> bool {
         let Memory::Facts(books) = &self.state.memory else { return false };
         let Some(id) = refusal.split('"').nth(1).and_then(|name| self.state.graph.find(name)) else { return false };
         let forms = &books.facts.definitions[id.index()].form;
         let differs = |then: &Form| (&then.kind, &then.inputs) != (&forms.newest().kind, &forms.newest().inputs);
-        refusal.contains("does not fit the definition") && forms.all().any(differs)
+        refusal.contains("does not fit the definition") && forms.since(from_ms).any(differs)
     }
 
     /// Whether a bill's price of this name is, at some time, no formula.

@@ -216,7 +216,7 @@ impl Players {
             let is_recorded = self.oracle.confirms_price_by_waves(&refusal, plan);
             let is_replacement = is_recorded || self.history.justifies(&refusal, &graph, &edited);
             return require(
-                is_fair || splits_a_period || is_replacement || self.oracle.confirms_misfit(&refusal),
+                is_fair || splits_a_period || is_replacement || self.oracle.confirms_misfit(&refusal, date_ms),
                 || ("refusal".into(), format!("nothing is forgotten, but in wave {wave}: {refusal}")),
             );
         }

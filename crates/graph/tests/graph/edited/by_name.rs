@@ -182,3 +182,27 @@ fn a_change_of_version_six_is_reverted_unless_it_may_have_overwritten_another() 
     log.0.raise();
     assert!(log.revert(1, ago(7)).unwrap_err().contains("may have overwritten what change 0 gave"));
 }
+
+#[test]
+#[should_panic = "an open bug"]
+fn weights_that_are_sent_again_after_another_edit_change_nothing() {
+    let mut site = billed(linear(&["spot", "fee"], &[3, 1]));
+    site.edit(retune(json!({"weights": [1, 1]})), ago(4)).edit(retune(json!({"weights": [1, 2]})), ago(7));
+    let before = site.numbers(["bill"]);
+    site.edit(json!({"sources": [{"name": "other"}]}), None).edit(retune(json!({"weights": [1, 2]})), ago(7));
+    assert_eq!(site.numbers(["bill"]), before, "an open bug");
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_revert_takes_back_a_replacement_by_a_former_input() {
+    let mut signals = vec![linear(&["u1", "u2"], &[2, 4]), this_month("bill", "price")];
+    signals.extend(["1", "2", "3"].map(|nth| plain(&format!("u{nth}"), "total", &[&format!("m{nth}")])));
+    let mut log = Logged(Site::new(&["m1", "m2", "m3"], &signals), vec![]);
+    for hours in [9, 6, 3] {
+        log.0.update("m1", 0, 1, ago(hours)).update("m2", 0, 100, ago(hours)).update("m3", 0, 10_000, ago(hours));
+    }
+    let before = log.edit(replacing("u2", "u3"), ago(4));
+    log.edit(replacing("u1", "u2"), ago(7));
+    assert_eq!(log.revert(1, ago(7)).unwrap(), before, "an open bug");
+}

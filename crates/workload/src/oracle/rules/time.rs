@@ -114,6 +114,13 @@ impl<T> Steps<T> {
         self.edits.iter().map(|(onset, _)| onset.ms_for(at)).filter(|&ms| ms > at.time_ms).min().unwrap_or(NEVER)
     }
 
+    /// Those that hold at some moment from then on, dated or not.
+    pub fn since(&self, from_ms: u64) -> impl Iterator<Item = &T> {
+        let onsets = self.edits.iter().flat_map(|(onset, _)| [onset.date_ms, onset.time_ms]);
+        let times = onsets.filter(move |&ms| ms > from_ms).chain([from_ms]);
+        times.flat_map(|ms| [0, 1].map(|wave| self.at(Moment { wave, ..Moment::dated(ms) })))
+    }
+
     pub fn all(&self) -> impl Iterator<Item = &T> {
         [&self.first].into_iter().chain(self.edits.iter().map(|(_, value)| value))
     }
