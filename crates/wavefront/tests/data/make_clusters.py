@@ -227,7 +227,9 @@ def named_updates(step: int) -> list[Json]:
         dial = 100 + (number + 1) * 50 * step + 900 * bool(quality)
         updates += [{"source": "site/feeder", "key": key, "at_ms": at_ms, "value": FEEDERS[number % 2]}] * (step == 0)
         updates += [{"source": "site/dial", "key": key, "at_ms": at_ms, "value": dial, **quality}]
-        updates += [{"source": "site/wh", "key": key, "at_ms": at_ms, "until_ms": at_ms + day_ms, "value": 480, **quality}]
+        updates += [
+            {"source": "site/wh", "key": key, "at_ms": at_ms, "until_ms": at_ms + day_ms, "value": 480, **quality}
+        ]
         half = {"at_ms": at_ms - day_ms, "until_ms": at_ms - day_ms // 2, "value": 200 + number}
         updates += [{"source": "site/wh", "key": key, **half}] * (step % 3 == 2)
     return updates
