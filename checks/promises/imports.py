@@ -66,14 +66,14 @@ def overlapping(session: Session, name: str) -> None:
 
 
 def catching_up(session: Session, name: str) -> None:
-    """Each backlog has three days of one meter, in any order. Its newest reading counts first, and then the others
-    in order of time. So the source shows none of those."""
+    """Each backlog has three days of one meter, in any order. Its newest two readings count first, since a reactor
+    reads each update, and then the others in order of time. So the source shows none of those."""
     rng = session.rng(name)
     for number in itertools.count():
         backlog = [(hour, 1, rng.randrange(10**6)) for hour in range(72 * number, 72 * number + 72)]
         readings = [(key, value) for _, key, value in backlog]
-        session.record.add("rows", series="alarmed", readings=readings[-1:])
-        session.record.add("rows", series="alarmed", readings=readings[:-1], are_late=True)
+        session.record.add("rows", series="alarmed", readings=readings[-2:])
+        session.record.add("rows", series="alarmed", readings=readings[:-2], are_late=True)
         path = _export(session.folder / "backlog.csv", rng.sample(backlog, len(backlog)), "alarmed")
         _kill_and_finish(session, rng, path)
         if session.stopping.wait(rng.uniform(1, 5)):

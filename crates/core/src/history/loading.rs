@@ -4,21 +4,12 @@ use super::playback::Playback;
 use crate::context::Context;
 use crate::context::blob_cache::Lost;
 use crate::context::pages::Home;
-use crate::program::Program;
-use crate::program::plan::CellId;
 use crate::protocol::blob::Key;
 use crate::protocol::state::{ChunkEntry, Found, Head, Reach};
 use crate::store::StateFetch;
 use crate::types::{Micros, Refusal};
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use wavefront_graph::SignalId;
 
-/// So many times their saved size, states take as they are fetched, and once they are loaded. See `journal/read-budget.md`.
-const FETCHED_FACTOR: usize = 2;
-const LOADED_FACTORS: [usize; 2] = [6, 32];
-/// What one key of one signal usually takes, however small it is when saved.
-const KEY_BYTES: u64 = 350;
 /// One that may need more than this part of the budget is weighed first, since pages do not count.
 const UNWEIGHED_PART: usize = 16;
 /// Clients give up after 30 s.
@@ -43,39 +34,6 @@ pub enum LoadFailure {
     /// Other readers have the memory.
     Crowded,
     TooLarge(Refusal),
-}
-
-/// What a playback loads of the states that it fetches.
-#[derive(Clone, Copy)]
-pub struct LoadedShare {
-    /// A question about one key needs one part of each signal, and a cell has many.
-    percent: usize,
-    /// Of all its signals together, as far as the graph expects them.
-    keys: u64,
-}
-
-impl LoadedShare {
-    pub const ALL: Self = Self { percent: 100, keys: 0 };
-
-    pub fn of(program: &Program, owned: &[SignalId], cells: &[CellId]) -> Self {
-        let graph = program.graph();
-        let parts = || owned.iter().filter_map(|&id| graph.part(id)).filter(|part| !part.is_partial);
-        let spaces = parts().filter_map(|part| graph.space(part.signal));
-        let keys = spaces.fold(0, |keys, space| (space.expected / u64::from(space.parts)).saturating_add(keys));
-        let held = graph.part_ids().filter(|&id| cells.binary_search(&program.cell_of(id)).is_ok());
-        let held = BTreeSet::from_iter(held.filter_map(|id| Some(graph.part(id)?.index))).len();
-        match BTreeSet::from_iter(parts().map(|part| part.index)).len() {
-            0 => Self::ALL,
-            loaded => Self { percent: (100 * loaded).div_ceil(held.max(loaded)), keys },
-        }
-    }
-
-    /// What it likely takes, and the most that it may.
-    fn memory_bytes(self, saved_bytes: usize) -> [usize; 2] {
-        let [least, most] = LOADED_FACTORS.map(|factor| saved_bytes * factor * self.percent / 100);
-        let likely = (self.keys.saturating_mul(KEY_BYTES) as usize).clamp(least, most);
-        [likely, most].map(|loaded| loaded + saved_bytes * FETCHED_FACTOR)
-    }
 }
 
 fn too_large(problem: String) -> LoadFailure {
@@ -163,6 +121,7 @@ fn lacks_memory(bytes: usize) -> LoadFailure {
 mod tests {
     use super::*;
     use crate::history::playback::Scope;
+    use crate::history::share::{FETCHED_FACTOR, LOADED_FACTORS};
     use crate::protocol::state::CellState;
     use wavefront_graph::SavedState;
 

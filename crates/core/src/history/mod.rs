@@ -22,6 +22,7 @@ pub(crate) mod replay;
 pub(crate) mod restore;
 pub(crate) mod seek;
 pub(crate) mod series;
+mod share;
 mod verify;
 mod what_if;
 pub(crate) mod withheld;

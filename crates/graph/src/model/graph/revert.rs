@@ -102,7 +102,7 @@ impl Graph {
                 return Some((other.id, excerpt(name)));
             }
             let theirs = other.edits.as_ref()?.1.subjects();
-            let is_shared = |&&(name, part): &&Subject| {
+            let is_shared = |&&(name, part): &&RevertSubject| {
                 let mut parts = theirs.range((name, None)..).take_while(|it| it.0 == name);
                 parts.any(|it| part.is_none() || it.1.is_none() || it.1 == part) && is_doubtful(name)
             };
@@ -156,7 +156,7 @@ impl PastChange {
 }
 
 /// A signal, with one of its params or inputs, or else as a whole.
-type Subject<'a> = (&'a str, Option<(bool, &'a str)>);
+type RevertSubject<'a> = (&'a str, Option<(bool, &'a str)>);
 
 impl Edit {
     /// Its removals, if it also changes a signal that stays.
@@ -165,7 +165,7 @@ impl Edit {
         (!removal.remove.is_empty() && removal != *self).then_some(removal)
     }
 
-    fn subjects(&self) -> BTreeSet<Subject<'_>> {
+    fn subjects(&self) -> BTreeSet<RevertSubject<'_>> {
         let whole = self.sources.iter().map(|it| &it.name).chain(self.reactors.iter().map(|it| &it.name));
         let mut subjects = BTreeSet::from_iter(whole.map(|name| (name.as_str(), None)));
         for it in &self.rewire {

@@ -28,17 +28,20 @@ pub(crate) struct Logbook {
 
 /// Stored. The first two have the bytes of the `Option` that version 6 has here.
 #[derive(Serialize, Deserialize)]
-enum SavedRest<U, S> {
+enum SavedLogbookRest<U, S> {
     None,
     Unusual(U),
     Ranked(Option<U>, RankedBy, Option<S>),
+    /// Most sources have no more, and each save of one would pay for it.
+    Seven,
 }
 
 impl Serialize for Logbook {
     fn serialize<S: Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
         let rest = match (self.unusual.as_ref(), self.ranked_by) {
-            (unusual, RankedBy::Six) => unusual.map_or(SavedRest::None, SavedRest::Unusual),
-            (unusual, ranked_by) => SavedRest::Ranked(unusual, ranked_by, self.unshown.as_ref()),
+            (unusual, RankedBy::Six) => unusual.map_or(SavedLogbookRest::None, SavedLogbookRest::Unusual),
+            (None, RankedBy::Seven) if self.unshown.is_none() => SavedLogbookRest::Seven,
+            (unusual, ranked_by) => SavedLogbookRest::Ranked(unusual, ranked_by, self.unshown.as_ref()),
         };
         (&self.series, self.newest_key, &self.superseded, rest).serialize(serializer)
     }
@@ -48,9 +51,10 @@ impl<'de> Deserialize<'de> for Logbook {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Self, D::Error> {
         let (series, newest_key, superseded, rest) = Deserialize::deserialize(deserializer)?;
         let (unusual, ranked_by, unshown) = match rest {
-            SavedRest::None => (None, RankedBy::Six, None),
-            SavedRest::Unusual(unusual) => (Some(unusual), RankedBy::Six, None),
-            SavedRest::Ranked(unusual, ranked_by, unshown) => (unusual, ranked_by, unshown),
+            SavedLogbookRest::None => (None, RankedBy::Six, None),
+            SavedLogbookRest::Unusual(unusual) => (Some(unusual), RankedBy::Six, None),
+            SavedLogbookRest::Seven => (None, RankedBy::Seven, None),
+            SavedLogbookRest::Ranked(unusual, ranked_by, unshown) => (unusual, ranked_by, unshown),
         };
         Ok(Self { series, newest_key, superseded, unusual, ranked_by, unshown })
     }

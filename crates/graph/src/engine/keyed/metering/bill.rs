@@ -1,7 +1,7 @@
 //! `bill`, by key.
 
 use super::costs::{Charging, Costs, Unpriced};
-use super::deferred::Recipe;
+use super::deferred::Derivation;
 use super::doubts::{DoubtSums, doubt_in, doubts_of};
 use super::early::{Early, EarlyAmounts};
 use super::grain::{Summing, Sums, as_int, common, sum_of};
@@ -487,7 +487,7 @@ impl<N: Number> Operator for KeyedBill<N> {
                     });
                     counted
                         .into_iter()
-                        .for_each(|it| charging.teller.end_deferring(&mut deferring, || Recipe::Counted(it)));
+                        .for_each(|it| charging.teller.end_deferring(&mut deferring, || Derivation::Counted(it)));
                     let is_remapped = || !account.times.is_empty() && remapped.binary_search(&key).is_ok();
                     let (sought, mut expired) =
                         (Sought { part, key, times: account.times.clone(), bounds: None }, None);
@@ -502,7 +502,7 @@ impl<N: Number> Operator for KeyedBill<N> {
                         charging.teller.begin_deferring(&deferring, wave.graph());
                         let (lost, awaited) = setup.reprice(&sought, own, &mut charging, &mut pulled);
                         let mut has_lost = || intake.in_batches(&sought, &mut pulled, |_| {}) != Lost::default();
-                        let recipe = || Recipe::Repriced(sought.times.clone(), own.filter(|_| has_lost()).cloned());
+                        let recipe = || Derivation::Repriced(sought.times.clone(), own.filter(|_| has_lost()).cloned());
                         charging.teller.end_deferring(&mut deferring, recipe);
                         early.trim(key, sought.times.start, charging.price);
                         join(&mut news.lost, lost);

@@ -21,13 +21,13 @@ use std::ops::Range;
 /// Some of what a total has for one key in the open wave.
 pub(crate) struct Deferred {
     pub key: u64,
-    pub(super) recipe: Recipe,
+    pub(super) recipe: Derivation,
 }
 
 /// Where a part lists those, rising, if it may defer any.
 pub(crate) type Deferring<'a> = Option<&'a mut Vec<Deferred>>;
 
-pub(super) enum Recipe {
+pub(super) enum Derivation {
     /// It has counted these amounts, and all that the wave [restates](Puller::pull_restated). A bill has priced them.
     Counted(Amounts),
     /// The same for one that divides, with its numerator before and after.
@@ -142,28 +142,30 @@ impl Puller {
         })
     }
 
-    fn retell(&self, id: SignalId, recipe: &Recipe, sought: &Sought, out: &mut Batches) {
+    fn retell(&self, id: SignalId, recipe: &Derivation, sought: &Sought, out: &mut Batches) {
         let graph = sought.part.wave.graph();
         match recipe {
-            Recipe::Counted(news) if graph.read_over_time(id).next().is_none() => {
+            Derivation::Counted(news) if graph.read_over_time(id).next().is_none() => {
                 self.pull_counted(id, news, sought, out);
             }
-            Recipe::Divided(news, numerators) => _ = self.divide((id, true), news, |_| *numerators, sought, out),
+            Derivation::Divided(news, numerators) => _ = self.divide((id, true), news, |_| *numerators, sought, out),
             _ if graph.value_type(id) == f64::TYPE => self.retell_costs::<f64>(id, recipe, sought, out),
             _ => self.retell_costs::<i64>(id, recipe, sought, out),
         }
     }
 
-    fn retell_costs<N: Number>(&self, bill: SignalId, recipe: &Recipe, sought: &Sought, out: &mut Batches) {
+    fn retell_costs<N: Number>(&self, bill: SignalId, recipe: &Derivation, sought: &Sought, out: &mut Batches) {
         let charge = |amounts: &mut Amounts, out: &mut Amounts| {
             self.charging::<N, _>(bill, sought, out, |charging| match recipe {
-                Recipe::Repriced(..) => charging.charge_anew(amounts),
+                Derivation::Repriced(..) => charging.charge_anew(amounts),
                 _ => charging.charge(amounts, Version::Former),
             });
         };
         let pull = |out: &mut Batches| match recipe {
-            Recipe::Counted(news) | Recipe::Divided(news, _) => _ = self.pull_counted(bill, news, &sought.each(), out),
-            Recipe::Repriced(times, early) => {
+            Derivation::Counted(news) | Derivation::Divided(news, _) => {
+                _ = self.pull_counted(bill, news, &sought.each(), out)
+            }
+            Derivation::Repriced(times, early) => {
                 let moved = self.charging::<N, _>(bill, sought, &mut Amounts::default(), |it| it.price.moved());
                 for times in moved.iter().map(|it| common(it.clone(), times.clone())).filter(|it| !it.is_empty()) {
                     self.pull_repriced(bill, (times, early.as_ref()), &sought.each(), out);

@@ -1,7 +1,7 @@
 //! Turns the growth of a key's numerator into that of its quotient. Each amount can change the rounding of all later ones.
 
 use super::grain::common;
-use super::pull::{ALWAYS, Survey, join};
+use super::pull::{ALWAYS, AmountsSurvey, join};
 use super::{Puller, Sought};
 use crate::engine::keyed::{Amounts, KeyedWave};
 use crate::engine::metering::batches::Batches;
@@ -16,15 +16,15 @@ use std::ops::Range;
 
 /// What a numerator grows by in the open wave. If that fills several batches, it is pulled again for each slice of time.
 #[derive(Default)]
-struct Growth {
-    survey: Survey,
+struct DividedGrowth {
+    survey: AmountsSurvey,
     /// The first time at which anything may round otherwise for it.
     first_ms: Option<u64>,
     /// A bill prices no part of a lump, so those cannot be pulled in slices.
     has_lumps: bool,
 }
 
-impl Growth {
+impl DividedGrowth {
     fn add(&mut self, batch: &Amounts) {
         for term in self.survey.add(batch) {
             let first_ms = term.from_ms.min(term.wired_times().start);
@@ -66,7 +66,7 @@ impl Puller {
             counted(times, &mut Batches::whole(&mut amounts));
             Vec::from_iter(amounts.each().map(placed))
         };
-        let mut growth = Growth::default();
+        let mut growth = DividedGrowth::default();
         let edited_ms = is_edit.then(|| divisions[0].differs_from(&divisions[1])).flatten();
         let survey = |batch: &mut Amounts| {
             growth.add(batch);
@@ -76,7 +76,7 @@ impl Puller {
             out.spill();
         };
         let mut lost = sought.in_batches(&mut Amounts::default(), survey, |out| counted(ALWAYS, out));
-        let Growth { survey: Survey { terms, ends_ms, sum, has_strays }, first_ms, has_lumps } = growth;
+        let DividedGrowth { survey: AmountsSurvey { terms, ends_ms, sum, has_strays }, first_ms, has_lumps } = growth;
         let ([before, after], mut ungrown) = (numerators(sum), sum);
         let Some(first_ms) = first_ms.into_iter().chain(edited_ms).min() else { return lost };
         // Those would be worked out whole for each slice.

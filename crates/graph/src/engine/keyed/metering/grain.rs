@@ -1,7 +1,7 @@
 //! How finely a running total must tell its amounts.
 
 use super::Mapping;
-use super::deferred::{Deferred, Deferring, Recipe};
+use super::deferred::{Deferred, Deferring, Derivation};
 use super::mapping::StandingMapping;
 use crate::engine::keyed::{Amounts, FedRun, KeyedWave, PlacedKey, Run};
 use crate::engine::metering::batches::Batches;
@@ -357,7 +357,7 @@ impl<'a, N: Number> Teller<'a, N> {
     }
 
     /// Notes the recipe in their place, if they were not.
-    pub(super) fn end_deferring(&mut self, deferring: &mut Deferring, recipe: impl FnOnce() -> Recipe) {
+    pub(super) fn end_deferring(&mut self, deferring: &mut Deferring, recipe: impl FnOnce() -> Derivation) {
         if let Some((all, _)) = deferring.as_mut().zip(self.excess.take().filter(|it| it.is_reached)) {
             all.push(Deferred { key: self.key, recipe: recipe() });
         }

@@ -1,6 +1,6 @@
 //! Collects what a keyed reactor is to count in a wave, key by key.
 
-use super::deferred::Recipe;
+use super::deferred::Derivation;
 use super::pull::{ALWAYS, join};
 use super::wiring::{Lead, Wiring};
 use super::{Bounds, Deferring, Puller, Sought, Teller};
@@ -339,7 +339,7 @@ impl KeyedIntake {
             take(news.amounts);
             news.amounts.clear();
         }
-        told.into_iter().for_each(|told| teller.end_deferring(deferring, || Recipe::Counted(told)));
+        told.into_iter().for_each(|told| teller.end_deferring(deferring, || Derivation::Counted(told)));
     }
 
     /// Fails if one of its present meters shows an error for the key.

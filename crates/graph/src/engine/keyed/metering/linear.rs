@@ -1,6 +1,6 @@
 //! `sum` and `linear`, by key. The value is that of the present inputs. Of running totals, the amounts are passed on.
 
-use super::deferred::Recipe;
+use super::deferred::Derivation;
 use super::doubts::doubts_of;
 use super::intake::{KeyNews, first_error, value_before, value_of};
 use super::pull::{ALWAYS, join};
@@ -128,7 +128,7 @@ fn divide<N: Number>(
         None => sought.in_batches(&mut room, |amounts| teller.amounts(amounts), pull),
     };
     teller.amounts(&room);
-    teller.end_deferring(deferring, || Recipe::Divided(news.amounts.clone(), numerators));
+    teller.end_deferring(deferring, || Derivation::Divided(news.amounts.clone(), numerators));
     join(&mut news.lost, lost);
     numerators[1]
 }

@@ -41,7 +41,7 @@ type JoinedPulls = FxHashMap<PullName, (Amounts, Lost)>;
 
 /// What one pass learns of terms that come in batches.
 #[derive(Default)]
-pub(super) struct Survey {
+pub(super) struct AmountsSurvey {
     /// Of the last batch that had any.
     pub terms: Vec<Piece>,
     /// One for each earlier batch.
@@ -51,7 +51,7 @@ pub(super) struct Survey {
     pub has_strays: bool,
 }
 
-impl Survey {
+impl AmountsSurvey {
     /// Gives the batch's terms.
     pub fn add(&mut self, batch: &Amounts) -> &[Piece] {
         if batch.step_count() + batch.pieces.len() == 0 {
@@ -308,7 +308,7 @@ impl Puller {
         each: &mut dyn FnMut(Slice),
     ) -> Lost {
         let since = Sought { times: sought.times.start..u64::MAX, ..*sought };
-        let (mut survey, mut first_ms) = (Survey::default(), since.times.start);
+        let (mut survey, mut first_ms) = (AmountsSurvey::default(), since.times.start);
         let take = |batch: &mut Amounts| {
             doubts.iter_mut().for_each(|doubts| doubts.append(&mut batch.doubts));
             let undated = survey.add(batch).iter().filter(|term| term.arrival.is_some());
@@ -327,7 +327,7 @@ impl Puller {
                 times.start = times.start.min(since.times.start);
             }
         }
-        let Survey { terms, mut ends_ms, sum: mut later, has_strays } = survey;
+        let AmountsSurvey { terms, mut ends_ms, sum: mut later, has_strays } = survey;
         ends_ms.extend(cuts_ms);
         if ends_ms.is_empty() {
             each(Slice { times: ALWAYS, terms, later: IntSum::default() });

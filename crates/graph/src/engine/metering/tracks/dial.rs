@@ -73,7 +73,7 @@ impl NoMeter {
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-#[serde(bound = "", from = "SavedDial<N>", into = "SavedDial<N>")]
+#[serde(bound = "", from = "SavedDialTrack<N>", into = "SavedDialTrack<N>")]
 pub(super) struct Dial<N: Number> {
     verdict: Verdict,
     /// The last reading that was believed.
@@ -89,33 +89,39 @@ pub(super) struct Dial<N: Number> {
 
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
-struct SavedDial<N: Number>(Verdict, Option<ShownReading<N>>, Pace, Option<Box<[ShownReading<N>; 2]>>, SavedRest<N>);
+struct SavedDialTrack<N: Number>(
+    Verdict,
+    Option<ShownReading<N>>,
+    Pace,
+    Option<Box<[ShownReading<N>; 2]>>,
+    SavedTrackRest<N>,
+);
 
 /// Stored. The first two have the bytes of the `Option` that version 6 has here.
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
-enum SavedRest<N: Number> {
+enum SavedTrackRest<N: Number> {
     None,
     Former(Box<FormerMeter<N>>),
     Estimated(Option<Box<FormerMeter<N>>>, Box<ShownReading<N>>),
 }
 
-impl<N: Number> From<Dial<N>> for SavedDial<N> {
+impl<N: Number> From<Dial<N>> for SavedDialTrack<N> {
     fn from(Dial { verdict, high, pace, doubt, former, estimate }: Dial<N>) -> Self {
         let rest = match estimate {
-            Some(estimate) => SavedRest::Estimated(former, estimate),
-            None => former.map_or(SavedRest::None, SavedRest::Former),
+            Some(estimate) => SavedTrackRest::Estimated(former, estimate),
+            None => former.map_or(SavedTrackRest::None, SavedTrackRest::Former),
         };
         Self(verdict, high, pace, doubt, rest)
     }
 }
 
-impl<N: Number> From<SavedDial<N>> for Dial<N> {
-    fn from(SavedDial(verdict, high, pace, doubt, rest): SavedDial<N>) -> Self {
+impl<N: Number> From<SavedDialTrack<N>> for Dial<N> {
+    fn from(SavedDialTrack(verdict, high, pace, doubt, rest): SavedDialTrack<N>) -> Self {
         let (former, estimate) = match rest {
-            SavedRest::None => (None, None),
-            SavedRest::Former(former) => (Some(former), None),
-            SavedRest::Estimated(former, estimate) => (former, Some(estimate)),
+            SavedTrackRest::None => (None, None),
+            SavedTrackRest::Former(former) => (Some(former), None),
+            SavedTrackRest::Estimated(former, estimate) => (former, Some(estimate)),
         };
         Self { verdict, high, pace, doubt, former, estimate }
     }

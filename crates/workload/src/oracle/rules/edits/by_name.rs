@@ -6,11 +6,11 @@ use serde_json::{Map, Value as Json, json};
 use std::collections::BTreeMap;
 use wavefront_graph::SignalId;
 
-type Names = BTreeMap<SignalId, String>;
+type InputNames = BTreeMap<SignalId, String>;
 
 /// An input, with its entries in the params.
 #[derive(Clone)]
-struct Entry<'a> {
+struct FormInput<'a> {
     input: SignalId,
     name: &'a str,
     alias: Option<&'a str>,
@@ -19,17 +19,17 @@ struct Entry<'a> {
 
 const OF_INPUTS: [&str; 3] = ["weights", "names", "if_missing"];
 
-fn entries<'a>(form: &'a Form, names: &'a Names) -> Vec<Entry<'a>> {
+fn entries<'a>(form: &'a Form, names: &'a InputNames) -> Vec<FormInput<'a>> {
     let entry = |(place, &input): (usize, &SignalId)| {
         let alias = form.params["names"][place].as_str();
         let factor = alias.map_or(&form.params["weights"][place], |alias| &form.params["if_missing"][alias]);
-        Entry { input, name: names.get(&input).map_or("", String::as_str), alias, factor }
+        FormInput { input, name: names.get(&input).map_or("", String::as_str), alias, factor }
     };
     form.inputs.iter().enumerate().map(entry).collect()
 }
 
 /// Pairs of places. `took_over` tells whether a place has gone to another input.
-fn matched(ours: &[Entry], theirs: &[Entry], took_over: impl Fn(usize) -> bool) -> BTreeMap<usize, usize> {
+fn matched(ours: &[FormInput], theirs: &[FormInput], took_over: impl Fn(usize) -> bool) -> BTreeMap<usize, usize> {
     let mut candidates = Vec::new();
     for ((one, our), (two, their)) in
         ours.iter().enumerate().flat_map(|it| theirs.iter().enumerate().map(move |to| (it, to)))
@@ -54,7 +54,7 @@ fn matched(ours: &[Entry], theirs: &[Entry], took_over: impl Fn(usize) -> bool) 
 }
 
 /// Whether a `linear` keeps the input of this place, or only replaces inputs.
-fn hands_over([one, next]: [&Form; 2], place: usize, names: &Names) -> bool {
+fn hands_over([one, next]: [&Form; 2], place: usize, names: &InputNames) -> bool {
     let [ours, theirs] = [one, next].map(|it| Vec::from_iter(entries(it, names).iter().map(|it| it.name)));
     let only_replaces = ours.len() == theirs.len()
         && ours.iter().zip(&theirs).all(|(our, their)| our == their || !(theirs.contains(our) || ours.contains(their)));
@@ -63,7 +63,7 @@ fn hands_over([one, next]: [&Form; 2], place: usize, names: &Names) -> bool {
 }
 
 /// What held `then`, with the change from the newest form of the `history` to `after`. `None` if it takes `after` whole.
-pub fn patched(then: &Form, after: &Form, history: &Steps<Form>, names: &Names) -> Option<Form> {
+pub fn patched(then: &Form, after: &Form, history: &Steps<Form>, names: &InputNames) -> Option<Form> {
     let before = history.newest();
     (then != before && then.rule.is_formula() && before.kind == after.kind).then_some(())?;
     let (is_same_kind, mut params) = (then.kind == after.kind, then.params.as_object().cloned().unwrap_or_default());
@@ -82,7 +82,7 @@ pub fn patched(then: &Form, after: &Form, history: &Steps<Form>, names: &Names) 
     let (is_rewritten, mut list) = (params.get("value") != then.params.get("value"), Vec::new());
     for (place, mut entry) in own.into_iter().enumerate() {
         let Some(at) = to_old.get(&place) else {
-            let is_added = |it: &&Entry| it.name == entry.name || (it.alias.is_some() && it.alias == entry.alias);
+            let is_added = |it: &&FormInput| it.name == entry.name || (it.alias.is_some() && it.alias == entry.alias);
             if !(is_same_kind && added.iter().any(is_added)) {
                 (!is_rewritten).then_some(())?;
                 list.push(entry);

@@ -1,6 +1,6 @@
 //! Applies what an edit changes to each earlier definition, by the names of its inputs and params.
 
-use super::wording::{Listing, Rewording, Wording};
+use super::wording::{Rewording, WordedList, Wording};
 use super::{DateAmending, Mentions, UNKNOWN};
 use crate::model::graph::dates::UNLISTED;
 use crate::model::graph::dates::chronicle::{PricePart, Seat, with_prices};
@@ -76,10 +76,10 @@ impl DateAmending<'_> {
         let PricePart::Reactor { kind, kind_hash, params, inputs } = part else { return None };
         let form = self.new.kinds.forms(kind).ok()?.iter().find(|form| form.hash() == *kind_hash)?;
         let listing = match form.traits.weights {
-            Some(param) => Listing::Weighted(param),
-            None if form.traits.is_formula => Listing::Named,
-            None if form.has_places() => Listing::Placed,
-            None => Listing::Free,
+            Some(param) => WordedList::Weighted(param),
+            None if form.traits.is_formula => WordedList::Named,
+            None if form.has_places() => WordedList::Placed,
+            None => WordedList::Free,
         };
         Wording::new(kind, listing, params, inputs.iter().map(|&input| (self.part_name(input), input)))
     }

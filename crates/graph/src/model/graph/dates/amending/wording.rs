@@ -10,7 +10,7 @@ const VALUE: &str = "value";
 
 /// What tells a kind's inputs apart, beside their signals.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Listing {
+pub(super) enum WordedList {
     Free,
     /// Each has a factor in this param.
     Weighted(&'static str),
@@ -21,7 +21,7 @@ pub(super) enum Listing {
 }
 
 #[derive(Clone, PartialEq)]
-pub(super) struct Operand<'a> {
+pub(super) struct WordedInput<'a> {
     /// That of its signal. A signal that replaces another has the same name, and another id.
     pub name: &'a str,
     pub id: SignalId,
@@ -34,10 +34,10 @@ pub(super) struct Operand<'a> {
 #[derive(Clone, PartialEq)]
 pub(super) struct Wording<'a> {
     pub kind: &'a str,
-    listing: Listing,
+    listing: WordedList,
     /// Those that belong to no single input.
     params: Map<String, Json>,
-    pub operands: Vec<Operand<'a>>,
+    pub operands: Vec<WordedInput<'a>>,
 }
 
 /// What an edit does to one reactor.
@@ -53,21 +53,21 @@ impl<'a> Wording<'a> {
     /// `None` if the params have no names.
     pub fn new(
         kind: &'a str,
-        listing: Listing,
+        listing: WordedList,
         params: &str,
         inputs: impl Iterator<Item = (&'a str, SignalId)>,
     ) -> Option<Self> {
         let mut params = serde_json::from_str::<Option<Map<_, _>>>(params).ok()?.unwrap_or_default();
         let mut take = |param| params.remove(param).unwrap_or_default();
         let (labels, settings) = match listing {
-            Listing::Weighted(param) => (Json::Null, take(param)),
-            Listing::Named => (take(NAMES), take(IF_MISSING)),
-            Listing::Free | Listing::Placed => Default::default(),
+            WordedList::Weighted(param) => (Json::Null, take(param)),
+            WordedList::Named => (take(NAMES), take(IF_MISSING)),
+            WordedList::Free | WordedList::Placed => Default::default(),
         };
         let operand = |(place, (name, id)): (usize, _)| {
-            let label = if listing == Listing::Placed { place.into() } else { labels[place].clone() };
+            let label = if listing == WordedList::Placed { place.into() } else { labels[place].clone() };
             let setting = label.as_str().map_or_else(|| &settings[place], |label| &settings[label]).clone();
-            Operand { name, id, label, setting }
+            WordedInput { name, id, label, setting }
         };
         Some(Self { kind, listing, params, operands: inputs.enumerate().map(operand).collect() })
     }
@@ -76,14 +76,16 @@ impl<'a> Wording<'a> {
     pub fn params(&self) -> Map<String, Json> {
         let (mut params, all) = (self.params.clone(), || self.operands.iter());
         match self.listing {
-            Listing::Weighted(param) => _ = params.insert(param.into(), all().map(|it| it.setting.clone()).collect()),
-            Listing::Named => {
+            WordedList::Weighted(param) => {
+                _ = params.insert(param.into(), all().map(|it| it.setting.clone()).collect())
+            }
+            WordedList::Named => {
                 params.insert(NAMES.into(), all().map(|it| it.label.clone()).collect());
-                let entry = |it: &Operand| Some((it.label.as_str()?.to_owned(), it.setting.clone()));
+                let entry = |it: &WordedInput| Some((it.label.as_str()?.to_owned(), it.setting.clone()));
                 let substitutes = Map::from_iter(all().filter(|it| !it.setting.is_null()).filter_map(entry));
                 params.extend((!substitutes.is_empty()).then(|| (IF_MISSING.into(), substitutes.into())));
             }
-            Listing::Free | Listing::Placed => {}
+            WordedList::Free | WordedList::Placed => {}
         }
         params
     }
@@ -118,20 +120,21 @@ impl<'a> Wording<'a> {
 
     fn belongs_to_inputs(&self, param: &str) -> bool {
         match self.listing {
-            Listing::Weighted(weights) => param == weights,
-            Listing::Named => [NAMES, IF_MISSING].contains(&param),
-            Listing::Free | Listing::Placed => false,
+            WordedList::Weighted(weights) => param == weights,
+            WordedList::Named => [NAMES, IF_MISSING].contains(&param),
+            WordedList::Free | WordedList::Placed => false,
         }
     }
 
     /// Whether the other keeps the signal in this place of a weighted list, or differs from it only as by a `replace`.
     fn is_swapped_in(&self, other: &Self, place: usize) -> bool {
         let has = |list: &Self, name: &str| list.operands.iter().any(|it| it.name == name);
-        let is_swap =
-            |(one, two): (&Operand, &Operand)| one.name == two.name || !(has(other, one.name) || has(self, two.name));
+        let is_swap = |(one, two): (&WordedInput, &WordedInput)| {
+            one.name == two.name || !(has(other, one.name) || has(self, two.name))
+        };
         let pairs = || self.operands.iter().zip(&other.operands);
         let stays = || self.operands[place].name == other.operands[place].name;
-        matches!(self.listing, Listing::Weighted(_))
+        matches!(self.listing, WordedList::Weighted(_))
             && self.listing == other.listing
             && place < self.operands.len().min(other.operands.len())
             && (stays() || self.operands.len() == other.operands.len() && pairs().all(is_swap))
@@ -154,18 +157,19 @@ impl<'a> Rewording<'a> {
         let counterparts = own.pairs(then, is_handed_down);
         let mut amended = Wording { params: self.params_of(own)?, operands: Vec::new(), ..*own };
         // A new expression is written in the present names.
-        let has_new_value = own.listing == Listing::Named && amended.params.get(VALUE) != own.params.get(VALUE);
+        let has_new_value = own.listing == WordedList::Named && amended.params.get(VALUE) != own.params.get(VALUE);
         let is_new = |place| !successors.contains(&Some(place));
-        let is_added_again = |own_operand: &Operand| {
-            let is_it =
-                |it: &Operand| it.name == own_operand.name || (!it.label.is_null() && it.label == own_operand.label);
+        let is_added_again = |own_operand: &WordedInput| {
+            let is_it = |it: &WordedInput| {
+                it.name == own_operand.name || (!it.label.is_null() && it.label == own_operand.label)
+            };
             own.kind == now.kind && now.operands.iter().enumerate().any(|(place, it)| is_new(place) && is_it(it))
         };
         let mut covered = Vec::new();
         for (operand, counterpart) in own.operands.iter().zip(counterparts) {
             let pair = counterpart.map(|at| (&then.operands[at], successors[at]));
             let successor = pair.and_then(|(_, successor)| successor);
-            let is_removed = |it: &Operand| mentions.removed.contains(it.name) && !now.operands.contains(it);
+            let is_removed = |it: &WordedInput| mentions.removed.contains(it.name) && !now.operands.contains(it);
             covered.extend(successor);
             match pair {
                 Some((was, Some(next))) => {
@@ -185,7 +189,7 @@ impl<'a> Rewording<'a> {
                 amended.operands.push(operand.clone());
             }
         }
-        if amended.listing == Listing::Placed {
+        if amended.listing == WordedList::Placed {
             amended.operands.sort_by_key(|it| it.label.as_u64());
             amended.operands.iter().enumerate().all(|(place, it)| it.label == place).then_some(())?;
         }
@@ -207,7 +211,7 @@ impl<'a> Rewording<'a> {
     }
 
     /// An operand of an earlier definition, with what the edit makes of its counterpart.
-    fn changed(&self, of: &Wording, operands: [&Operand<'a>; 3], has_new_value: bool) -> Option<Operand<'a>> {
+    fn changed(&self, of: &Wording, operands: [&WordedInput<'a>; 3], has_new_value: bool) -> Option<WordedInput<'a>> {
         let ([own, then, now], mentions) = (operands, self.mentions);
         let is_restated = |param: &str| self.then == self.now && mentions.restates(param);
         let is_set = |differs, is_as_then| differs && (is_as_then || !self.is_revert);
@@ -217,7 +221,7 @@ impl<'a> Rewording<'a> {
         if is_replaced || mentions.added.contains(&now.id) || mentions.replaced.values().any(|&it| it == now.id) {
             (operand.name, operand.id) = (now.name, now.id);
         }
-        let param = if let Listing::Weighted(param) = self.now.listing { param } else { IF_MISSING };
+        let param = if let WordedList::Weighted(param) = self.now.listing { param } else { IF_MISSING };
         if is_set(then.setting != now.setting || is_restated(param), own.setting == then.setting) {
             (of.kind == self.now.kind).then_some(())?;
             operand.setting = now.setting.clone();
@@ -231,8 +235,8 @@ impl<'a> Rewording<'a> {
     }
 
     /// It with the signal that the edit names in its place, if any.
-    fn replaced(&self, own: &Operand<'a>) -> Option<Operand<'a>> {
+    fn replaced(&self, own: &WordedInput<'a>) -> Option<WordedInput<'a>> {
         let id = *self.mentions.replaced.get(own.name)?;
-        Some(Operand { name: self.now.operands.iter().find(|it| it.id == id)?.name, id, ..own.clone() })
+        Some(WordedInput { name: self.now.operands.iter().find(|it| it.id == id)?.name, id, ..own.clone() })
     }
 }
