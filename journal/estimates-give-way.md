@@ -28,6 +28,8 @@ An interval that overlaps expired readings may cease to count, but never begins 
 The track remembers only the last estimate. If the next believed reading lies beyond it, the rest of the rise follows it. Otherwise one amount offsets all that the estimates added.
 So the total is that of the actual readings, also after a glitch or when the estimates have expired. A dial's first reading sets the start even if it is an estimate, or a first actual glitch would be believed.
 
+An estimate beyond the dial's reach adds nothing. A first draft doubted none, and a model tester got 895,010 billed for 30 when such an estimate was its meter's last reading.
+
 The track goes by a grade that the source stores with each reading, and knows no version. So the raise, and an edit that adds a `register`, only change grades, and readers follow those as corrections.
 
 ## The raise

@@ -14,6 +14,10 @@ Waves go on and are saved, so the log shows no outage. The leader knows that it 
 
 `has_a_holder` in `untraced.rs` runs only at the raise to 6. Running it at the raise to 7 was not tried, since it could mark totals that 0.6.0 replaced soundly.
 
+## An estimate starts a dial
+
+With `no_meter` -1, the readings 5000, 5010, 5020, -1, an estimate of 5030, 893000, 893010 and 893020 give 888,010, and 40 without the estimate. 0.6.0 does the same. A dial without a belief takes an estimate as it would an actual reading.
+
 ## A changed program costs a state
 
 With one of three copies changed and another away, the two that are left differ, and the reactor is quarantined. No fix was built. The design so far: an untried build gets at most one copy beside proven ones, a build that has differed gets none, and one copy against one withholds waves but quarantines nothing.

@@ -10,7 +10,8 @@ A meter is *overdue* if it is fresh only because an outage does not count.
 | Age only the readings that arrive later | A current reading still meets another meter's old one. |
 | A sum is an error while a meter is overdue | Right everywhere, but it also blanks a lone sum that mixes nothing. |
 | A sum keeps its value while a meter is overdue | Right for one sum. A keyed sum, or two plain ones, would still mix in their reader. |
-| Keep the value where nothing is combined with it, and else be an error | Chosen. |
+| Keep the value where nothing is combined with it, and else be an error | A model tester saw it hide one meter's overload while another stayed silent. |
+| The same, but an error also once the sum would change | Chosen. |
 
 The error is not that of a missing value, so `sum_known` and `if_missing` pass it on. The counts of fresh and stale meters stay as they were.
 

@@ -370,7 +370,8 @@ class Model:
             newest = {(i, key): (at, v) for i, _, key, at, v in rows}
             fresh = {meter: v for meter, (at, v) in newest.items() if self.age(at) < params["ms"]}
             if kind == "fresh_sum" and any(now - newest[meter][0] >= params["ms"] for meter in fresh):
-                return self.value.get(name, ERROR) if self.stands_alone(name) else ERROR
+                is_kept = self.stands_alone(name) and self.value.get(name) == sum(fresh.values())
+                return self.value[name] if is_kept else ERROR
             return {
                 "fresh": len({i for i, _ in fresh}),
                 "fresh_keys": len(fresh),

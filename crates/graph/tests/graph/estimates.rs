@@ -193,6 +193,15 @@ fn no_estimate_has_a_say_in_how_an_actual_reading_of_a_dial_is_judged() {
 }
 
 #[test]
+fn an_estimate_beyond_a_dials_reach_adds_nothing() {
+    for per in PERS {
+        let mut meter = meter("register", &json!({}), per, RuleSet::NEWEST);
+        let days = meter.take(&daily(&[5000, 5010, 5020, -900_000])).days();
+        assert_eq!(days.iter().map(|it| it[1]).sum::<i64>(), 20, "{days:?}");
+    }
+}
+
+#[test]
 fn any_order_of_a_dials_readings_gives_one_result_with_the_total_of_the_actual_ones() {
     let faces = [json!({}), json!({"net": true}), json!({"rollover": 100_000})];
     for seed in 0..120 {

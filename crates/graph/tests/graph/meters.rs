@@ -268,12 +268,12 @@ fn an_outage_is_no_part_of_the_age_of_a_reading_that_waited_for_its_end() {
         rig.reading("tx", 1, 500, Some(NOW)).reading("tx", 2, 500, Some(NOW)).wave(NOW).wave(NOW + 250);
         let after = |last_ms: u64, time_ms| WaveTime::from(last_ms).then(time_ms, time_ms);
         rig.wave(after(NOW + 250, NOW + HOUR)).wave(NOW + HOUR + 250).wave(after(NOW + HOUR + 250, NOW + 2 * HOUR));
-        let resent = rig.reading("tx", 2, 600, Some(NOW + 300)).wave(NOW + 2 * HOUR).get("fresh_sum");
+        let resent = rig.reading("tx", 2, 600, Some(NOW + 300)).wave(NOW + 2 * HOUR).get("fresh_sum").as_i64();
         (1..=10).for_each(|step| _ = rig.wave(NOW + 2 * HOUR + step * 250));
         let later = [rig.get("fresh"), rig.get("stale_keys")["count"].clone()];
         (resent, later, rig.wave(NOW + 2 * HOUR + 2750).get("fresh"))
     });
-    assert_eq!(ends, [(json!(500), [0, 2].map(Json::from), json!(0)), (json!(1000), [1, 1].map(Json::from), json!(0))]);
+    assert_eq!(ends, [(Some(500), [0, 2].map(Json::from), json!(0)), (None, [1, 1].map(Json::from), json!(0))]);
 }
 
 #[test]

@@ -119,10 +119,10 @@ impl Freshness {
         verdict
     }
 
-    /// While a meter is overdue, a sum stays as it was if nothing is added to it.
-    fn held(&self, view: &View) -> Verdict {
+    /// While a meter is overdue, a sum stands only if it is as it was, and nothing is added to it.
+    fn held(&self, view: &View, present: Verdict) -> Verdict {
         match self.shown.filter(|_| stands_alone(view.graph, view.id)) {
-            Some(Some(sum)) => Verdict::Comes(sum),
+            Some(Some(sum)) if matches!(present, Verdict::Comes(it) if it.as_f64() == sum.as_f64()) => present,
             None if self.shown.is_none() && stands_alone(view.graph, view.id) => Verdict::Open,
             _ => Verdict::Is(view.error("a meter has had no fresh reading since an outage of the cluster")),
         }
@@ -142,13 +142,10 @@ impl Freshness {
         let in_service = meters.into_iter().filter(|meter| !meter.is_retired);
         let (fresh, stale): (Vec<_>, Vec<_>) = in_service.partition(|meter| meter.is_fresh);
         let count = |count: usize| Verdict::Is(Value::Int(count as i64));
-        match self.kind.as_str() {
+        let present = match self.kind.as_str() {
             "fresh" => count(fresh.chunk_by(|one, next| one.input == next.input).count()),
             "fresh_keys" => count(fresh.len()),
             "stale_count" => count(stale.len()),
-            "fresh_sum" | "rate" if view.graph.rule_set() >= RuleSet::Seven && fresh.iter().any(|it| it.is_overdue) => {
-                self.held(view)
-            }
             "fresh_sum" | "rate" if are_all_retired => Verdict::Comes(Number::ZERO),
             "rate" => {
                 let rate = |it: &Heard| Number::from(it.value.as_f64() * self.per_ms as f64 / it.span_ms as f64);
@@ -164,6 +161,8 @@ impl Freshness {
                     json!({"count": stale.len(), "meters": Vec::from_iter(listed)}).to_string().into(),
                 ))
             }
-        }
+        };
+        let is_overdue = view.graph.rule_set() >= RuleSet::Seven && fresh.iter().any(|it| it.is_overdue);
+        if is_overdue && ["fresh_sum", "rate"].contains(&&*self.kind) { self.held(view, present) } else { present }
     }
 }

@@ -228,7 +228,8 @@ impl<N: Number> Roll<N> {
         }
         let facts = inputs.facts();
         let may_hold = || !wave.inputs_are_new() && facts.graph().stands_alone(facts.reactor());
-        let shown = N::from_value(wave.shown).ok().filter(|_| may_hold());
+        let sum = self.sum_of_fresh().ok();
+        let shown = N::from_value(wave.shown).ok().filter(|&shown| sum == Some(shown) && may_hold());
         shown.ok_or_else(|| Error::new("a meter has had no fresh reading since an outage of the cluster"))
     }
 

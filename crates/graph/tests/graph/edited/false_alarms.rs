@@ -66,8 +66,9 @@ fn a_meter_that_stays_silent_goes_stale_as_if_there_had_been_none() {
     let mut rig =
         Rig::new(&[json!({"name": "p"}), aged("load", "fresh_sum", &["p"]), aged("stale", "stale_count", &["p"])]);
     rig.reading("p", 1, 10, None).reading("p", 2, 100, None).wave(START).after(5 * MS);
-    let seen = [(); 4].map(|()| (rig.reading("p", 1, 20, None).after(1000).get("load"), rig.get("stale")));
-    assert_eq!(json!(seen), json!([[110, 0], [110, 0], [110, 0], [20, 1]]));
+    let seen =
+        [10, 20, 20, 20].map(|it| (rig.reading("p", 1, it, None).after(1000).get("load").as_i64(), rig.get("stale")));
+    assert_eq!(json!(seen), json!([[110, 0], [null, 0], [null, 0], [20, 1]]), "a kept sum hides no change");
 }
 
 #[test]

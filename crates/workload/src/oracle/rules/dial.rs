@@ -158,11 +158,14 @@ impl Dial {
     pub fn read(&mut self, face: Face, (reading, is_estimate): (Quantity, bool), rises: &mut Rises) -> (Number, u64) {
         let new = Quantity { value: reading.value.to_float_if(face.is_float), ..reading };
         self.is_off = face.lacks(new.value);
-        let (Some(Belief { high, .. }), false) = (self.belief, self.is_off) else {
+        let (Some(belief @ Belief { high, .. }), false) = (self.belief, self.is_off) else {
             return self.read_actual(face, new, rises).1;
         };
         let since = |from: &Quantity| new.at.date_ms.saturating_sub(from.at.date_ms);
         if is_estimate {
+            if face.way(&high, &new).is_some_and(|whole| size(whole) > belief.reach(&new)) {
+                return (Number::ZERO, 0);
+            }
             let from = self.estimate.unwrap_or(high);
             let is_near =
                 |it: &Number| face.is_net || face.rollover.is_none_or(|all| 2.0 * it.as_f64() <= all.as_f64());

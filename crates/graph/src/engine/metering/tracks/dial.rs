@@ -384,7 +384,7 @@ impl<N: Number> Dial<N> {
 }
 
 impl<N: Number> Dial<N> {
-    /// An estimate adds how far it is beyond the last reading that has counted.
+    /// An estimate adds how far it is beyond the last reading that has counted, unless an actual one could not get so far.
     fn take_estimate(
         &mut self,
         face: &Face,
@@ -392,6 +392,10 @@ impl<N: Number> Dial<N> {
         key: u64,
         made: &mut Made,
     ) -> Verdict {
+        let reach = self.pace.reach(anchor, anchor.quarters_to(shown));
+        if face.way(anchor, shown).is_some_and(|whole| whole.size().abs() > reach) {
+            return Verdict::Ignored;
+        }
         let from = self.estimate.as_deref().copied().unwrap_or(anchor);
         let Some(turn) = face.way(from, shown).filter(|it| face.is_net || it.size() <= face.capped::<N>(it.size(), 2))
         else {
