@@ -3,7 +3,7 @@
 use crate::editions::{Editions, OPERATOR};
 use std::collections::BTreeMap;
 use wavefront_core::{LoggedChange, Reply, Wave};
-use wavefront_graph::{Edit, Graph};
+use wavefront_graph::{Edit, Graph, GraphSpec};
 
 /// `waves` has the answer to each change that is in force, and `advised_ms` the dates that some were sent again with.
 pub fn judge(
@@ -51,9 +51,10 @@ fn judge_entry(
     }
 }
 
-/// Inputs may come back in another order.
+/// Inputs may come back in another order. An edit for that also states the sources under the alarms that it touches.
 fn is_alike(back: &Graph, old: &Graph) -> bool {
-    let (mut rest, reactors) = (back.edit_to(old), back.to_spec().reactors);
+    let (mut rest, GraphSpec { sources, reactors, .. }) = (back.edit_to(old), back.to_spec());
+    rest.sources.retain(|spec| !sources.contains(spec));
     rest.reactors.retain(|spec| {
         let Some(mut own) = reactors.iter().find(|it| it.name == spec.name).cloned() else { return true };
         own.inputs.sort_by_key(|input| spec.inputs.iter().position(|it| it == input));
