@@ -128,9 +128,15 @@ impl DialTerms {
 }
 
 impl Meter {
-    /// Lets those of a dial's estimates count that are not ahead of its next actual reading. Tells whether one has begun to.
-    pub fn judge_estimates(&mut self, dial: Option<DialTerms>, set_aside: &mut u64, now: Moment) -> bool {
-        let (mut actual, mut has_begun) = (None, false);
+    /// Lets those of a dial's estimates count that are not ahead of its next actual reading. Tells whether one has begun to,
+    /// and the time of the first that has changed.
+    pub fn judge_estimates(
+        &mut self,
+        dial: Option<DialTerms>,
+        set_aside: &mut u64,
+        now: Moment,
+    ) -> (bool, Option<u64>) {
+        let (mut actual, mut has_begun, mut changed_ms) = (None, false, None);
         for place in (0..self.entries.items().len()).rev() {
             let entry = &self.entries.items()[place];
             if !entry.at.is_dated() && entry.is_removal != dial.is_some_and(|it| it.retires(entry)) {
@@ -146,6 +152,7 @@ impl Meter {
                 dial.zip(shown).zip(actual).is_some_and(|((dial, shown), actual)| dial.is_ahead(shown, actual));
             let is_contradicted = if entry.at.time_ms < self.horizon_ms() { entry.is_contradicted } else { is_ahead };
             let is_provisional = dial.is_some() && entry.is_estimate();
+            changed_ms = (is_contradicted != entry.is_contradicted).then_some(entry.at.time_ms).or(changed_ms);
             *set_aside += u64::from(is_contradicted && !entry.is_contradicted);
             if (is_contradicted, is_provisional, retires)
                 != (entry.is_contradicted, entry.is_provisional, entry.is_removal)
@@ -156,7 +163,7 @@ impl Meter {
                 has_begun |= self.set_counts(place, !is_contradicted, now);
             }
         }
-        has_begun
+        (has_begun, changed_ms)
     }
 
     /// Whether an actual withdrawal has no actual reading to withdraw.
