@@ -144,7 +144,7 @@ fn an_edit_leaves_other_signals_in_their_cells() {
     let apply = Apply::new(old.graph_id(), &edit, &old.graph.edited(&edit).unwrap(), vec![]);
     assert!(apply.edit.len() < 4000);
     let bridge = prepare(&old, edit_goal(apply));
-    assert!(bridge.moves.transfers.iter().all(|it| it.purpose == super::moves::Purpose::Judging), "no state moves");
+    assert!(bridge.moves.transfers.iter().all(|it| it.purpose != super::moves::Purpose::Moving), "no state moves");
     let new = bridge.new;
     let cell_of = |name| new.cell_of(new.graph.find(name).unwrap());
     assert!((0..=last.0).map(SignalId).all(|id| cell_of(old.graph.name(id)) == old.cell_of(id)));
