@@ -2,6 +2,8 @@
 """Shows where the time of a cluster's machines went in each phase of a national load."""
 
 import argparse
+import bisect
+import itertools
 import json
 import lzma
 import os
@@ -21,7 +23,8 @@ DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 TICK_S = 1 / os.sysconf("SC_CLK_TCK")
 SECTOR_BYTES = 512
-GAUGES = ("leader", "hosted_cells", "state_bytes", "saved_wave", "checkpoint_wave", "output_age_seconds", "nodes_spare")
+OWN_GAUGES = ("leader", "hosted_cells", "state_bytes", "process_resident_memory_bytes")
+GAUGES = (*OWN_GAUGES, "saved_wave", "checkpoint_wave", "output_age_seconds", "nodes_spare", "nodes_up")
 # The threads that run reactors, replays and checkpoints. One that gets a long job ends with it.
 WORKERS = ("run:reactors", "run:background", "run:ended")
 # A machine has finished a phase once it has done this share of that phase's work.
@@ -107,13 +110,16 @@ def stamp() -> None:
 class Machine:
     name: str
     seconds: list[tuple[float, Counts]]
+    # The seconds in which it led, with their gauges.
+    led: list[tuple[float, Counts, Counts]]
 
     @classmethod
     def read(cls, path: Path) -> "Machine":
         text = lzma.decompress(path.read_bytes()) if path.suffix == ".xz" else path.read_bytes()
         # The last line is empty, or was cut short.
         rows = [json.loads(line) for line in text.split(b"\n")[:-1]]
-        return cls(path.name.split(".")[0], [(row["at"], row["grown"]) for row in rows])
+        led = [(row["at"], row["grown"], row["gauges"]) for row in rows if row["gauges"].get("leader")]
+        return cls(path.name.split(".")[0], [(row["at"], row["grown"]) for row in rows], led)
 
     def within(self, start: float, end: float) -> list[tuple[float, Counts]]:
         return [(at, grown) for at, grown in self.seconds if start < at - 0.5 <= end]
@@ -154,6 +160,24 @@ def listed(fractions: Counts) -> str:
     return ", ".join(f"{name} {fraction:.0%}" for name, fraction in fractions.items())
 
 
+def describe_leaders(start: float, end: float, machines: list[Machine]) -> None:
+    led = sorted((second for machine in machines for second in machine.led), key=lambda it: it[0])
+    waves = list(itertools.accumulate((gauges["saved_wave"] for _, _, gauges in led), max))
+    within = [second for second in led if start < second[0] - 0.5 <= end]
+    if not within:
+        return
+    # A checkpoint is as old as its wave, which the first sample that has it saved dates to within a second.
+    ages = [at - led[bisect.bisect_left(waves, it["checkpoint_wave"], hi=len(led) - 1)][0] for at, _, it in within]
+    spare = [gauges["nodes_spare"] for _, _, gauges in within]
+    elections = sum(machine.total(start, end)["events_total{elected}"] for machine in machines)
+    print(f"  the checkpoint's age: {statistics.median(ages):.0f} s, at most {max(ages):.0f}.", end=" ")
+    print(f"can_lose: {statistics.median(spare):.0f}, at least {min(spare):.0f}. {elections:.0f} elections")
+    load = added(grown for _, grown, _ in within)
+    thread = load["run:node"] / processor_seconds(load)
+    sent = load["peer_sent_bytes_total"] / len(within) / 1e6
+    print(f"  the leader: {listed(shares(load))}. Its node's thread ran for {thread:.0%}, and sent {sent:.1f} MB/s")
+
+
 def describe(name: str, start: float, end: float, machines: list[Machine]) -> None:
     machines = [machine for machine in machines if machine.within(start, end)]
     if not machines:
@@ -171,6 +195,7 @@ def describe(name: str, start: float, end: float, machines: list[Machine]) -> No
     print(f"{whole['disk_sync_duration_seconds_count']:.0f} syncs")
     events = sorted((it for it in whole.items() if it[0].startswith(("events", "refusals"))), key=lambda it: -it[1])
     print("  events:", ", ".join(f"{key.split('{')[1][:-1]} {count:.0f}" for key, count in events))
+    describe_leaders(start, end, machines)
     print(f"  the median machine computed for {statistics.median(work for _, work, _ in ends):.1f} s")
     for title, chosen in (("busiest", sorted(ends, key=lambda it: it[1])[-3:]), ("last", ends[-2:])):
         for at, work, machine in reversed(chosen):

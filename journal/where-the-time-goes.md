@@ -343,3 +343,10 @@ The release went on to the end, and every key was right. The other run was stopp
 The bills' sink spent its first 30 s on a dead connection. That hides the older build's true figure, but not the release's, which still answered 503 at 34 s.
 
 [Interim states](interim-states.md#on-real-machines) did the alarms no harm, and did not shorten their longest wait by more than the restart's own spread. The earlier 36 s, on other machines, and the 60 s after a series of faults were not seen again.
+
+## Bills, timed
+**The questions,** which one machine cannot answer, since the state does not fit it and 150 nodes would share its cores:
+
+1. On `0ce7838d`, which messages and which functions take the machines' time, and which bytes make 463 GB of traffic from 15 GB of readings? What do bills wait for when two sites are cut off?
+2. On 1,000 nodes, does the gateways' shared allowance carry a sudden storm, and a fourfold overload?
+3. After the changes, do bills keep the 2 s through each fault, with every key right?

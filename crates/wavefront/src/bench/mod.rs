@@ -224,6 +224,7 @@ pub fn run(
     let struck_at = OnceLock::new();
     let mut judge = Judge::new(&plan, receipts, records, verifier, Tally::new(&plan, start, &struck_at))?;
     crowd.begin(start, judge.position());
+    let mut unread = None;
     let (findings, last) = std::thread::scope(|scope| {
         let following = plan.is_long().then(|| scope.spawn(|| judge.follow()));
         let run = TimedRun { plan: &plan, nodes, status: &status, start, start_ms, struck_at: &struck_at };
@@ -239,7 +240,11 @@ pub fn run(
                 );
                 vec![control.block_on(client.read(&plan.patterns))?]
             }
-            last => last?,
+            Err(error) => {
+                unread = Some(format!("{error:#}"));
+                vec![control.block_on(client.read(&plan.patterns))?]
+            }
+            Ok(last) => last,
         };
         let last_wave = last.last().map_or(0, |page| page.wave);
         crowd.end(last_wave);
@@ -253,6 +258,7 @@ pub fn run(
         Ok(truth) => crowd.finish(&truth)?,
         Err(problem) => (Default::default(), Some(problem)),
     };
+    let problem = problem.into_iter().chain(unread).reduce(|problem, unread| format!("{problem}: {unread}"));
     Ok(Report::new(&plan, tally, problem, findings, readers))
 }
 

@@ -215,7 +215,7 @@ fn load_share(stream: &TcpStream, loaders: &Loaders) -> Result<()> {
     while let ToPart::Load(step) = next_order(stream, Instant::now())? {
         let (outbox, outcome) = mpsc::channel();
         let sent = std::thread::scope(|scope| {
-            scope.spawn(move || outbox.send(loaders.play(step)));
+            scope.spawn(move || outbox.send(loaders.play(step, &|_| {})));
             loop {
                 match outcome.recv_timeout(STALL_MAX) {
                     Err(RecvTimeoutError::Timeout) => send(stream, &FromPart::Loading)?,

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 /// Microseconds, to three digits.
@@ -71,12 +71,17 @@ impl fmt::Display for Spread {
 }
 
 /// The moments at which the stretches of a run begin, while it goes on.
-#[derive(Default)]
-pub struct Marks(Mutex<Vec<Instant>>);
+#[derive(Clone, Default)]
+pub struct Marks(Arc<Mutex<Vec<Instant>>>);
 
 impl Marks {
     pub fn set(&self) -> Instant {
         *self.0.lock().push_mut(Instant::now())
+    }
+
+    /// The number of the stretch that this moment is in.
+    pub fn before(&self, at: Instant) -> Option<usize> {
+        self.0.lock().partition_point(|&mark| mark <= at).checked_sub(1)
     }
 }
 

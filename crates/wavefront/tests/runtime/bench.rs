@@ -136,6 +136,7 @@ fn the_national_load_is_verified_in_any_order_also_from_parts_and_through_ingest
         assert_eq!((&report["verified"], &phase("history")["readings"]), (&true.into(), &(100 * 96 * days).into()));
         assert_eq!(phase("statements")["readings"], 100);
         assert!(phase("idle")["alarm_latency_ms"]["max"].as_f64() > Some(0.0));
+        assert!(["bill_wait_ms", "sum_wait_ms"].iter().all(|it| phase("history")[it]["max"].is_number()));
     }
     let audit = ["bench", "--json", "--national", &long_file, "--audit", "1", "--dir"];
     let audit = report(&Command::new(WAVEFRONT).args(audit).arg(long.cluster.dir.path()).output().unwrap());

@@ -120,11 +120,11 @@ impl Loaders {
         Ok(Self { job, load: Load::new(job.national), threads })
     }
 
-    /// Returns once all of its writes are saved.
-    pub fn play(&self, step: Step) -> Result<SentHistory> {
+    /// Returns once all of its writes are saved. It tells each receipt's wave.
+    pub fn play(&self, step: Step, on_receipt: &(impl Fn(u64) + Sync)) -> Result<SentHistory> {
         std::thread::scope(|scope| {
             let threads = Vec::from_iter(self.threads.iter().map(|(meters, runtime, client)| {
-                scope.spawn(move || runtime.block_on(self.send(client, self.batches(step, meters.clone()))))
+                scope.spawn(move || runtime.block_on(self.send(client, self.batches(step, meters.clone()), on_receipt)))
             }));
             SentHistory::sum(threads.into_iter().map(|thread| join(thread.join())))
         })
@@ -154,7 +154,12 @@ impl Loaders {
     }
 
     /// Each writer has one batch at a time, so that a refusal holds back no other.
-    async fn send(&self, client: &Client, batches: impl Iterator<Item = (Batch, u64)>) -> Result<SentHistory> {
+    async fn send(
+        &self,
+        client: &Client,
+        batches: impl Iterator<Item = (Batch, u64)>,
+        on_receipt: impl Fn(u64),
+    ) -> Result<SentHistory> {
         let (mut pool, prefix, mut batches) = (WriterPool::new(client), writer_prefix(), batches.fuse());
         let writers = (0..self.job.window).map(|number| pool.add(&format!("{prefix}{number:x}"), 1));
         let mut idle: Vec<WriterId> = writers.collect::<Result<_, _>>()?;
@@ -174,6 +179,7 @@ impl Loaders {
             }
             pool.turn(|(writer, readings), outcome| match outcome {
                 Ok(receipt) => {
+                    on_receipt(receipt.wave);
                     idle.push(writer);
                     sent += SentHistory { readings, last_wave: receipt.wave, ..SentHistory::default() };
                     progress_at = Instant::now();

@@ -5,6 +5,7 @@ mod loader;
 mod report;
 mod results;
 mod storm;
+mod waits;
 
 use super::parts::{self, Brief, Part};
 use super::tally::{Latencies, Marks, Spread};
@@ -24,6 +25,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use storm::Weathered;
+use waits::Waits;
 use wavefront_graph::{Graph, Kinds, Value};
 use wavefront_node::ChangeReport;
 use wavefront_workload::Traffic;
@@ -103,7 +105,8 @@ pub fn run(
         None => NationalSenders::Here(Box::new(Loaders::new(job, 0, &site.entry, &site.addresses, kinds)?)),
     };
     let timed = (0..load.meters_of(Step::TimedCorrections)).map(|meter| national.key(meter));
-    let (results, marks) = (Results::start(&site.entry, &site.addresses, timed)?, &Marks::default());
+    let (results, marks) = (Results::start(site, timed.collect())?, &Marks::default());
+    let waits = &Waits::start(site, national, marks, general.timeline)?;
     let reader = NationalReader { site, national, verdict: Verdict::default() };
     let mut run = NationalRun {
         site,
@@ -113,6 +116,7 @@ pub fn run(
         results,
         reader,
         marks,
+        waits,
         is_checked,
         surcharge: 0,
         played: vec![],
@@ -121,17 +125,20 @@ pub fn run(
     let is_chosen = |step: &Step| options.phases.is_empty() || *step == Step::Setup || options.phases.contains(step);
     let mut play = || run.play(Step::ALL.into_iter().filter(is_chosen), options.audit);
     let (played, weathered) = match traffic {
-        Some(traffic) => storm::during(site, traffic, general, marks, play).map(|(it, storm)| (it, Some(storm)))?,
+        Some(traffic) => {
+            storm::during(site, traffic, general, marks, waits, play).map(|(it, storm)| (it, Some(storm)))?
+        }
         None => (play(), None),
     };
-    played?;
-    if let NationalSenders::Parts(parts) = &mut run.senders {
-        parts.drain(..).try_for_each(Part::dismiss)?;
+    for (mark, phase) in run.phases.iter_mut().enumerate() {
+        [phase.bill_wait_ms, phase.sum_wait_ms] = waits.since_mark(mark);
     }
-    if is_checked {
-        run.check()?;
-    }
+    let ended = played.and_then(|()| run.end());
     let NationalRun { mut phases, reader: NationalReader { mut verdict, .. }, .. } = run;
+    // A load may have taken hours, so its figures outlive a failure.
+    if let Err(error) = ended {
+        verdict.require(false, || format!("the run did not finish: {error:#}"));
+    }
     if let Some(Weathered { latency_ms, problem }) = weathered {
         phases.iter_mut().zip(latency_ms).for_each(|(phase, latency)| phase.alarm_latency_ms = Some(latency));
         verdict.require(problem.is_none(), || format!("beside the load: {}", problem.unwrap_or_default()));
@@ -153,6 +160,7 @@ struct NationalRun<'a> {
     results: Results,
     reader: NationalReader<'a>,
     marks: &'a Marks,
+    waits: &'a Waits,
     is_checked: bool,
     /// On every spot price.
     surcharge: i64,
@@ -212,12 +220,16 @@ impl<'a> NationalRun<'a> {
         let (before, start) = (measure(self.site), self.marks.set());
         let Done { sent, timings } = work(self).with_context(|| format!("in the phase {name}"))?;
         let saved_at = Instant::now();
+        if sent.last_wave > 0 {
+            self.waits.on_receipt(sent.last_wave, saved_at);
+        }
         let end =
             self.results.arrival(sent.last_wave).with_context(|| format!("after the phase {name}"))?.max(saved_at);
         let (after, seconds) = (measure(self.site), (end - start).as_secs_f64());
         let (cpu_s, elapsed_s) = after.cpu_s_since(&before);
         let idle_s = self.phases.first().map_or(0.0, |idle| idle.cpu_s / idle.seconds * elapsed_s);
         let each = |cpu_s: f64| if sent.readings > 0 { (cpu_s * 1e9 / sent.readings as f64) as u64 } else { 0 };
+        let [bill_wait_ms, sum_wait_ms] = self.waits.since_mark(self.phases.len());
         let phase = Phase {
             name,
             seconds,
@@ -233,6 +245,8 @@ impl<'a> NationalRun<'a> {
             holdings: after.holdings(),
             timings,
             alarm_latency_ms: None,
+            bill_wait_ms,
+            sum_wait_ms,
         };
         eprintln!("{phase}");
         self.phases.push(phase);
@@ -247,8 +261,9 @@ impl<'a> NationalRun<'a> {
             // Half of the plans follow the spot price.
             sent.readings = if step == Step::SpotReissue { slots * self.job.national.meters / 2 } else { 0 };
         }
+        let waits = self.waits;
         sent += match &self.senders {
-            NationalSenders::Here(loaders) => loaders.play(step)?,
+            NationalSenders::Here(loaders) => loaders.play(step, &|wave| waits.on_receipt(wave, Instant::now()))?,
             NationalSenders::Parts(parts) => std::thread::scope(|scope| {
                 let threads = Vec::from_iter(parts.iter().map(|part| scope.spawn(move || part.load(step))));
                 SentHistory::sum(threads.into_iter().map(|thread| join(thread.join())))
@@ -306,6 +321,13 @@ impl<'a> NationalRun<'a> {
         }
         let timings = [("receipt_to_sink_ms", from_receipt.spread()), ("write_to_sink_ms", from_sending.spread())];
         Ok(Done { timings: timings.into(), ..Done::default() })
+    }
+
+    fn end(&mut self) -> Result<()> {
+        if let NationalSenders::Parts(parts) = &mut self.senders {
+            parts.drain(..).try_for_each(Part::dismiss)?;
+        }
+        if self.is_checked { self.check() } else { Ok(()) }
     }
 
     fn check(&mut self) -> Result<()> {

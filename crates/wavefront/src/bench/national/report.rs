@@ -46,6 +46,11 @@ pub struct Phase {
     /// Of the other traffic's batches that were due in it, from then until the sink.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub alarm_latency_ms: Option<Spread>,
+    /// From each receipt that came in it, until a sink of bills held its wave, and one of their sums.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bill_wait_ms: Option<Spread>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sum_wait_ms: Option<Spread>,
 }
 
 impl fmt::Display for Phase {
@@ -58,8 +63,9 @@ impl fmt::Display for Phase {
             write!(out, "\n{:18}{readings} at {readings_per_s}/s, {ns} ns each ({beyond_idle} beyond idle); ", "")?;
             write!(out, "{refused} refusals, {} resends", retries.resent)?;
         }
-        let alarms = self.alarm_latency_ms.iter().map(|latency| (&"alarms_ms", latency));
-        for (name, spread) in self.timings.iter().chain(alarms) {
+        let waits = [("alarms", &self.alarm_latency_ms), ("bills", &self.bill_wait_ms), ("sums", &self.sum_wait_ms)];
+        let waits = waits.iter().filter_map(|(name, spread)| Some((name, spread.as_ref()?)));
+        for (name, spread) in self.timings.iter().chain(waits) {
             write!(out, "\n{:18}{}: {spread}", "", name.trim_end_matches("_ms").replace('_', " "))?;
         }
         Ok(())

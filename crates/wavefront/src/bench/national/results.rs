@@ -1,8 +1,7 @@
 //! A sink of the signals in which all results end, with the keys of the timed meters.
 
 use super::PATIENCE;
-use crate::bench::connect;
-use crate::operator::Remote;
+use crate::bench::{Site, connect};
 use crate::runtime::runtime;
 use anyhow::{Context, Result};
 use serde::Deserialize;
@@ -26,6 +25,29 @@ impl Keyed {
     }
 }
 
+/// Hands over the frame of every wave, with the time when it came, until `each` says no or has been given an error.
+pub fn follow(
+    site: &Site,
+    signals: Vec<&str>,
+    keys: Option<Vec<u64>>,
+    mut each: impl FnMut(Result<(Frame, Instant)>) -> bool + Send + 'static,
+) -> Result<()> {
+    let runtime = runtime()?;
+    let client = runtime.block_on(connect(&site.entry, &site.addresses, false))?;
+    let client = if let Some(keys) = keys { client.with_keys(keys) } else { client };
+    let mut sink = client.sink(signals).every_wave();
+    let follow = async move {
+        loop {
+            let heard = sink.next().await.map(|frame| (frame, Instant::now()));
+            if heard.is_err() | !each(heard.map_err(Into::into)) {
+                return;
+            }
+        }
+    };
+    std::thread::spawn(move || runtime.block_on(follow));
+    Ok(())
+}
+
 /// It ends when this is dropped.
 pub struct Results {
     frames: Receiver<Result<(Frame, Instant)>>,
@@ -36,20 +58,10 @@ pub struct Results {
 
 impl Results {
     /// Returns once it has its snapshot.
-    pub fn start(entry: &Remote, addresses: &[String], keys: impl Iterator<Item = u64>) -> Result<Self> {
-        let (runtime, (outbox, frames)) = (runtime()?, mpsc::channel());
-        let client = runtime.block_on(connect(entry, addresses, false))?.with_keys(keys);
-        let mut sink =
-            client.sink(["bill", INVOICE, "all/*"].into_iter().chain(GROUPS.map(|it| it.daily))).every_wave();
-        let follow = async move {
-            loop {
-                let heard = sink.next().await.map(|frame| (frame, Instant::now()));
-                if heard.is_err() | outbox.send(heard.map_err(Into::into)).is_err() {
-                    return;
-                }
-            }
-        };
-        std::thread::spawn(move || runtime.block_on(follow));
+    pub fn start(site: &Site, keys: Vec<u64>) -> Result<Self> {
+        let (outbox, frames) = mpsc::channel();
+        let signals = ["bill", INVOICE, "all/*"].into_iter().chain(GROUPS.map(|it| it.daily)).collect();
+        follow(site, signals, Some(keys), move |heard| outbox.send(heard).is_ok())?;
         let mut results = Self { frames, latest: (0, Instant::now()), bills: HashMap::new() };
         results.advance()?;
         Ok(results)

@@ -2,13 +2,15 @@
 
 use super::super::judge::Judge;
 use super::super::load::{self, Lane};
+use super::super::receipts::Receipts;
 use super::super::sinks::Sinks;
 use super::super::tally::{Marks, Spread, Tally};
 use super::super::verify::Verifier;
 use super::super::{LEAD, Options, Plan, Site, join};
+use super::waits::Waits;
 use anyhow::{Result, ensure};
 use std::sync::{Arc, OnceLock, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use wavefront_graph::Graph;
 use wavefront_workload::Traffic;
 
@@ -27,6 +29,7 @@ pub fn during<T>(
     traffic: Traffic,
     options: Options,
     marks: &Marks,
+    waits: &Waits,
     work: impl FnOnce() -> T,
 ) -> Result<(T, Weathered)> {
     let seconds = SECONDS_MAX.min(traffic.seconds() * Traffic::ROUNDS_MAX);
@@ -42,7 +45,15 @@ pub fn during<T>(
     let (start, struck_at) = (Instant::now() + LEAD, OnceLock::new());
     plan.begin_at(start)?;
     let mut judge = Judge::new(plan, receipts, records, verifier, Tally::new(plan, start, &struck_at).by(marks))?;
-    let reports = outboxes.into_iter().map(|outbox| move |receipts| outbox.send(receipts).is_ok());
+    let reports = outboxes.into_iter().map(|outbox| {
+        move |receipts: Receipts| {
+            receipts
+                .first_heard_us
+                .iter()
+                .for_each(|&(wave, us)| waits.on_receipt(wave, start + Duration::from_micros(us)));
+            outbox.send(receipts).is_ok()
+        }
+    });
     let (done, last_wave) = std::thread::scope(|scope| {
         let following = scope.spawn(|| judge.follow());
         let playing = scope.spawn(|| load::play(lanes.into_iter().zip(reports), start));
