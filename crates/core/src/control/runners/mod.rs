@@ -16,3 +16,4 @@ mod recording;
 mod register;
 mod retirement;
 pub mod seeding;
+mod steady_costs;
