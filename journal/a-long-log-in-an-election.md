@@ -31,5 +31,15 @@ Simulated, one seed each, with all keepers destroyed and a log of about 2 s (`sc
 On the real machines, the next such stop elected in 50 ms. That run had a checkpoint under a minute old and no cut before it, so it does not repeat the failure.
 With blobs of 200 bytes, 61 of 120 drawn seeds on 12 nodes took the new way. None lost anything. One was 0.2 s late beside five nodes that lost 70% of their packets, and the fetch took 31 ms of that.
 
-## What is left
-A candidate that has been cut off until just now knows of no recent wave, and still gets all later ones from everyone.
+## A candidate that was cut off
+It knew of no recent wave, so it took the log for short, and still got all later waves from everyone. From version 7, each answer to a probe comes with the last wave that its node takes for saved, and the mean size of a block.
+
+| Option | Verdict |
+|---|---|
+| Ask for empty promises first, which bring `saved` | Not built. It needs no new message, but costs a round trip while the voters are bound |
+| Take the highest wave that anyone tells | Its teller may promise late or never, and the bid then fails for want of a proof |
+| **Take the least of those within 64 waves of the highest** | Chosen. Any promise of a node that followed to the end proves it |
+
+The told wave only decides what is asked of whom. The proof that it is saved still comes from the promises, so the model is unchanged. Each answer has about ten bytes more.
+
+`scenarios/cases/a-cut-off-node-wins.toml` makes such a node win. In four seeds of four it had the log sent with every promise before, and now asks a few nodes. On those quick links the election takes 1 to 2 ms longer.

@@ -130,6 +130,7 @@ impl Node {
                     .for_each(|term| self.vote(|election, voter| election.on_resigned(voter, term, None)));
                 self.vote(|election, voter| election.on_probe(voter, from, (token, rank, roster), succeeds));
             }
+            Message::LogEnd(end) => self.election.on_log_end(from, end),
             Message::Probed(probed) => self.vote(|election, voter| election.on_probed(voter, from, probed)),
             Message::Prepare { term, have, roster, within_us } => {
                 if !self.has_lost_its_round(term) && self.heed(from, term) {

@@ -16,6 +16,15 @@ pub struct Holdings {
     gaps: Vec<(Wave, Wave)>,
 }
 
+/// What a node knows of the log after its checkpoint. It only decides whom a candidate asks for which blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LogEnd {
+    /// The last wave that it takes for saved.
+    pub saved: Wave,
+    /// The mean size of a block.
+    pub block_bytes: u32,
+}
+
 impl Holdings {
     /// From whole, saved blocks after the checkpoint, in order. Gives those too that it covers.
     pub fn of(checkpoint: Wave, blocks: impl IntoIterator<Item = Fragment>) -> (Self, Vec<Fragment>) {

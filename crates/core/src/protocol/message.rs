@@ -9,7 +9,7 @@ use super::carry::StoredCell;
 use super::erasure;
 use super::fingerprints::{Fingerprints, Recorded};
 use super::fragment::Fragment;
-use super::holdings::Holdings;
+use super::holdings::{Holdings, LogEnd};
 use super::interim::InterimState;
 use super::loans::{LoanNews, Owner};
 use super::repair::{RepairMessage, RepairOrder, RepairOutcome, Stock};
@@ -130,6 +130,8 @@ pub enum Message {
     Overload(OverloadMessage),
     /// It only opens the link's window. Since version 6.
     Padding(Bytes),
+    /// It goes before the answer to a probe. Since version 7.
+    LogEnd(LogEnd),
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]

@@ -29,7 +29,15 @@ fn assert_fails_over(fault: &str, event: &str) {
 /// The checkpoint is old, and no keeper is left that has the log since.
 #[test]
 fn a_long_log_is_fetched_from_a_few_nodes_and_not_with_every_promise() {
-    let scenario = include_str!("../../../../scenarios/cases/long-log-without-keepers.toml");
+    assert_gathers(include_str!("../../../../scenarios/cases/long-log-without-keepers.toml"));
+}
+
+#[test]
+fn so_it_is_by_a_candidate_that_was_cut_off() {
+    assert_gathers(include_str!("../../../../scenarios/cases/a-cut-off-node-wins.toml"));
+}
+
+fn assert_gathers(scenario: &str) {
     let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap());
     let Report { violations, counters, .. } = simulation.run(0, Watch::default()).unwrap();
     assert_eq!(violations, []);

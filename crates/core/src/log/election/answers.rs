@@ -1,12 +1,13 @@
 //! What a node tells candidates. No promise is told before it is synced.
 
+use super::gathering::own_log_end;
 use super::turns::YIELD_US_MAX;
 use super::{Election, ElectionState, Voter};
 use crate::context::Context;
 use crate::protocol::holdings::Holdings;
 use crate::protocol::message::{Message, Probed, Promise};
 use crate::types::roster::{Roster, RosterVersion};
-use crate::types::{Micros, NodeId, Term, Wave};
+use crate::types::{Micros, NodeId, Term, Version, Wave};
 use std::sync::Arc;
 
 pub(super) enum OwedAnswer {
@@ -51,6 +52,9 @@ impl Election {
         let (testimony, promised, checkpoint) = (store.testimony(cx), store.promised(), store.checkpoint());
         let roster = store.roster().filter(|own| own.version > roster).cloned();
         let symptoms = voter.follower.symptoms;
+        if cx.bus.version() >= Version::SEVEN {
+            cx.send(from, Message::LogEnd(own_log_end(store, voter.follower.marks.saved)));
+        }
         cx.send(from, Message::Probed(Probed { token, testimony, symptoms, promised, checkpoint, roster }));
         if from != cx.me && self.rounds.on_rival(voter, from, rank) {
             self.yield_to(voter, (rank, from));

@@ -1,7 +1,7 @@
 //! One node's bid to lead: a probe that disturbs nobody, then promises that seal off every earlier term, and then, if
 //! the bid rests on restarted nodes while others are silent, a fence against rivals.
 
-use super::gathering::{Gathering, GatheringStep};
+use super::gathering::{Gathering, GatheringStep, best_log_end, own_log_end};
 use super::survey::Survey;
 use crate::context::Context;
 use crate::health::Symptoms;
@@ -9,7 +9,7 @@ use crate::log::store::Store;
 use crate::log::time::HELD_UP_MS;
 use crate::net::LINKS_MAX;
 use crate::protocol::fragment::Fragment;
-use crate::protocol::holdings::Holdings;
+use crate::protocol::holdings::{Holdings, LogEnd};
 use crate::protocol::message::{ClockReading, Message, Probed, Promise};
 use crate::types::roster::{Incarnation, Role, Roster, RosterVersion, Standing, Testimony};
 use crate::types::rules::{Mandate, continues};
@@ -45,6 +45,7 @@ pub struct Campaign {
     pub sought_us: Micros,
     pub round_trip_us: Micros,
     pub probed: Survey,
+    pub log_ends: BTreeMap<NodeId, LogEnd>,
     pub is_renewed: bool,
     highest: Term,
     /// Those who have promised a later term than its own, or have forgotten their promise.
@@ -180,6 +181,7 @@ impl Campaign {
             sought_us: cx.mono_us(),
             round_trip_us: 0,
             probed: Survey::default(),
+            log_ends: BTreeMap::new(),
             is_renewed: false,
             highest: Term::default(),
             refusers: BTreeSet::new(),
@@ -390,7 +392,8 @@ impl Campaign {
 
     /// Leaves the saved blocks out of the promises, if those would be large.
     pub fn spare_promises(&mut self, cx: &Context, store: &Store, (saved, limit): (Wave, Wave), keepers: &[NodeId]) {
-        self.gathering = Gathering::new(cx, store, &self.have, (saved, limit), keepers);
+        let end = best_log_end(own_log_end(store, saved), self.log_ends.values().copied());
+        self.gathering = Gathering::new(cx, store, &self.have, (end, limit), keepers);
         if let Some(gathering) = &self.gathering {
             (self.have, self.tally.fragments) = (Holdings::up_to(gathering.through), vec![]);
         }

@@ -8,20 +8,37 @@ use crate::context::Context;
 use crate::log::recovery::recover;
 use crate::log::store::Store;
 use crate::protocol::fragment::{Fragment, Pile};
-use crate::protocol::holdings::{GAPS_MAX, Holdings};
+use crate::protocol::holdings::{GAPS_MAX, Holdings, LogEnd};
 use crate::types::timeout::RETRY;
 use crate::types::{Micros, NodeId, Term, Wave};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Up to so many blobs' worth come with the promises, which spares a round trip.
 const PROMISED_BLOBS_MAX: usize = 8;
-/// A node that knows of no saved wave takes one this far before its newest for saved.
+/// A node that knows of no saved wave takes one this far before its newest for saved. Nodes that followed to the end
+/// are no further apart.
 const UNSAVED_WAVES: Wave = 64;
 /// A small machine takes in fragments at least this fast, and makes a leader's log of them.
 pub const FETCHED_BYTES_PER_US: usize = 25;
 const READ_BYTES_PER_US: usize = 100;
 /// An answer may be to an earlier request, so a wave is missing only once all were asked twice.
 const PASSES: u32 = 2;
+
+/// The log is known to be saved up to `saved`, or that is 0.
+pub fn own_log_end(store: &Store, saved: Wave) -> LogEnd {
+    let own = || store.fragments_after(store.checkpoint());
+    let bytes = |it: &Fragment| it.bytes.len() * if it.index.is_some() { it.code.k.into() } else { 1 };
+    let guess = own().next_back().map_or(0, |last| last.wave.saturating_sub(UNSAVED_WAVES));
+    let block_bytes = own().map(bytes).sum::<usize>() / own().count().max(1);
+    LogEnd { saved: if saved > 0 { saved } else { guess }, block_bytes: block_bytes.try_into().unwrap_or(u32::MAX) }
+}
+
+/// A candidate that was cut off goes by those who were not. It takes the least of theirs, which any of their promises proves.
+pub fn best_log_end(own: LogEnd, told: impl Iterator<Item = LogEnd> + Clone) -> LogEnd {
+    let latest = told.clone().map(|end| end.saved).max().unwrap_or(0);
+    let recent = told.filter(|end| latest - end.saved <= UNSAVED_WAVES).min_by_key(|end| end.saved);
+    recent.filter(|end| end.saved > own.saved).unwrap_or(own)
+}
 
 pub struct Gathering {
     /// The promises bring the waves after this one.
@@ -66,21 +83,19 @@ pub enum GatheringStep {
 }
 
 impl Gathering {
-    /// `None` if the promises may as well bring all that `have` lacks. The log is known to be saved up to `saved`, or that is
-    /// 0. An earlier bid may have found that they must bring all after `limit`.
+    /// `None` if the promises may as well bring all that `have` lacks. An earlier bid may have found that they must bring
+    /// all after `limit`.
     pub fn new(
         cx: &Context,
         store: &Store,
         have: &Holdings,
-        (saved, limit): (Wave, Wave),
+        (end, limit): (LogEnd, Wave),
         keepers: &[NodeId],
     ) -> Option<Self> {
         let (checkpoint, members) = (store.checkpoint(), store.roster()?.members.len());
         let own = || store.fragments_after(checkpoint);
-        let saved = if saved > 0 { saved } else { own().next_back()?.wave.saturating_sub(UNSAVED_WAVES) };
-        let through = saved.max(have.through).saturating_sub(1).min(limit);
-        let bytes = |it: &Fragment| it.bytes.len() * if it.index.is_some() { it.code.k.into() } else { 1 };
-        let block_bytes = own().map(bytes).sum::<usize>() / own().count().max(1);
+        let (through, block_bytes) =
+            (end.saved.max(have.through).saturating_sub(1).min(limit), end.block_bytes as usize);
         // While many nodes were away, each got a whole copy.
         let promised_bytes =
             (checkpoint + 1..=through).filter(|&wave| have.lacks(wave)).count() * block_bytes * members;
@@ -192,5 +207,19 @@ impl Gathering {
         (window.awaited, window.until_us) = (nodes.iter().copied().collect(), cx.mono_us() + patience_us);
         window.rounds += 1;
         GatheringStep::Ask(nodes, Holdings::all_but(lacking.into_keys()), patience_us)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_candidate_that_was_cut_off_takes_the_logs_end_from_those_who_were_not() {
+        let end = |saved| LogEnd { saved, block_bytes: saved as u32 };
+        let told = [100, 100, 2500, 3998, 4000, 3995].map(end);
+        let best = |own| best_log_end(end(own), told.into_iter());
+        assert_eq!([0, 100, 3997].map(best), [3995, 3995, 3997].map(end));
+        assert_eq!(best_log_end(end(100), [].into_iter()), end(100));
     }
 }

@@ -27,6 +27,7 @@ use super::follower::Follower;
 use super::store::Store;
 use crate::context::Context;
 use crate::net::LINKS_MAX;
+use crate::protocol::holdings::LogEnd;
 use crate::protocol::message::{Heartbeat, Message, Probed, Promise};
 use crate::types::roster::{Incarnation, Roster};
 use crate::types::rules::Mandate;
@@ -301,6 +302,10 @@ impl Election {
     /// A node that starts probes whether or not there is a leader, so that is no campaign until another answers.
     fn is_first_look(&self) -> bool {
         !self.leader_timeout.has_heard() && self.rounds.bids == 0
+    }
+
+    pub fn on_log_end(&mut self, from: NodeId, end: LogEnd) {
+        self.state.campaign_mut().into_iter().for_each(|campaign| _ = campaign.log_ends.insert(from, end));
     }
 
     pub fn on_probed(&mut self, voter: &mut Voter, from: NodeId, probed: Probed) {
