@@ -350,3 +350,32 @@ The bills' sink spent its first 30 s on a dead connection. That hides the older 
 1. On `0ce7838d`, which messages and which functions take the machines' time, and which bytes make 463 GB of traffic from 15 GB of readings? What do bills wait for when two sites are cut off?
 2. On 1,000 nodes, does the gateways' shared allowance carry a sudden storm, and a fourfold overload?
 3. After the changes, do bills keep the 2 s through each fault, with every key right?
+
+### Before the changes: `0ce7838d`
+One run of 8 minutes with default settings and debug events, not verified. The program was an incremental build with a count of messages by kind, which is in no release. Bills' waits run from a receipt to a sink, and alarms' from the due time.
+
+| Stretch | Computing | Messages | Disk | The host | Idle | The leader's idle | The checkpoint's age, s | Alarms' longest wait, s | Bills' |
+|---|---|---|---|---|---|---|---|---|---|
+| only the storm, 25 s | 0% | 29% | 2% | 4% | 65% | 25% | 9 | 0.22, with a p99 of 0.14 | |
+| the first 85 s of `history` | 8% | 43% | 2% | 7% | 40% | 15% | 66 | 1.2 | 2.7 |
+| two sites are cut off for 45 s | 7% | 27% | 2% | 4% | 61% | 29% | 98 | 0.3 | 17 |
+| 110 s more of `history` | 5% | 42% | 2% | 7% | 44% | 12% | 165 | 1.2 | 4.0 |
+| `month_close`, 34 s | 5% | 37% | 4% | 7% | 47% | 7% | 201 | 7.0 | 3.8 |
+| all lose power in `corrections` | 9% | 48% | 4% | 13% | 26% | 9% | 82 | 30 | 65 |
+
+In `history` the nodes sent 700 MB a second for 28.5 MB of batches:
+
+| Kind | MB a second | Messages a second |
+|---|---|---|
+| what relays pass on, of which 40 MB are the storm's | 237 | 207,000 |
+| fragments of checkpoints | 152 | 5,900 |
+| fragments of batches, and their acknowledgements | 141 | 46,000 |
+| frames between cells | 100 | 159,000, and 128,000 in the storm alone |
+| batches, from gateways to primaries | 28.5 | 415 |
+
+- **Packets are the cost, and no function is.** The storm alone made 80,000 packets a second on 44 cores. The nodes' threads had a quarter of that, and the kernel with the network's tunnel most of the rest. Only the allocator had over 5% of those threads.
+- **The fullest machines set the rate of bulk:** those of the cells that regroup all meters, and those with three keyed cells that were relays too. They were under 10% idle.
+- **A checkpoint of 4 MB took 2.3 s, and one of 2.7 GB took 34.** With no fault, bills were latest in a checkpoint's first seconds, when both runners of a cell were 40 waves behind.
+- **In the cut,** new runners started within a second, from a checkpoint that was 54 s old. The deduplicators had run no wave 4 s later, and one site's machines got five cells each.
+- **In the edit,** the first checkpoint took 22 s. Then the leader sent the wave with the program, of 2.2 MB, to 75 disks by itself, and its core was full for 6 s.
+- **After the power cut,** the checkpoint was only 14 s old. But the runners fetched 37 GB in 20 s for a state of 3.2 GB, and the alarms' small states waited in the same queues. A fetch asked twice as many nodes as it needed, and all nodes again if one was late.
