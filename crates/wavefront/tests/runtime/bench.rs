@@ -157,6 +157,20 @@ fn a_reading_that_the_national_load_did_not_send_fails_the_check() {
 }
 
 #[test]
+fn a_national_run_that_fails_keeps_the_figures_of_its_phases() {
+    let bench = Bench::with(&["national", "--meters", "20", "--days", "1"], 1, &[]);
+    let without_months = r#"{"name": "invoice", "kind": "register", "per": "meter", "inputs": ["dial"]}"#;
+    let edit = format!(r#"{{"edit": {{"reactors": [{without_months}]}}, "drop_state": ["invoice"]}}"#);
+    let (status, answer) = bench.cluster.node(0).call("POST", "/v1/graph", &edit);
+    assert_eq!(status, 200, "{answer}");
+    let file = bench.files.path().join("national.json").display().to_string();
+    let output = bench.command(&["--national", &file, "--phases", "history,month_close"]).output().unwrap();
+    let report = report(&output);
+    assert!(!output.status.success() && report["problem"].to_string().contains("in the phase month_close"), "{report}");
+    assert_eq!((&report["verified"], &report["phases"][2]["readings"]), (&false.into(), &(20 * 96).into()));
+}
+
+#[test]
 fn repeated_traffic_is_verified_under_churn() {
     let report = Bench::new("halvard", 3).verified(&["--seconds", "6", "--churn", "1", "--timeline"]);
     assert_eq!(report["updates"], 6 * (6000 + 2));
