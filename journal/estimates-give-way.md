@@ -26,7 +26,7 @@ An interval that overlaps expired readings may cease to count, but never begins 
 | **Both: the source displaces those ahead of the next actual reading, and the track judges actual readings alone** | Chosen. |
 
 The track remembers only the last estimate. If the next believed reading lies beyond it, the rest of the rise follows it. Otherwise one amount offsets all that the estimates added.
-So the total is that of the actual readings, also after a glitch or when the estimates have expired. A dial's first reading sets the start even if it is an estimate, or a first actual glitch would be believed.
+So the total is that of the actual readings, also after a glitch or when the estimates have expired. An estimate that starts a dial counts only if the first actual reading is within its reach, and that reading is believed as any first one.
 
 An estimate beyond the dial's reach adds nothing. A first draft doubted none, and a model tester got 895,010 billed for 30 when such an estimate was its meter's last reading.
 

@@ -202,6 +202,45 @@ fn an_estimate_beyond_a_dials_reach_adds_nothing() {
 }
 
 #[test]
+fn an_estimate_that_starts_a_dial_counts_only_if_the_first_actual_reading_is_within_its_reach() {
+    let (removable, rolling) = (json!({"no_meter": 1}), json!({"rollover": 100_000}));
+    let cases = [
+        (&removable, &[5000, 5010, 5020, 1, -5030, 893_000, 893_010, 893_020][..], 40),
+        (&removable, &[5000, 5010, 1, -5030, -5040, -5050, 893_000, 893_010], 20),
+        (&removable, &[5000, 5010, 1, -100, -120, 150, 160], 70),
+        (&removable, &[-100, 5000, 5010, 5020, 35_000, 5030, 5040], 4940),
+        (&json!({"net": true}), &[-5000, -5010, 4000, 4010], -990),
+        (&json!({"net": true}), &[-5000, -5010, 893_000, 893_010], 10),
+        (&rolling, &[-99_000, -99_900, 200, 300], 1300),
+        (&rolling, &[-5000, -5010, 40_000, 40_010], 10),
+    ];
+    for (seed, ((face, readings, total), per)) in (0..).zip(iproduct!(cases, PERS)) {
+        let [mut in_order, mut shuffled] = [(); 2].map(|()| meter("register", face, per, RuleSet::NEWEST));
+        assert_eq!(in_order.take(&daily(readings)).total(), total, "{face} {readings:?}");
+        shuffled.take_shuffled(&daily(readings), &mut Random::seed_from_u64(seed));
+        assert_eq!(shuffled.outcome(), in_order.outcome(), "{face} {readings:?}");
+    }
+}
+
+#[test]
+fn an_estimate_behind_undated_updates_that_are_not_kept_leaves_its_register_known() {
+    for (rule_set, estimate) in [(RuleSet::Six, 115), (RuleSet::NEWEST, 900)] {
+        let signals = [json!({"name": "wh", "remember": 16}), reactor("it", "register", &["wh"], json!({}))];
+        let mut meter = Meter::new(&signals, None, rule_set);
+        meter.take(&daily(&[100, 110, -estimate]));
+        for value in 120..140 {
+            meter.now_ms += HOUR;
+            meter.rig.write("wh", 7, value, None);
+            meter.settle();
+        }
+        meter.now_ms += HOUR;
+        meter.upgrade();
+        meter.send("wh", &[(meter.now_ms, 150)]);
+        assert_eq!(meter.rig.json("it"), 50, "{rule_set:?}");
+    }
+}
+
+#[test]
 fn any_order_of_a_dials_readings_gives_one_result_with_the_total_of_the_actual_ones() {
     let faces = [json!({}), json!({"net": true}), json!({"rollover": 100_000})];
     for seed in 0..120 {

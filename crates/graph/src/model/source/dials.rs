@@ -137,6 +137,7 @@ impl Logbook {
         let end_ms = bound.as_ref().map_or(u64::MAX, |it| it.time_ms);
         let first_ms = if reaches_back { 0 } else { times.start };
         let readings = store.range((key, head), first_ms..=end_ms - 1, Direction::Falling);
+        let whole_from_ms = self.series.whole_from_ms(key);
         let (mut judged, mut estimated) = (Vec::new(), None::<(u64, u64)>);
         for reading in readings.take_while_inclusive(|it| it.time_ms >= times.start || !dial.is_bound(it)) {
             if dial.is_bound(&reading) {
@@ -145,8 +146,10 @@ impl Logbook {
                 let bound_ms = bound.as_ref().map_or(u64::MAX, |it| it.time_ms);
                 estimated = Some((reading.time_ms, estimated.map_or(bound_ms, |(_, last_ms)| last_ms)));
                 let counts = !bound.as_ref().is_some_and(|bound| dial.contradicts(bound, &reading));
-                judged
-                    .extend((counts != (reading.count > 0) && reading.time_ms >= head.horizon_ms()).then_some(reading));
+                // Beyond an undated update that is no longer kept, no reading is its next.
+                let is_cut_off = reading.time_ms < whole_from_ms && whole_from_ms <= bound_ms;
+                let is_final = reading.time_ms < head.horizon_ms() || is_cut_off;
+                judged.extend((counts != (reading.count > 0) && !is_final).then_some(reading));
             }
         }
         let known = self.unshown().estimated.get(key);

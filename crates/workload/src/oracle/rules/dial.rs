@@ -86,6 +86,8 @@ pub struct Dial {
     former: Option<Box<(Belief, Quantity, Option<usize>)>>,
     /// The last estimate that has counted since the reading of its belief.
     estimate: Option<Quantity>,
+    /// Its belief is in an estimate too, as it has had no actual reading.
+    is_estimated: bool,
     /// Its belief is in an expired reading that nothing has judged, and from which none has gone on.
     is_unproven: bool,
     /// The time of such a reading, once two others have gainsaid it.
@@ -115,6 +117,7 @@ impl Dial {
             is_off: false,
             former: None,
             estimate: None,
+            is_estimated: false,
             is_unproven: false,
             given_up_ms: None,
         }
@@ -130,10 +133,11 @@ impl Dial {
         let (former, can_show) =
             (former.filter(|it| !it.is_unproven), |it: &Quantity| is_reading(it.value) && !face.lacks(it.value));
         let belief = former.as_ref().and_then(|it| it.belief).filter(|it| can_show(&it.high));
-        let estimate = belief.and(former).and_then(|it| it.estimate).filter(can_show);
-        let mut dial = Self { belief, estimate, ..Self::new() };
+        let former = belief.and(former).filter(|it| it.estimate.as_ref().is_some_and(can_show));
+        let (estimate, is_estimated) = former.map_or((None, false), |it| (it.estimate, it.is_estimated));
+        let mut dial = Self { belief, estimate, is_estimated, ..Self::new() };
         if belief.is_none_or(|it| it.high.at != last.at) {
-            dial.read(face, (last, is_estimate), &mut Rises::default());
+            dial.read(face, (last, is_estimate && belief.is_some()), &mut Rises::default());
         }
         Self { is_unproven: belief.is_none() && dial.belief.is_some(), ..dial }
     }
@@ -159,6 +163,9 @@ impl Dial {
         let new = Quantity { value: reading.value.to_float_if(face.is_float), ..reading };
         self.is_off = face.lacks(new.value);
         let (Some(belief @ Belief { high, .. }), false) = (self.belief, self.is_off) else {
+            if is_estimate && !self.is_off {
+                (self.estimate, self.is_estimated) = (Some(new), true);
+            }
             return self.read_actual(face, new, rises).1;
         };
         let since = |from: &Quantity| new.at.date_ms.saturating_sub(from.at.date_ms);
@@ -179,7 +186,10 @@ impl Dial {
         // What the estimates have added is offset, unless the dial stays where it was, or passes them on its way.
         let (count, ahead) = (rises.items().len(), face.way(&high, &estimate));
         add_rise(rises, Number::ZERO - ahead.unwrap_or_default(), &high, &estimate);
-        let (from, added) = self.read_actual(face, new, rises);
+        let (from, added) = match std::mem::take(&mut self.is_estimated) {
+            true => self.read_first_actual(face, belief, new, rises),
+            false => self.read_actual(face, new, rises),
+        };
         if from.is_none() && self.belief.is_some_and(|it| it.high == high) {
             rises.truncate(count);
             return added;
@@ -190,6 +200,24 @@ impl Dial {
         rises.truncate(count);
         add_rise(rises, rest, &estimate, &new);
         (rest, since(&estimate))
+    }
+
+    /// It starts the dial anew. It has risen from the estimate that did so before only if it is within that one's reach.
+    fn read_first_actual(
+        &mut self,
+        face: Face,
+        start: Belief,
+        new: Quantity,
+        rises: &mut Rises,
+    ) -> (Option<Quantity>, (Number, u64)) {
+        self.belief = Some(Belief { high: new, ..start });
+        let rise = match face.is_net {
+            true => face.way(&start.high, &new).filter(|&swing| size(swing) <= start.reach(&new)),
+            false => face.turn_within(start.high.value, new.value, start.reach(&new), 2.0),
+        };
+        let Some(rise) = rise else { return (None, (Number::ZERO, 0)) };
+        add_rise(rises, rise, &start.high, &new);
+        (Some(start.high), (rise, new.at.date_ms.saturating_sub(start.high.at.date_ms)))
     }
 
     /// The same as if there were no estimates. Also gives the reading that it has risen from.

@@ -128,15 +128,9 @@ impl DialTerms {
 }
 
 impl Meter {
-    /// Lets those of a dial's estimates count that are not ahead of its next actual reading. Tells whether one has begun to,
-    /// and the time of the first that has changed.
-    pub fn judge_estimates(
-        &mut self,
-        dial: Option<DialTerms>,
-        set_aside: &mut u64,
-        now: Moment,
-    ) -> (bool, Option<u64>) {
-        let (mut actual, mut has_begun, mut changed_ms) = (None, false, None);
+    /// Lets those of a dial's estimates count that are not ahead of its next actual reading. Tells whether one has begun to.
+    pub fn judge_estimates(&mut self, dial: Option<DialTerms>, set_aside: &mut u64, now: Moment) -> bool {
+        let (mut actual, mut bound_ms, mut has_begun) = (None, NEVER, false);
         for place in (0..self.entries.items().len()).rev() {
             let entry = &self.entries.items()[place];
             if !entry.at.is_dated() && entry.is_removal != dial.is_some_and(|it| it.retires(entry)) {
@@ -150,9 +144,11 @@ impl Meter {
             actual = if entry.is_estimate() { actual } else { shown.or(actual) }.filter(|_| !retires);
             let is_ahead =
                 dial.zip(shown).zip(actual).is_some_and(|((dial, shown), actual)| dial.is_ahead(shown, actual));
-            let is_contradicted = if entry.at.time_ms < self.horizon_ms() { entry.is_contradicted } else { is_ahead };
+            bound_ms = if retires || (shown.is_some() && !entry.is_estimate()) { entry.at.time_ms } else { bound_ms };
+            let is_cut_off = self.unkept_ms.is_some_and(|ms| (entry.at.time_ms..bound_ms).contains(&ms));
+            let is_final = entry.at.time_ms < self.horizon_ms() || is_cut_off;
+            let is_contradicted = if is_final { entry.is_contradicted } else { is_ahead };
             let is_provisional = dial.is_some() && entry.is_estimate();
-            changed_ms = (is_contradicted != entry.is_contradicted).then_some(entry.at.time_ms).or(changed_ms);
             *set_aside += u64::from(is_contradicted && !entry.is_contradicted);
             if (is_contradicted, is_provisional, retires)
                 != (entry.is_contradicted, entry.is_provisional, entry.is_removal)
@@ -163,7 +159,7 @@ impl Meter {
                 has_begun |= self.set_counts(place, !is_contradicted, now);
             }
         }
-        (has_begun, changed_ms)
+        has_begun
     }
 
     /// Whether an actual withdrawal has no actual reading to withdraw.

@@ -57,6 +57,8 @@ pub struct Meter {
     nameless: usize,
     /// A cluster may have let go of those before this time.
     dropped_ms: u64,
+    /// The time of the last undated update that `remember` others have followed, in a later millisecond too.
+    pub(super) unkept_ms: Option<u64>,
     /// What `remembered` was at the end of the last wave.
     checked: usize,
     is_touched: bool,
@@ -93,8 +95,6 @@ pub struct Updates {
     /// Whether version 7 ranks its readings, and how they are then read as a dial.
     pub is_ranked: bool,
     dial: Option<DialTerms>,
-    /// As it was for the last reading.
-    remember: usize,
 }
 
 impl Entry {
@@ -308,14 +308,6 @@ impl Meter {
         self.checked = self.remembered;
     }
 
-    /// Whether a cluster may have let go of a later update without identity.
-    fn is_straggler(&self, at_ms: u64, merge: Merge, remember: usize) -> bool {
-        let from_ms = at_ms.saturating_sub(self.longest_ms);
-        let later = || self.entries.items()[self.place(from_ms)..].iter();
-        let nameless = || later().filter(|it| merge == Merge::Sum || !it.at.is_dated()).count();
-        from_ms < self.dropped_ms || (self.nameless > remember && nameless() > remember)
-    }
-
     pub fn has_expired(&self, entry: &Entry) -> bool {
         entry.at.is_dated() && entry.at.time_ms < self.expired_ms.0
     }
@@ -388,9 +380,7 @@ impl Updates {
     pub fn judge_estimates(&mut self, now: Moment) {
         for key in if self.dial.is_some() { self.touched.clone() } else { Vec::new() } {
             let meter = self.meters.get_mut(&key).expect("it was touched");
-            let judged = meter.has_estimates.then(|| meter.judge_estimates(self.dial, &mut self.set_aside, now));
-            let (has_begun, changed_ms) = judged.unwrap_or_default();
-            self.has_straggler |= changed_ms.is_some_and(|ms| meter.is_straggler(ms, Merge::Last, self.remember));
+            let has_begun = meter.has_estimates && meter.judge_estimates(self.dial, &mut self.set_aside, now);
             self.note_counted(key, has_begun, now);
         }
     }
@@ -491,12 +481,14 @@ impl Updates {
             true => meter.rank(at_ms.saturating_sub(reach_ms)..at_ms + reach_ms + 1, dial, now),
             false => meter.recount(at_ms, merge, now),
         };
-        let is_straggler = meter.is_straggler(at_ms, merge, remember);
+        let later = || meter.entries.items()[meter.place(at_ms.saturating_sub(meter.longest_ms))..].iter();
+        let is_before_dropped = at_ms.saturating_sub(meter.longest_ms) < meter.dropped_ms;
+        let is_straggler = meter.nameless > remember
+            && later().filter(|it| merge == Merge::Sum || !it.at.is_dated()).count() > remember;
         // An event that is older than all that are kept counts, but is not kept itself.
         let unkept_ms = (merge == Merge::Sum && at_ms < meter.dropped_ms).then(|| at_ms + meter.longest_ms + 1);
         self.kept_from_ms = self.kept_from_ms.max(unkept_ms.unwrap_or(0));
-        self.has_straggler |= is_straggler;
-        self.remember = remember;
+        self.has_straggler |= is_straggler || is_before_dropped;
         self.note_counted(key, has_begun, now);
     }
 
@@ -513,6 +505,10 @@ impl Updates {
             let dropped = (meter.nameless > remember).then(|| entries[entries.len() - remember - 1].at.time_ms);
             let dropped_ms = dropped.map_or(0, |ms| ms + meter.longest_ms + 1);
             meter.dropped_ms = meter.dropped_ms.max(dropped_ms);
+            if meter.nameless > remember && self.undated_count > 0 && self.dial.is_some() {
+                let undated = || entries.iter().rev().filter(|it| !it.at.is_dated()).map(|it| it.at.time_ms);
+                meter.unkept_ms = undated().skip(remember).find(|&ms| Some(ms) < undated().next());
+            }
             self.kept_from_ms = self.kept_from_ms.max(meter.expired_ms.1).max(dropped_ms);
             meter.is_touched = false;
             meter.begun = Vec::new();

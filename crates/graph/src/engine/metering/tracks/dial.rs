@@ -84,7 +84,14 @@ pub(super) struct Dial<N: Number> {
     doubt: Option<Box<[ShownReading<N>; 2]>>,
     former: Option<Box<FormerMeter<N>>>,
     /// How far estimates have taken it since its [anchor](Self::anchor). No actual reading is judged by that.
-    estimate: Option<Box<ShownReading<N>>>,
+    estimate: Option<Box<DialEstimate<N>>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct DialEstimate<N> {
+    last: ShownReading<N>,
+    /// The anchor is an estimate too, so the dial awaits its first actual reading.
+    has_started_it: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,7 +110,7 @@ struct SavedDialTrack<N: Number>(
 enum SavedTrackRest<N: Number> {
     None,
     Former(Box<FormerMeter<N>>),
-    Estimated(Option<Box<FormerMeter<N>>>, Box<ShownReading<N>>),
+    Estimated(Option<Box<FormerMeter<N>>>, Box<DialEstimate<N>>),
 }
 
 impl<N: Number> From<Dial<N>> for SavedDialTrack<N> {
@@ -288,6 +295,12 @@ impl Face {
         if self.is_net { Some(self.shortest(from, to)) } else { self.forward(from, to) }
     }
 
+    /// What takes back the way from one reading to another.
+    fn offset<N: Number>(&self, from: ShownReading<N>, to: ShownReading<N>, key: u64) -> impl Iterator<Item = Piece> {
+        let back = self.way(from, to).map(|turn| Turn { from: turn.to, to: turn.from }.between(from, to));
+        back.into_iter().flat_map(move |rise| rise.pieces(key))
+    }
+
     /// How far it turns either way, whichever is shorter.
     fn shortest<N: Number>(&self, from: ShownReading<N>, to: ShownReading<N>) -> Turn<N> {
         let back = self.forward(to, from).map(|Turn { from, to }| Turn { from: to, to: from });
@@ -341,7 +354,7 @@ impl<N: Number> Dial<N> {
         let Some(high) = self.high.filter(|it| face.takes_for_a_reading(it.value)) else {
             return Self::unproven(face, last);
         };
-        let estimate = self.estimate.filter(|it| face.takes_for_a_reading(it.value));
+        let estimate = self.estimate.filter(|it| face.takes_for_a_reading(it.last.value));
         let mut adopted = Self { high: Some(high), pace: self.pace, estimate, ..Self::default() };
         if self.verdict == Verdict::Estimated {
             adopted.verdict = if adopted.estimate.is_some() { Verdict::Estimated } else { Verdict::Ignored };
@@ -396,15 +409,32 @@ impl<N: Number> Dial<N> {
         if face.way(anchor, shown).is_some_and(|whole| whole.size().abs() > reach) {
             return Verdict::Ignored;
         }
-        let from = self.estimate.as_deref().copied().unwrap_or(anchor);
+        let from = self.estimate.as_ref().map_or(anchor, |it| it.last);
         let Some(turn) = face.way(from, shown).filter(|it| face.is_net || it.size() <= face.capped::<N>(it.size(), 2))
         else {
             return Verdict::Ignored;
         };
         self.former.iter_mut().for_each(|former| former.added = None);
         made.add_own(turn.between(from, shown).pieces(key), shown.at_ms.saturating_sub(from.at_ms));
-        self.estimate = Some(Box::new(shown));
+        self.estimate.get_or_insert_with(|| Box::new(DialEstimate { last: shown, has_started_it: false }));
         Verdict::Estimated
+    }
+
+    /// It is believed and sets no pace, like any first reading. The estimates before it count only if they can lead there.
+    fn take_first_actual(
+        &mut self,
+        face: &Face,
+        [start, shown]: [ShownReading<N>; 2],
+        key: u64,
+        made: &mut Made,
+    ) -> Verdict {
+        let reach = face.capped::<N>(self.pace.reach(start, start.quarters_to(shown)), 2);
+        if let Some(turn) = face.way(start, shown).filter(|it| it.size().abs() <= reach) {
+            made.add_own(turn.between(start, shown).pieces(key), shown.at_ms.saturating_sub(start.at_ms));
+        } else if let Some(estimate) = self.estimate.take() {
+            made.pieces.extend(face.offset(start, estimate.last, key));
+        }
+        Verdict::Believed
     }
 
     /// After the judgement of an actual reading, whose pieces begin at `first`. Once the dial has left its `anchor`, it has
@@ -419,7 +449,7 @@ impl<N: Number> Dial<N> {
     ) {
         let is_believed = self.verdict == Verdict::Believed;
         let has_moved = is_believed || self.anchor() != Some(anchor);
-        let Some(estimate) = self.estimate.take_if(|_| has_moved).map(|it| *it) else { return };
+        let Some(estimate) = self.estimate.take_if(|_| has_moved).map(|it| it.last) else { return };
         let own = made.pieces.len() - made.own;
         let rose_from_anchor = is_believed && own == first && made.own_ms == shown.at_ms.saturating_sub(anchor.at_ms);
         let Some(ahead) = face.way(anchor, estimate) else { return };
@@ -428,7 +458,7 @@ impl<N: Number> Dial<N> {
             made.pieces.truncate(own);
             made.add_own(rest.between(estimate, shown).pieces(key), shown.at_ms.saturating_sub(estimate.at_ms));
         } else {
-            made.pieces.splice(own..own, Turn { from: ahead.to, to: ahead.from }.between(anchor, estimate).pieces(key));
+            made.pieces.splice(own..own, face.offset(anchor, estimate, key));
         }
     }
 }
@@ -480,9 +510,16 @@ impl<N: Number> Rule for Dial<N> {
         let first = made.pieces.len();
         self.verdict = match (shown, anchor) {
             (None, _) => Verdict::Ignored,
+            (Some(last), None) if sample.is_provisional => {
+                (self.high, self.estimate) = (shown, Some(Box::new(DialEstimate { last, has_started_it: true })));
+                Verdict::Estimated
+            }
             (_, None) => Verdict::Believed,
             (Some(shown), Some(high)) if sample.is_provisional => {
                 self.take_estimate(face, [high, shown], sample.key, made)
+            }
+            (Some(shown), Some(start)) if self.estimate.as_ref().is_some_and(|it| it.has_started_it) => {
+                self.take_first_actual(face, [start, shown], sample.key, made)
             }
             (Some(shown), Some(high)) => {
                 let (is_proven, doubt) = (self.high.is_some(), self.doubt.take().map(|doubt| *doubt));
@@ -500,7 +537,7 @@ impl<N: Number> Rule for Dial<N> {
     fn coast(&mut self, last: &Sample) {
         match (self.verdict, ShownReading::of(last), &mut self.doubt) {
             (Verdict::Believed, shown @ Some(_), _) => self.high = shown,
-            (Verdict::Estimated, Some(shown), _) => self.estimate = Some(Box::new(shown)),
+            (Verdict::Estimated, Some(shown), _) => self.estimate.iter_mut().for_each(|it| it.last = shown),
             (Verdict::Doubted, Some(shown), Some(doubt)) => doubt[1] = shown,
             _ => {}
         }

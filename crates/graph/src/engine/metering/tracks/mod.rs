@@ -17,6 +17,7 @@ use crate::engine::metering::batches::Batches;
 use crate::storage::store::{Lost, Sample, Series};
 use crate::types::amounts::{Amounts, Run};
 use crate::types::piece::{Arrival, Piece};
+use crate::types::quality::Grade;
 use crate::{Change, RuleSet, Tracking, Value};
 use dial::{Dial, Face, NoMeter};
 pub(crate) use doubted::Doubt;
@@ -366,10 +367,15 @@ impl Track {
         }
         if_ordered!(notes, |marks| {
             let is_forgotten = |it: &&Change<Value>| it.at_ms.is_some_and(|at| at < series.whole_from_ms(it.key));
-            left_out.extend(changes.iter().filter(is_forgotten).cloned());
+            left_out.extend(changes.iter().filter(is_forgotten).filter(|it| !only_regrades(it)).cloned());
             let by_key = entries.chunk_by(|one, next| one.sample.key == next.sample.key);
             by_key.for_each(|entries| marks.follow(series, entries, pieces));
         });
         self.note_restarts();
     }
+}
+
+/// An estimate has become a dial's, or ceased to be one. Where it is forgotten, it stays as it was judged.
+fn only_regrades(Change { old, new, grades, .. }: &Change<Value>) -> bool {
+    old == new && !grades.contains(&Grade::Actual)
 }
