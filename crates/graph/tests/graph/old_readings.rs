@@ -57,7 +57,6 @@ fn a_part_of_a_float_that_rounds_to_0_is_no_longer_in_doubt_once_it_has_a_price(
 }
 
 #[test]
-#[should_panic = "hours without use or an error"]
 fn a_series_shows_an_error_for_all_of_an_expired_interval() {
     let signals = [source("wh", "sum"), reactor("it", "total", &["wh"], json!({}))];
     let mut meter = Meter::new(&signals, Some("meter"), RuleSet::NEWEST);

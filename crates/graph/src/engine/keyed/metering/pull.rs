@@ -207,7 +207,7 @@ impl Puller {
                 out.spill();
             })
         } else if graph.is_source(id) {
-            part.source(id).map(|source| pull_source(source, tap.supply, key, times, out))
+            part.source(id).map(|source| pull_source(source, tap.supply, key, times, part.wave.graph().rule_set(), out))
         } else if graph.shares_plain_amounts(id) && part.values(id).get(key).is_none() {
             Some(Lost::default())
         } else if graph.divides(id) {
@@ -367,7 +367,14 @@ pub(super) fn join(lost: &mut Lost, more: Lost) {
     widen(&mut lost.undated, more.undated, &ALWAYS);
 }
 
-fn pull_source(source: &SourcePart, supply: Supply, key: u64, times: Range<u64>, out: &mut Batches) -> Lost {
+fn pull_source(
+    source: &SourcePart,
+    supply: Supply,
+    key: u64,
+    times: Range<u64>,
+    rule_set: RuleSet,
+    out: &mut Batches,
+) -> Lost {
     let series = source.series();
     let mut lost = if let Supply::Track(of) = supply { Tracks::lost(of, series.lost()) } else { series.lost() };
     match supply {
@@ -388,6 +395,10 @@ fn pull_source(source: &SourcePart, supply: Supply, key: u64, times: Range<u64>,
         (Supply::Track(Tracking::Dial { .. }), _) | (Supply::Track(Tracking::Held { .. }), None) => floor.time_ms,
         (_, until_ms) => until_ms.unwrap_or(floor.time_ms + 1),
     });
+    // An interval may last beyond the floor, which is only the reading that began last.
+    let (head, is_dial) = (series.dated.head(key), matches!(supply, Supply::Track(Tracking::Dial { .. })));
+    let has_spans = head.span_ms_max > 0 && !is_dial && until_ms > 0 && rule_set >= RuleSet::Seven;
+    let until_ms = if has_spans { until_ms.max(head.horizon_ms()) } else { until_ms };
     let from_ms = series.lost_from_ms(key);
     let own = |lost: Range<u64>| Some(lost.start.max(from_ms)..until_ms).filter(|own| !own.is_empty());
     (lost.dated, lost.undated) = (lost.dated.and_then(own), lost.undated.and_then(own));
