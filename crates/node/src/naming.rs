@@ -1,5 +1,6 @@
 //! Packs a batch whose sources are given by name.
 
+use crate::Handle;
 use wavefront_core::{Batch, Program, Receipt, Refusal};
 use wavefront_graph::{Graph, Update};
 
@@ -8,6 +9,14 @@ use wavefront_graph::{Graph, Update};
 pub struct Packed {
     pub batch: Batch,
     pub misfit: Option<String>,
+    /// To send if the cluster knows another batch under its `seq`. See [`Program::retyped`].
+    pub retyped: Option<Batch>,
+}
+
+impl From<Batch> for Packed {
+    fn from(batch: Batch) -> Self {
+        Self { batch, misfit: None, retyped: None }
+    }
 }
 
 /// Each update's `source` is ignored. `keyless` has the sources of those that were sent without a key.
@@ -29,13 +38,13 @@ pub fn pack<'a>(
         has_keys.and_then(|()| program.batch_by_name(writer, seq, named)).map_err(|error| error.to_string())
     };
     match named.iter().try_for_each(check_dating).and_then(|()| check_mappings(graph, named)).and_then(|()| batch()) {
-        Ok(batch) => Packed { batch, misfit: None },
+        Ok(batch) => Packed { retyped: program.retyped(writer, seq, named), ..batch.into() },
         Err(cause) => misfit(program, writer, seq, named, cause),
     }
 }
 
 pub fn misfit(program: &Program, writer: &str, seq: u64, named: &[(&str, Update)], cause: String) -> Packed {
-    Packed { batch: program.misfit(writer, seq, named), misfit: Some(cause) }
+    Packed { misfit: Some(cause), ..program.misfit(writer, seq, named).into() }
 }
 
 fn check_mappings(graph: &Graph, named: &[(&str, Update)]) -> Result<(), String> {
@@ -46,10 +55,23 @@ fn check_mappings(graph: &Graph, named: &[(&str, Update)]) -> Result<(), String>
     })
 }
 
-/// Puts the cause into the refusal of a misfit.
-pub fn explain(outcome: Result<Receipt, Refusal>, misfit: Option<String>) -> Result<Receipt, Refusal> {
-    match (outcome, misfit) {
-        (Err(Refusal::Invalid(_)), Some(cause)) => Err(Refusal::Invalid(cause)),
-        (outcome, _) => outcome,
+impl Packed {
+    pub fn travels_alone(&self) -> bool {
+        self.misfit.is_some() || self.retyped.is_some()
+    }
+
+    /// Sends it at once, so that a writer's batches keep their order.
+    pub fn write(self, handle: &Handle) -> impl Future<Output = Result<Receipt, Refusal>> + use<> {
+        let (outcome, retyped) = (handle.write(self.batch), self.retyped.map(|batch| (batch, handle.clone())));
+        async move {
+            match (outcome.await, self.misfit, retyped) {
+                (Err(Refusal::Invalid(_)), Some(cause), _) => Err(Refusal::Invalid(cause)),
+                (Err(Refusal::SequenceReused), _, Some((batch, handle))) => match handle.write(batch).await {
+                    Err(Refusal::Invalid(_)) => Err(Refusal::SequenceReused),
+                    outcome => outcome,
+                },
+                (outcome, ..) => outcome,
+            }
+        }
     }
 }

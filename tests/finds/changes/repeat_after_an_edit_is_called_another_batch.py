@@ -1,5 +1,5 @@
 """http.md: a repeat gets its first receipt. A batch has an int beyond 2^53, and its source then becomes a float.
-The repeat gets `sequence_reused`, and a writer that obeys that counts the batch twice.
+A writer that got `sequence_reused` for the repeat would count the batch twice.
 
 In the control the int is small.
 """

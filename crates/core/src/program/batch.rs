@@ -135,11 +135,23 @@ impl Program {
     /// refused as invalid only if this one is still in force. Each update comes with its source's name.
     pub fn misfit(&self, writer: &str, seq: u64, updates: &[(&str, Update)]) -> Batch {
         let (as_sent, others) = digest::of_misfit(&self.graph, updates);
-        let mut runs = Vec::new();
         let has_lost_type = updates.iter().any(|(name, it)| it.value.is_some() && self.graph.has_lost_type_of(name));
-        put_varint(&mut runs, if has_lost_type { SOME_DIGESTS } else { OTHER_DIGESTS });
-        put_bytes(&mut runs, &others.into_iter().flat_map(u64::to_le_bytes).collect::<Vec<_>>());
-        Batch::new(self.epoch | MISFIT, writer.as_bytes(), seq, as_sent, &runs)
+        self.stand_in(writer, seq, as_sent, if has_lost_type { SOME_DIGESTS } else { OTHER_DIGESTS }, &others)
+    }
+
+    /// Stands for a batch that fits, but may have been saved while its sources had other types. Like a
+    /// [misfit](Self::misfit), it can only get that receipt.
+    pub fn retyped(&self, writer: &str, seq: u64, updates: &[(&str, Update)]) -> Option<Batch> {
+        let digests = digest::of_retyped(&self.graph, updates);
+        let (&first, others) = digests.split_first()?;
+        Some(self.stand_in(writer, seq, first, OTHER_DIGESTS, others))
+    }
+
+    fn stand_in(&self, writer: &str, seq: u64, digest: u64, route: u64, others: &[u64]) -> Batch {
+        let mut runs = Vec::new();
+        put_varint(&mut runs, route);
+        put_bytes(&mut runs, &Vec::from_iter(others.iter().flat_map(|it| it.to_le_bytes())));
+        Batch::new(self.epoch | MISFIT, writer.as_bytes(), seq, digest, &runs)
     }
 }
 

@@ -189,7 +189,7 @@ impl Kinds {
     }
 
     /// The value types' names, sorted.
-    pub fn type_names(&self) -> impl Iterator<Item = &str> {
+    pub fn type_names(&self) -> impl Iterator<Item = &'static str> {
         self.0.types.keys().copied()
     }
 

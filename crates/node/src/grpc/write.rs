@@ -7,6 +7,7 @@ use crate::access::Caller;
 use crate::metrics::METERS;
 use crate::naming::{self, Packed};
 use crate::{Answer, Handle};
+use futures_util::future::{BoxFuture, Either};
 use futures_util::stream::{BoxStream, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
 use rustc_hash::FxHashMap;
@@ -56,10 +57,10 @@ pub struct WriteStream {
 struct Open {
     /// Each batch's answer, without its outcome.
     heads: Vec<proto::Answer>,
-    outcomes: Answer<Vec<Result<Receipt, Refusal>>>,
-    /// Of a batch that travels alone, because it does not fit the graph.
-    misfit: Option<String>,
+    outcomes: Either<Answer<Outcomes>, BoxFuture<'static, Result<Outcomes, Refusal>>>,
 }
+
+type Outcomes = Vec<Result<Receipt, Refusal>>;
 
 impl WriteStream {
     pub fn new(
@@ -122,24 +123,33 @@ impl WriteStream {
                 Ok((program, self.encode(program, writer, seq, &updates)?))
             });
             match encoded {
-                Ok((program, Packed { batch, misfit: None })) => {
+                Ok((_, packed)) if packed.travels_alone() => {
+                    if let Some(batches) = accepted.take() {
+                        self.send(std::mem::take(&mut heads), batches);
+                    }
+                    let is_misfit = packed.misfit.is_some();
+                    let outcome = packed.write(&self.handle).map(|outcome| Ok(vec![outcome]));
+                    update_count += if is_misfit { 0 } else { self.packed.reading_count() as u64 };
+                    self.open_batches += 1;
+                    self.open.push(Open { heads: vec![head], outcomes: Either::Right(outcome.boxed()) });
+                }
+                Ok((program, Packed { batch, .. })) => {
                     accepted.get_or_insert_with(|| Batches::new(program, bytes + count * HEAD_BYTES)).push(&batch);
                     update_count += self.packed.reading_count() as u64;
                     heads.push(head);
                 }
-                Ok((_, Packed { batch, misfit })) => self.send(vec![head], batch.into(), misfit),
                 Err(Unfit(refusal)) => self.answers.push(proto::Answer { refusal: Some(refusal), ..head }),
             }
         }
         METERS.updates.inc_by(update_count);
         if let Some(batches) = accepted {
-            self.send(heads, batches, None);
+            self.send(heads, batches);
         }
     }
 
-    fn send(&mut self, heads: Vec<proto::Answer>, batches: Batches, misfit: Option<String>) {
+    fn send(&mut self, heads: Vec<proto::Answer>, batches: Batches) {
         self.open_batches += heads.len();
-        self.open.push(Open { heads, outcomes: self.handle.write_many(batches), misfit });
+        self.open.push(Open { heads, outcomes: Either::Left(self.handle.write_many(batches)) });
     }
 
     fn name_writer(&mut self, writer: u32, name: String) -> Result<(), Refusal> {
@@ -186,10 +196,7 @@ impl WriteStream {
             && let Some(readings) = packed.int_readings(&mut self.ints)
         {
             check_sources(&self.caller, program, &packed.sources)?;
-            return Ok(Packed {
-                batch: marked(program.batch_of_int_readings(writer, seq, &readings), packed),
-                misfit: None,
-            });
+            return Ok(marked(program.batch_of_int_readings(writer, seq, &readings), packed).into());
         }
         if !is_current && !packed.sources.is_empty() || may_not_fit || packed.check_dating().is_err() {
             let changed = if is_current { None } else { self.aliases.changed_source(packed, (graph, graph_id)) };
@@ -209,11 +216,11 @@ impl WriteStream {
             let changed = changed
                 .and_then(|source| self.aliases.name(packed.graph, source))
                 .map(|name| format!("an edit has given {name:?} a `per` or another merge since it was looked up"));
-            let Packed { batch, misfit } = match too_high.or(changed) {
+            let Packed { batch, misfit, retyped } = match too_high.or(changed) {
                 None => naming::pack(program, writer, seq, &named, keyless),
                 Some(cause) => naming::misfit(program, writer, seq, &named, cause),
             };
-            return Ok(Packed { batch: marked(batch, packed), misfit });
+            return Ok(Packed { batch: marked(batch, packed), misfit, retyped: retyped.map(|it| marked(it, packed)) });
         }
         check_sources(&self.caller, program, &packed.sources)?;
         self.updates.clear();
@@ -226,7 +233,7 @@ impl WriteStream {
                 .and_then(|()| graph.admit_all(&mut self.updates))
                 .map_err(|it| Refusal::Invalid(it.to_string()))?;
         }
-        Ok(Packed { batch: marked(program.batch(writer, seq, &self.updates), packed), misfit: None })
+        Ok(marked(program.batch(writer, seq, &self.updates), packed).into())
     }
 }
 
@@ -306,10 +313,7 @@ impl Future for Open {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         // A wave answers many messages at once, which tokio's budget would cut into responses of 128.
-        let mut outcomes = ready!(tokio::task::unconstrained(&mut self.outcomes).poll_unpin(context));
-        if let (Ok([alone]), Some(cause)) = (outcomes.as_deref_mut(), self.misfit.take()) {
-            *alone = naming::explain(alone.clone(), Some(cause));
-        }
+        let outcomes = ready!(tokio::task::unconstrained(&mut self.outcomes).poll_unpin(context));
         let outcome = |at: usize| outcomes.as_ref().and_then(|outcomes| outcomes[at].as_ref());
         let heads = std::mem::take(&mut self.heads).into_iter().enumerate();
         Poll::Ready(heads.map(|(at, head)| complete(head, outcome(at))).collect())

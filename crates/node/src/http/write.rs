@@ -77,14 +77,14 @@ pub async fn write(
         (encode(&handle, &program, &caller, &body), program, handle)
     })
     .await;
-    let (Packed { batch, misfit }, mut claims, (writer, seq)) = encoded?;
+    let (packed, mut claims, (writer, seq)) = encoded?;
     let holds = Holds::if_asked_for(&handle, &headers);
     let write = async move {
         handle.check_names(&program, &mut claims).await?;
         if !claims.is_empty() && is_next(&handle, &program, &writer, seq).await? {
             handle.save_names(&program, claims).await?;
         }
-        Ok(naming::explain(in_time(handle.write(batch)).await, misfit)?)
+        Ok(in_time(packed.write(&handle)).await?)
     };
     holds.answer(write).await
 }

@@ -8,6 +8,38 @@ pub fn of<'a>(updates: impl ExactSizeIterator<Item = (u64, &'a Update)>) -> u64 
     fold(updates.map(|(name_hash, update)| (name_hash, update, update.value.as_ref().map_or(0, word))))
 }
 
+/// Of the sources of one batch that may have had another type, so many are tried alone.
+const RETYPED_MAX: usize = 8;
+
+/// Those that a batch which fits the graph may have had before some of its sources got their types: one of them, or all.
+pub fn of_retyped(graph: &Graph, updates: &[(&str, Update)]) -> Vec<u64> {
+    let is_doubtful = |(name, update): &&(&str, Update)| {
+        update.value.as_ref().is_some_and(|value| graph.may_have_had_another_form(name, value))
+    };
+    let doubtful = std::collections::BTreeSet::from_iter(updates.iter().filter(is_doubtful).map(|it| it.0));
+    if doubtful.is_empty() {
+        return Vec::new();
+    }
+    let words = |type_of: &dyn Fn(&str) -> Option<&'static str>| {
+        let forms = graph.kinds().forms_of(updates.iter().map(|(name, it)| type_of(name).zip(it.value.clone())));
+        Vec::from_iter(forms.iter().map(|form| form.as_ref().map(word)))
+    };
+    let (present, mut digests) = (words(&|name| Some(graph.value_type(graph.source(name).ok()?).name())), Vec::new());
+    for type_name in graph.kinds().type_names() {
+        let earlier = words(&|name| doubtful.contains(name).then_some(type_name));
+        for only in doubtful.iter().take(RETYPED_MAX).map(Some).chain([None]) {
+            digests.push(fold(updates.iter().enumerate().map(|(at, (name, update))| {
+                let earlier = earlier[at].filter(|_| only.is_none_or(|only| only == name));
+                let word = earlier.or(present[at]).or(update.value.as_ref().map(word));
+                (xxh3_64(name.as_bytes()), update, word.unwrap_or(0))
+            })));
+        }
+    }
+    digests.sort_unstable();
+    digests.dedup();
+    digests
+}
+
 /// That of a batch which does not fit the graph, as it was sent, and others that it may have had under an earlier graph.
 ///
 /// A source's type gives a value its one form, and a source that is gone may have had any of the program's types.
@@ -131,6 +163,36 @@ mod tests {
 
     impl Custom for Place {
         const NAME: &str = "place";
+    }
+
+    #[test]
+    fn a_saved_batch_is_known_after_its_sources_got_other_types() {
+        let graph = |types: [&str; 3]| {
+            let sources =
+                Vec::from_iter(["a", "b", "c"].iter().zip(types).map(|(name, it)| json!({"name": name, "type": it})));
+            json!({"sources": sources})
+        };
+        let big = json!((1_i64 << 60) + 1);
+        let named = |third| {
+            let update = |json| Update::new(SignalId(0), 0, Value::from_json(json));
+            [("a", update(&big)), ("b", update(&big)), ("c", update(&json!({"per_wh": third, "x": 1, "y": 2})))]
+        };
+        let kinds = Kinds::standard().value_type::<Price>().value_type::<Place>();
+        for (before, after) in [
+            (["int", "int", "price"], ["float", "int", "price"]),
+            (["float", "int", "price"], ["int", "int", "price"]),
+            (["float", "float", "price"], ["int", "int", "price"]),
+            (["int", "float", "price"], ["int", "float", "place"]),
+        ] {
+            let old = Graph::new(&serde_json::from_value(graph(before)).unwrap(), &kinds).unwrap();
+            let new = old.edited(&serde_json::from_value(graph(after)).unwrap()).unwrap().graph;
+            let [old, new] = [old, new].map(|graph| Genesis::new(graph, 1).unwrap().program);
+            let saved = entries(&old.batch_by_name("w", 1, &named(3)).unwrap().entry).next().unwrap().digest;
+            let repeats = |batch: Batch| entries(&batch.entry).next().unwrap().repeats(saved);
+            assert!(!repeats(new.batch_by_name("w", 1, &named(3)).unwrap()), "{before:?}");
+            assert_eq!([3, 4].map(|third| repeats(new.retyped("w", 1, &named(third)).unwrap())), [true, false]);
+            assert!(old.retyped("w", 1, &named(3)).is_none());
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 //! A resent batch is known by its values in the form that their types gave them. Once such a type has left the program,
 //! nothing can give that form again, and only this record tells such a batch from one that never fitted.
 
-use crate::{Graph, RuleSet};
+use crate::{Graph, RuleSet, Value};
 use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,6 +23,21 @@ impl Graph {
                 .departed
                 .iter()
                 .any(|(name, sources)| sources.contains(&xxh3_64(source.as_bytes())) && is_lost(name))
+    }
+
+    /// Whether an earlier type of the source may have taken this value, and given it another form.
+    #[doc(hidden)]
+    #[inline]
+    pub fn may_have_had_another_form(&self, source: &str, value: &Value) -> bool {
+        let has_departed = || self.departed.values().any(|sources| sources.contains(&xxh3_64(source.as_bytes())));
+        let is_custom = || self.source(source).is_ok_and(|id| self.value_type(id).is_custom());
+        let has_custom = || self.source_setups.iter().any(|it| it.value_type.is_custom());
+        self.lineage.edits > 0
+            && match *value {
+                Value::Int(int) if int as f64 as i128 != i128::from(int) => true,
+                Value::Json(_) => has_departed(),
+                _ => has_departed() || (!self.has_only_int_sources && has_custom() && is_custom()),
+            }
     }
 
     /// For a graph that has just come to version 6.
