@@ -7,6 +7,7 @@ use super::departed::Departed;
 use super::lineage::Lineage;
 use super::packed::{NameReader, read_inputs};
 use super::remembering::Remembering;
+use super::retunings::Retunings;
 use super::section::{FoldedSection, SECTION_LEN, Section, add_run, each_setup};
 use super::spaces::Spaces;
 use super::takeovers::Takeovers;
@@ -55,6 +56,7 @@ pub struct Extras {
     births: Births,
     departed: Departed,
     takeovers: Takeovers,
+    retunings: Retunings,
     annals: Arc<Annals>,
     settlement: Option<Settlement>,
     past: Traces,
@@ -96,6 +98,7 @@ enum Extra {
     Takeovers(Takeovers),
     /// Follows the dates.
     Seatings(Seatings),
+    Retunings(Retunings),
 }
 
 impl Default for Extras {
@@ -114,6 +117,7 @@ impl Extras {
             births: Vec::new(),
             departed: Departed::new(),
             takeovers: Takeovers::new(),
+            retunings: Retunings::new(),
             annals: Arc::default(),
             settlement: None,
             past: Traces::default(),
@@ -164,6 +168,7 @@ impl Extras {
             (!self.births.is_empty()).then(|| Extra::Births(self.births.clone())),
             (!self.departed.is_empty()).then(|| Extra::Departed(self.departed.clone())),
             (!self.takeovers.is_empty()).then(|| Extra::Takeovers(self.takeovers.clone())),
+            (!self.retunings.is_empty()).then(|| Extra::Retunings(self.retunings.clone())),
             untraced,
             stopped,
             upgraded,
@@ -203,6 +208,7 @@ impl Extras {
                 Extra::Births(births) => extras.births = births,
                 Extra::Departed(departed) => extras.departed = departed,
                 Extra::Takeovers(takeovers) => extras.takeovers = takeovers,
+                Extra::Retunings(retunings) => extras.retunings = retunings,
                 Extra::JoinsFloatsEarly => extras.lineage.joins_floats_early = true,
                 Extra::MadeBy(hash) => extras.lineage.made_by = Some(hash),
                 Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),
@@ -231,6 +237,7 @@ impl FoldedGraph {
             births: self.extras.births,
             departed: self.extras.departed,
             takeovers: self.extras.takeovers,
+            retunings: self.extras.retunings,
             spaces: self.extras.spaces,
             past: self.extras.past,
             ..graph
@@ -288,6 +295,7 @@ impl Graph {
                 births: self.births.clone(),
                 departed: self.departed.clone(),
                 takeovers: self.takeovers.clone(),
+                retunings: self.retunings.clone(),
                 past: self.past.clone(),
                 typed_by_amounts: self.typed_by_amounts(),
             },
@@ -369,6 +377,7 @@ impl Graph {
             births: extras.births,
             departed: extras.departed,
             takeovers: extras.takeovers,
+            retunings: extras.retunings,
             dates,
             ..assembly.finish()?
         }

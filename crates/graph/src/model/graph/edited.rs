@@ -258,13 +258,11 @@ impl<'a> EditDraft<'a> {
             }
         }
         let retunes = if is_dated { &self.edit.retune[..] } else { &[] };
-        let is_repeat = !retunes.is_empty()
-            && (old.edited_from_ms() == from_ms && old.lineage.made_by.is_some())
-            && !old.is_made_by_another(&old.pack_edit(self.edit));
+        let repeated = old.repeated_retunes(self.edit);
         for Retune { name, params } in retunes {
             let mentions = namings.entry(id(name)).or_default();
             mentions.params.extend(params.keys().cloned());
-            mentions.is_repeat = is_repeat;
+            mentions.repeated = repeated.get(name.as_str()).copied().cloned();
         }
         namings
     }
@@ -404,7 +402,7 @@ impl<'a> EditDraft<'a> {
         graph.check_untraced(old, &plan)?;
         graph.check_retired_prices()?;
         from_ms.map_or(Ok(()), |from_ms| graph.check_misfits(from_ms))?;
-        let graph = graph.with_departed_after(old);
+        let graph = graph.with_departed_after(old).with_retunings_after(old, self.edit);
         let is_listed = |id: SignalId| namesakes[id.index()].is_none_or(|was| self.entries.contains_key(&was.0));
         graph.check_keyed_prices(&unset)?;
         graph

@@ -27,7 +27,8 @@ pub(crate) mod partition;
 mod paths;
 pub mod pattern;
 mod remembering;
-pub mod revert;
+mod retunings;
+pub(crate) mod revert;
 mod rewiring;
 mod section;
 mod select;
@@ -74,6 +75,7 @@ pub struct Graph {
     births: births::Births,
     departed: departed::Departed,
     takeovers: takeovers::Takeovers,
+    retunings: retunings::Retunings,
     spaces: Spaces,
     source_setups: Vec<SourceSetup>,
     has_only_int_sources: bool,
@@ -140,6 +142,7 @@ impl Graph {
             remembering: Vec::new(),
             births: Vec::new(),
             departed: Default::default(),
+            retunings: Default::default(),
             takeovers: Default::default(),
             spaces: Spaces::default(),
             has_names: source_setups.iter().any(|setup| setup.role == KeyRole::Names),

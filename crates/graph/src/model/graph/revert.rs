@@ -1,6 +1,7 @@
 //! Takes one change of the log back, and leaves all others as they are.
 
 use super::dates::Overwritten;
+use super::undo::canonical;
 use crate::types::error::excerpt;
 use crate::{Edit, Graph, GraphError, Retune, RuleSet};
 use serde::{Deserialize, Serialize};
@@ -85,7 +86,8 @@ impl Graph {
         }
         let stale = |detail| refusal(format!("is no longer in force as it was made, so take {detail}"));
         let redo = change.aftermath.as_ref().and_then(|it| it.redo.as_ref()).unwrap_or(edit);
-        let plan = self.edited(redo).map_err(|error| stale(format!("the later changes back first: {error}")))?.plan;
+        let redo = self.in_present_order(redo.clone());
+        let plan = self.edited(&redo).map_err(|error| stale(format!("the later changes back first: {error}")))?.plan;
         if !plan.is_empty() {
             let parts = plan.to_string();
             return Err(stale(format!("the later changes back first. These parts differ from it:\n{}", parts.trim())));
@@ -127,6 +129,18 @@ impl Graph {
             (edit.remove, edit.remove_keys) = Default::default();
         }
         Ok(Revert { edit, removal })
+    }
+
+    /// A revert may bring an input back in another place, where all places mean the same.
+    fn in_present_order(&self, mut edit: Edit) -> Edit {
+        for spec in &mut edit.reactors {
+            let Some(id) = self.find(&spec.name).filter(|&id| !self.is_source(id)) else { continue };
+            let (kind, present) = (&self.setup(id).kind, self.reactor_spec(id).inputs);
+            if canonical(kind, present.clone()) == canonical(kind, spec.inputs.clone()) {
+                spec.inputs = present;
+            }
+        }
+        edit
     }
 
     /// A total in which the first undo would change the weight of an input that the second takes out again.

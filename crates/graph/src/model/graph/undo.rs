@@ -1,5 +1,6 @@
 //! Works out the edit that takes another back.
 
+use crate::model::kinds::Kind;
 use crate::{Edit, Graph, Retune, Rewire, RuleSet, SignalId};
 use serde_json::{Map, Value};
 use std::collections::{BTreeMap, BTreeSet};
@@ -102,18 +103,23 @@ impl Graph {
         let add = Vec::from_iter(before.iter().copied().filter(|input| !stays.contains(input)));
         // Inputs may come back in another order where all places mean the same.
         let kind = &self.setup(was).kind;
-        let canonical = |mut inputs: Vec<_>| {
-            let free = kind.free_places(inputs.len());
-            inputs[free].sort_unstable();
-            inputs
-        };
-        if !kind.rewired(&replaced, &remove, &add).is_ok_and(|back| canonical(back) == canonical(before.clone())) {
+        if !kind
+            .rewired(&replaced, &remove, &add)
+            .is_ok_and(|back| canonical(kind, back) == canonical(kind, before.clone()))
+        {
             return Err(Tangled);
         }
         let owned = |names: Vec<&str>| names.into_iter().map(String::from).collect();
         let replace = replace.into_iter().map(|(new, old)| (new.to_owned(), old.to_owned())).collect();
         Ok(Some(Rewire { name: self.name(was).to_owned(), remove: owned(remove), add: owned(add), replace }))
     }
+}
+
+/// The inputs, sorted in the places that all mean the same.
+pub(super) fn canonical<T: Ord>(kind: &Kind, mut inputs: Vec<T>) -> Vec<T> {
+    let free = kind.free_places(inputs.len());
+    inputs[free].sort_unstable();
+    inputs
 }
 
 /// The rewiring that only puts new inputs in the places of others, if one leads from the first list to the second.

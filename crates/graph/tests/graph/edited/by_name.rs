@@ -184,17 +184,71 @@ fn a_change_of_version_six_is_reverted_unless_it_may_have_overwritten_another() 
 }
 
 #[test]
-#[should_panic = "an open bug"]
-fn weights_that_are_sent_again_after_another_edit_change_nothing() {
-    let mut site = billed(linear(&["spot", "fee"], &[3, 1]));
-    site.edit(retune(json!({"weights": [1, 1]})), ago(4)).edit(retune(json!({"weights": [1, 2]})), ago(7));
-    let before = site.numbers(["bill"]);
-    site.edit(json!({"sources": [{"name": "other"}]}), None).edit(retune(json!({"weights": [1, 2]})), ago(7));
-    assert_eq!(site.numbers(["bill"]), before, "an open bug");
+fn a_repeated_retune_dates_only_the_weights_that_it_has_changed() {
+    let substitutes = |[spot, fee]: [u64; 2]| json!({"if_missing": {"spot": spot, "fee": fee}});
+    let weights = |both: [u64; 2]| json!({"weights": both});
+    let priced = || billed(linear(&["spot", "fee"], &[3, 1]));
+    let substituted = || {
+        let params = json!({"names": ["spot", "fee"], "value": "10 * spot + fee", "if_missing": {"spot": 3, "fee": 1}});
+        let mut signals = vec![json!({"name": "a", "starts_empty": true}), json!({"name": "b", "starts_empty": true})];
+        signals.extend([reactor("price", "formula", &["a", "b"], params), plain("bill", "bill", &["price", "kwh"])]);
+        let mut site = Site::new(&["kwh"], &signals);
+        [(9, 10_000), (6, 100), (3, 1)].into_iter().for_each(|(hours, kwh)| _ = site.update("kwh", 0, kwh, ago(hours)));
+        site
+    };
+    let totalled = || {
+        let mut signals = vec![linear(&["u1", "u2"], &[3, 1]), this_month("bill", "price")];
+        signals.extend([plain("u1", "total", &["m1"]), plain("u2", "total", &["m2"])]);
+        let mut site = Site::new(&["m1", "m2"], &signals);
+        for (hours, kwh) in [(9, 10_000), (6, 100), (3, 1)] {
+            site.update("m1", 0, 10 * kwh, ago(hours)).update("m2", 0, kwh, ago(hours));
+        }
+        site
+    };
+    let cases = [(priced(), weights as fn(_) -> _), (substituted(), substitutes), (totalled(), weights)];
+    for (mut site, params) in cases {
+        site.edit(retune(params([1, 1])), ago(4)).edit(retune(params([1, 2])), ago(7));
+        assert_eq!(site.numbers(["bill"]), [313_212.0]);
+        site.edit(json!({"sources": [{"name": "other"}]}), None).edit(retune(params([1, 2])), ago(7));
+        assert_eq!(site.numbers(["bill"]), [313_212.0], "a repeat");
+        site.edit(retune(params([1, 2])), ago(10)).edit(retune(params([1, 2])), ago(7));
+        assert_eq!(site.numbers(["bill"]), [323_212.0], "a moved date, and a late repeat");
+    }
 }
 
 #[test]
-#[should_panic = "an open bug"]
+fn a_retune_is_known_again_after_a_revert_and_if_it_has_changed_no_weight() {
+    let mut log = Logged(billed(linear(&["spot", "fee"], &[3, 1])), vec![]);
+    log.edit(retune(json!({"weights": [1, 1]})), ago(4));
+    log.edit(retune(json!({"weights": [1, 2]})), ago(7));
+    assert_eq!(log.revert(1, ago(7)), Ok(313_111.0));
+    assert_eq!(log.edit(retune(json!({"weights": [1, 1]})), ago(7)), 311_111.0);
+    let offset = retune(json!({"weights": [1, 1], "offset": 5}));
+    assert_eq!([(); 2].map(|()| log.edit(offset.clone(), ago(10))), [361_616.0; 2]);
+}
+
+#[test]
+fn a_change_is_reverted_once_the_later_one_has_been() {
+    let named = |inputs: &[&str]| formula(inputs, &inputs.join(" + "));
+    let cases = [
+        (
+            plain("price", "max", &["levy", "fee_b"]),
+            plain("price", "sum", &["fee", "spot", "levy"]),
+            json!({"rewire": [{"name": "price", "remove": ["fee"]}]}),
+        ),
+        (named(&["spot", "levy"]), named(&["fee", "levy", "fee_c"]), replacing("levy", "spot")),
+    ];
+    for (first, slip, later) in cases {
+        let mut log = Logged(billed(first), vec![]);
+        let [before] = log.0.numbers(["bill"]);
+        log.edit(json!({"reactors": [slip]}), ago(7));
+        log.edit(later, None);
+        log.revert(1, None).unwrap();
+        assert_eq!(log.revert(0, ago(7)), Ok(before));
+    }
+}
+
+#[test]
 fn a_revert_takes_back_a_replacement_by_a_former_input() {
     let mut signals = vec![linear(&["u1", "u2"], &[2, 4]), this_month("bill", "price")];
     signals.extend(["1", "2", "3"].map(|nth| plain(&format!("u{nth}"), "total", &[&format!("m{nth}")])));
@@ -204,5 +258,5 @@ fn a_revert_takes_back_a_replacement_by_a_former_input() {
     }
     let before = log.edit(replacing("u2", "u3"), ago(4));
     log.edit(replacing("u1", "u2"), ago(7));
-    assert_eq!(log.revert(1, ago(7)).unwrap(), before, "an open bug");
+    assert_eq!(log.revert(1, ago(7)).unwrap(), before);
 }

@@ -22,14 +22,15 @@ pub(crate) struct Mentions {
     pub added: BTreeSet<SignalId>,
     pub removed: BTreeSet<String>,
     pub replaced: BTreeMap<String, SignalId>,
-    /// The latest edit was this one, with the same date.
-    pub is_repeat: bool,
+    /// If it repeats a `retune`: the places of the inputs whose entries that has changed.
+    pub repeated: Option<BTreeSet<usize>>,
 }
 
 impl Mentions {
-    /// Whether a param with an entry for each input is named for all of them, if none differs.
-    fn restates(&self, param: &str) -> bool {
-        self.params.contains(param) && self.inputs.is_empty() && self.removed.is_empty() && !self.is_repeat
+    /// Whether a param with an entry for each input is named for the one in this place, if none differs.
+    fn restates(&self, param: &str, place: usize) -> bool {
+        let is_meant = self.repeated.as_ref().is_none_or(|places| places.contains(&place));
+        self.params.contains(param) && self.inputs.is_empty() && self.removed.is_empty() && is_meant
     }
 }
 

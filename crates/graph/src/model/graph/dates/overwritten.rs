@@ -41,8 +41,11 @@ impl<T: Clone + PartialEq> Overwrite<T> {
     }
 
     fn of(before: &Option<Succession<T>>, later: &Option<Succession<T>>, from_ms: u64) -> Option<Self> {
-        let before = before.clone().filter(Succession::varies)?;
-        Some(Self { after: before.spliced([from_ms; 2], later.as_ref()?), before })
+        Some(Self::new(before.as_ref().filter(|it| it.varies())?, later.as_ref()?, from_ms))
+    }
+
+    fn new(before: &Succession<T>, later: &Succession<T>, from_ms: u64) -> Self {
+        Self { before: before.clone(), after: before.spliced([from_ms; 2], later) }
     }
 
     fn map(self, mut convert: impl FnMut(&T) -> T) -> Self {
@@ -95,9 +98,13 @@ impl Graph {
             let Some(before) = annals.chronicles.get(&id) else { continue };
             let earliest_ms = old.settlement().map_or(0, |it| it.clock_ms.min(it.time_ms));
             let from_ms = amendment.date(annals.from_ms).unwrap_or(earliest_ms);
+            // The seats of a former input do not tell those of an input that it replaces.
+            let returns = |steps: &Succession<Vec<Seat>>| steps.varies() && steps.latest().is_empty();
+            let has_former = amendment.seats.iter().any(|it| before.seats.get(&it.input).is_some_and(returns));
             let seats = amendment.seats.iter().filter_map(|it| {
-                let overwrite = Overwrite::of(&before.seats.get(&it.input).cloned(), &Some(it.later()), from_ms)?;
-                Some((self.name(it.input).to_owned(), overwrite))
+                let own =
+                    before.seats.get(&it.input).filter(|own| own.varies() || (has_former && it.seats.is_empty()))?;
+                Some((self.name(it.input).to_owned(), Overwrite::new(own, &it.later(), from_ms)))
             });
             // A source's earlier values have been converted to its new type.
             let is_converted =

@@ -7,6 +7,7 @@ use crate::model::graph::dates::chronicle::{PricePart, Seat, with_prices};
 use crate::model::graph::dates::steps::Succession;
 use crate::model::graph::order::params_text;
 use crate::{Data, SignalId};
+use itertools::Itertools;
 
 type Seating = Succession<Vec<Seat>>;
 
@@ -135,7 +136,9 @@ impl DateAmending<'_> {
         (!seats.is_empty() && !traits.names_inputs && !mentions.added.contains(&input)).then_some(())?;
         let while_wired = |steps: &Seating| steps.map(|it| if it.is_empty() { Vec::new() } else { seats.to_vec() });
         let Some(replaced) = self.seating_replaced_by(id, input, mentions) else {
-            let is_restated = || traits.weights.is_some_and(|it| mentions.restates(it)) && self.keeps_its_params(id);
+            let places = || self.new.inputs(id).iter().positions(|&it| it == input);
+            let is_named = |param| !mentions.params.is_empty() && places().any(|place| mentions.restates(param, place));
+            let is_restated = || traits.weights.is_some_and(is_named) && self.keeps_its_params(id);
             let is_reweighed = own.latest().len() == seats.len() && (own.latest() != seats || is_restated());
             return is_reweighed.then(|| while_wired(own));
         };

@@ -20,13 +20,21 @@ impl<'a> DateAmending<'a> {
         (own, seats): (&Succession<Vec<Seat>>, &[Seat]),
         mentions: &Mentions,
     ) -> Option<Succession<Vec<Seat>>> {
-        let overwrite = self.overwrites(id)?.seats.get(self.new.name(input))?;
+        let recorded = &self.overwrites(id)?.seats;
+        let overwrite = recorded.get(self.new.name(input))?;
         let restored = overwrite.undone(own, |[own, after, before]| if own == after { before } else { own }.clone());
         // It takes the weights that later edits have given the input which stood in its place.
-        let reweighed = self.seating_replaced_by(id, input, mentions).filter(|it| it.latest() == seats).map(|taken| {
-            let given = own.zip(&taken, |own, taken| Some(taken.clone()).filter(|it| own.is_empty() && !it.is_empty()));
-            restored.zip(&given, |back, given| given.as_ref().filter(|_| !back.is_empty()).unwrap_or(back).clone())
-        });
+        let reweighed =
+            self.seating_replaced_by(id, input, mentions).filter(|it| it.latest() == seats).map(|mut taken| {
+                // Where that was an input before, its weight is its own.
+                for had in mentions.replaced.iter().filter(|it| *it.1 == input).filter_map(|it| recorded.get(it.0)) {
+                    taken =
+                        taken.zip(&had.before, |taken, had| if had.is_empty() { taken.clone() } else { Vec::new() });
+                }
+                let given =
+                    own.zip(&taken, |own, taken| Some(taken.clone()).filter(|it| own.is_empty() && !it.is_empty()));
+                restored.zip(&given, |back, given| given.as_ref().filter(|_| !back.is_empty()).unwrap_or(back).clone())
+            });
         Some(reweighed.unwrap_or(restored).ending_with(seats.to_vec()))
     }
 

@@ -173,7 +173,7 @@ impl<'a> Rewording<'a> {
             covered.extend(successor);
             match pair {
                 Some((was, Some(next))) => {
-                    amended.operands.push(self.changed(own, [operand, was, &now.operands[next]], has_new_value)?);
+                    amended.operands.push(self.changed(own, [operand, was], next, has_new_value)?);
                 }
                 Some((was, None)) if was.name == operand.name || !self.is_revert && own.kind == then.kind => {}
                 _ if is_removed(operand) || is_added_again(operand) => {}
@@ -183,7 +183,11 @@ impl<'a> Rewording<'a> {
             }
         }
         for (place, operand) in now.operands.iter().enumerate().filter(|(place, _)| !covered.contains(place)) {
-            let times = |list: &Wording| list.operands.iter().filter(|it| it.name == operand.name).count();
+            // An expression needs each of its names, whichever signals its others have.
+            let is_it = |it: &&WordedInput| {
+                it.name == operand.name && (now.listing != WordedList::Named || it.label == operand.label)
+            };
+            let times = |list: &Wording| list.operands.iter().filter(is_it).count();
             if (is_new(place) || mentions.added.contains(&operand.id)) && times(&amended) < times(now) {
                 (own.kind == now.kind).then_some(())?;
                 amended.operands.push(operand.clone());
@@ -210,10 +214,16 @@ impl<'a> Rewording<'a> {
         Some(params)
     }
 
-    /// An operand of an earlier definition, with what the edit makes of its counterpart.
-    fn changed(&self, of: &Wording, operands: [&WordedInput<'a>; 3], has_new_value: bool) -> Option<WordedInput<'a>> {
-        let ([own, then, now], mentions) = (operands, self.mentions);
-        let is_restated = |param: &str| self.then == self.now && mentions.restates(param);
+    /// An operand of an earlier definition, with what the edit makes of its counterpart, which goes to this place.
+    fn changed(
+        &self,
+        of: &Wording,
+        [own, then]: [&WordedInput<'a>; 2],
+        place: usize,
+        has_new_value: bool,
+    ) -> Option<WordedInput<'a>> {
+        let (now, mentions) = (&self.now.operands[place], self.mentions);
+        let is_restated = |param: &str| self.then == self.now && mentions.restates(param, place);
         let is_set = |differs, is_as_then| differs && (is_as_then || !self.is_revert);
         let mut operand = self.replaced(own).unwrap_or_else(|| own.clone());
         // A replacement under the same name does not concern the signals that came before that name.
