@@ -11,7 +11,7 @@ In a backlog, only a meter's spacing tells the first 02:15 from the second. A me
 | Save the guess, and withdraw it once it is belied | Sinks see the wrong value meanwhile, and a restart between the two keeps it |
 | **Save a guess only once later readings confirm it** | A Kafka round is the whole backlog, so it loses nothing unless it ends within those hours. An MQTT batch waits up to a second |
 
-The cost is for MQTT: a backlog whose two hours do not fit one batch, or the broker's window of unacknowledged messages, has those readings set aside. They used to count, rightly for a steady meter.
+The cost is for MQTT: a backlog whose two hours do not fit one batch, or the broker's window of unacknowledged messages, has those readings listed as set aside. They are [kept in memory](bugs/a-steady-backlog-lost-the-repeated-hour.md), and count once they are confirmed.
 
 ## Undated values in several partitions
 Setting aside all such rivals would break each producer that sends without a key, whose timestamps are right. So only a timestamp in the future is distrusted, since that is provably wrong.

@@ -142,7 +142,7 @@ The patch that draws formulas in all seeds would change the workloads of a quart
 - **The simulated operator may give an edit up,** if it is refused with a date and without. The oracle confirms the second refusal, but not the first, and the later edits of that run are not made. 0.5.0 put such edits off.
 - **Behind a divided group, the oracle accepts either of two roundings** of an undated amount under set-back clocks, since [the log does not tell its order](edits-under-set-back-clocks.md#rounding-behind-a-group). It chooses for each reactor, key and wave, so it would miss a value that flips between them.
 - **The oracle takes the leader's doubt about the clocks from the log.** Too great a doubt would only hold a reading that should be set aside.
-- **`withdrawn_hour_undoes_a_correction`** has lost `--resent`, which CI never ran, and lets a reading of the repeated hour be missing without being listed. [`resent-hour.patch`](unfinished/resent-hour.patch) restores that variant, and wants each reading counted or listed. It has not run, since it needs a build with connectors.
+- **`withdrawn_hour_undoes_a_correction`** has lost `--resent`, which CI never ran, and lets a reading of the repeated hour be missing without being listed. It has that variant again, and wants each reading counted or listed.
 - **`price_that_hung_under_version_4…` is gone,** since no program speaks that version. It was expected to fail, and the bug is listed.
 
 ### Seed 976

@@ -106,6 +106,11 @@ impl Config {
         format!("{}/{}", self.protocol, self.name)
     }
 
+    /// Marks its updates as ones that may be repeats.
+    pub(crate) fn origin(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(self.identity().as_bytes()).max(1)
+    }
+
     pub(crate) fn password(&self) -> Result<Option<String>> {
         self.password_file.as_deref().map(read_secret).transpose()
     }

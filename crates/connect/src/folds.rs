@@ -4,16 +4,21 @@
 //! gets the answer of its first delivery, or none.
 //!
 //! Where only a meter's spacing speaks for a moment, that is a guess: it may have skipped or resent the hour. Its later
-//! times confirm the guess, and none is saved before they have.
+//! times confirm the guess, and none is saved before they have. One that its batch cannot wait for is set aside, since
+//! its message must be acknowledged, and is still saved if this process sees it confirmed.
 
+use crate::ends::Ends;
 use crate::moment::Moment;
 use crate::recent::Recent;
+use crate::row::Row;
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
 /// How far a device's clock may be from the one that tells when its message was sent.
 const SKEW_MS_MAX: u64 = 10 * 60_000;
 const METERS_MAX: usize = 1 << 20;
+/// Of guessed readings. Any more are only set aside.
+const KEPT_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Default)]
 pub struct Folds {
@@ -21,6 +26,13 @@ pub struct Folds {
     /// By meter, the guessed times that await its next ones.
     open: HashMap<u64, RangeInclusive<u64>>,
     belied: Unconfirmed,
+    /// By meter, the readings of its guessed times, each with the number of its batch.
+    kept: HashMap<u64, Vec<(u64, Row)>>,
+    kept_bytes: usize,
+    batch: u64,
+    /// They were set aside in an earlier batch.
+    confirmed: Vec<Row>,
+    pub ends: Ends,
 }
 
 /// By meter, the times that were guessed and may not count.
@@ -67,22 +79,51 @@ impl Folds {
         // Only a time that has one meaning can show that the meter is ahead no more.
         pace.is_ahead &= moment.first_ms != moment.last_ms;
         pace.is_ahead |= sent_ms + SKEW_MS_MAX < moment.first_ms;
+        let mut take_kept = || {
+            let kept = self.kept.remove(&meter).unwrap_or_default();
+            self.kept_bytes -= kept.iter().map(|(_, row)| row.bytes()).sum::<usize>();
+            kept
+        };
         if pace.belies(moment) {
             pace.guessed_second_hour = None;
+            take_kept();
             self.open.remove_entry(&meter).into_iter().for_each(|guess| self.belied.add(guess));
         }
         let (at_ms, is_guess) = pace.choose(moment, sent_ms)?;
         if is_guess {
             self.open.entry(meter).and_modify(|times| *times = *times.start()..=at_ms).or_insert(at_ms..=at_ms);
-        } else if let Some(guess) = self.open.remove_entry(&meter)
-            && !pace.is_continued_by(moment, at_ms)
-        {
-            self.belied.add(guess);
+        } else {
+            let (guess, kept) = (self.open.remove_entry(&meter), take_kept());
+            match pace.is_continued_by(moment, at_ms) {
+                true => self.confirmed.extend(kept.into_iter().filter(|it| it.0 < self.batch).map(|it| it.1)),
+                false => guess.into_iter().for_each(|guess| self.belied.add(guess)),
+            }
         }
         pace.guessed_second_hour = is_guess.then_some(at_ms == moment.last_ms);
         pace.delays = Some(Delays::with(pace.delays, at_ms, sent_ms));
         pace.note(at_ms);
         Some(at_ms)
+    }
+
+    /// Takes the row whose time it has just settled.
+    pub fn keep_if_guessed(&mut self, row: &Row) {
+        let is_guess = |meter: &u64| {
+            self.open.get(meter).map(|times| *times.end()) == row.date.and_then(|it| it.at_ms).or(Some(0))
+        };
+        if let Some(meter) = row.stream.filter(is_guess).filter(|_| self.kept_bytes < KEPT_BYTES_MAX) {
+            self.kept_bytes += row.bytes();
+            self.kept.entry(meter).or_default().push((self.batch, row.clone()));
+        }
+    }
+
+    /// For rows that do not count for another cause.
+    pub fn forget_guesses(&mut self, rows: &[Row]) {
+        let kept = rows.iter().filter_map(|row| self.kept.remove(&row.stream?)).flatten();
+        self.kept_bytes -= kept.map(|(_, row)| row.bytes()).sum::<usize>();
+    }
+
+    pub fn take_confirmed(&mut self) -> Vec<Row> {
+        std::mem::take(&mut self.confirmed)
     }
 
     pub fn awaits_later_times(&self) -> bool {
@@ -91,6 +132,7 @@ impl Folds {
 
     /// Of the times that it has given since the last call.
     pub fn take_unconfirmed(&mut self) -> Unconfirmed {
+        self.batch += 1;
         self.open.drain().for_each(|guess| self.belied.add(guess));
         std::mem::take(&mut self.belied)
     }

@@ -3,6 +3,7 @@
 use crate::Connector;
 use crate::aside::Entry;
 use crate::catalog::Catalog;
+use crate::row::{Row, UPDATE_BYTES};
 use crate::sole_writer::SoleWriter;
 use anyhow::{Result, ensure};
 use std::collections::BTreeMap;
@@ -84,6 +85,27 @@ impl<'a> Ingest<'a> {
             ensure!(refusals < REFUSALS_MAX, "the cluster refused a batch: {cause}");
         }
         Ok(true)
+    }
+
+    /// For readings that were set aside for their times. None undoes a correction that has come since, and no event is
+    /// saved, since an operator may have sent it from the list.
+    pub async fn save_confirmed(&mut self, rows: &[Row]) -> Result<()> {
+        let origin = self.connector.config.origin();
+        for rows in rows.chunks(BATCH_BYTES / UPDATE_BYTES) {
+            loop {
+                let admitted =
+                    rows.iter().filter_map(|row| row.update(&self.connector.config.routes, &self.catalog).ok());
+                let updates = Vec::from_iter(admitted.filter(|(_, merge)| *merge != Merge::Sum).map(|it| it.0));
+                let Some(newest_ms) = updates.iter().filter_map(|update| update.at_ms).max() else { break };
+                let (sender, readings) =
+                    (Sender { origin, doubted_before_ms: newest_ms + 1, ..Sender::default() }, updates.len());
+                if self.save(Draft { sender, updates, ..Draft::default() }).await? {
+                    tracing::info!(event = "times_confirmed", readings, "they were set aside, and count after all");
+                    break;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Tells whether the graph or the cluster's version had changed.

@@ -11,6 +11,7 @@ mod catalog;
 mod change;
 mod config;
 mod dropped;
+mod ends;
 mod feed;
 mod folds;
 mod ingest;

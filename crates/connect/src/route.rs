@@ -60,6 +60,8 @@ struct Scope<'a> {
     message: &'a Message,
     body: &'a Json,
     item: &'a Json,
+    /// Some reading of the list has each of these, so the message's field of that name is no reading's.
+    own: &'a [&'a str],
 }
 
 impl Route {
@@ -177,13 +179,16 @@ impl Route {
         folds: &mut Folds,
         mut take: impl FnMut(Result<Row, String>),
     ) {
-        let scope = |body| Scope { filter: &self.topic, message, body, item: body };
+        let scope = |body| Scope { filter: &self.topic, message, body, item: body, own: &[] };
         let (whole, exact) = (scope(&body.json), scope(body.exact()));
-        let mut row = |number, scope, exact| {
+        let mut row = |number, scope: Scope, exact: Scope| {
             self.row(route, number, &scope, &exact, folds).map_err(|cause| numbered(number, cause))
         };
         match (self.items(whole.body).zip(self.items(exact.body)), &self.each) {
             (Some((items, exact_items)), _) => {
+                let telling = self.source.fields().chain(self.key.as_deref()).chain(self.value.as_deref());
+                let own = &Vec::from_iter(telling.filter(|field| items.iter().any(|it| follow(it, field).is_some())));
+                let (whole, exact) = (Scope { own, ..whole }, Scope { own, ..exact });
                 for (number, pair) in (1..).zip(items.iter().zip(exact_items)) {
                     take(row(Some(number), self.within(whole, pair.0), self.within(exact, pair.1)));
                 }
@@ -217,14 +222,25 @@ impl Route {
         let (key, key_text) =
             self.key.as_ref().map_or(Ok((0, KeyText::None)), |field| scope.parse(field, |json| self.key(json)))?;
         let revision = self.revision(scope)?;
-        let stream = self.time_zone.as_ref().map(|_| stream(scope.message, route, &source, key));
-        let date = self.date(scope, |moment| {
+        let is_shared =
+            |field: &String| follow(scope.item, field).is_none() && matches!(scope.find(field), Some(Cow::Borrowed(_)));
+        let has_shared_value = self.value.as_ref().is_some_and(is_shared);
+        let meter = || stream(scope.message, route, &source, key);
+        let stream = self.time_zone.as_ref().map(|_| meter());
+        let mut date = self.date(scope, |moment| {
             let Some(stream) = stream else { return Some(moment.first_ms) };
             let sent_ms =
                 scope.message.timestamp_ms.and_then(|ms| ms.try_into().ok()).filter(|&ms| check_at_ms(ms).is_ok());
             folds.settle(stream, moment, sent_ms.unwrap_or_else(now_ms))
         })?;
-        Ok(Row { route, number, source, key, key_text, value, date, revision, stream })
+        if let Some(Date { at_ms: Some(at_ms), until_ms: Some(until_ms), cut_ms, .. }) = &mut date
+            && self.interval_ms.is_some()
+        {
+            *cut_ms = folds.ends.start_of(meter(), *at_ms..*until_ms) - *at_ms;
+        }
+        let row = Row { route, number, source, key, key_text, value, has_shared_value, date, revision, stream };
+        folds.keep_if_guessed(&row);
+        Ok(row)
     }
 
     /// As an update has it, with the quality.
@@ -265,7 +281,7 @@ impl Route {
         // Whether it makes a row may not depend on how it is settled.
         end_after(start.first_ms)?;
         let (at_ms, until_ms) = settle(start).and_then(|at_ms| Some((at_ms, end_after(at_ms).ok()?))).unzip();
-        Ok(Some(Date { earliest_ms: start.first_ms, at_ms, until_ms: until_ms.flatten() }))
+        Ok(Some(Date { earliest_ms: start.first_ms, at_ms, until_ms: until_ms.flatten(), cut_ms: 0 }))
     }
 
     fn key(&self, json: &Json) -> Result<(u64, KeyText)> {
@@ -333,7 +349,10 @@ impl Scope<'_> {
             "$timestamp" => Json::from(self.message.timestamp_ms?),
             _ => match levels.find(|(wanted, _)| field_of(wanted) == Some(field)) {
                 Some((_, level)) => Json::from(level),
-                None => return follow(self.item, field).or_else(|| follow(self.body, field)).map(Cow::Borrowed),
+                None => {
+                    let shared = || follow(self.body, field).filter(|_| !self.own.contains(&field));
+                    return follow(self.item, field).or_else(shared).map(Cow::Borrowed);
+                }
             },
         };
         Some(Cow::Owned(own))

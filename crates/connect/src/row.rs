@@ -27,7 +27,7 @@ pub struct Rows {
 }
 
 /// One reading of a message, which becomes an update if the graph has a source that takes it.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Row {
     /// Which `[[in]]` has read it.
     pub route: usize,
@@ -37,6 +37,8 @@ pub struct Row {
     pub key: u64,
     pub key_text: KeyText,
     pub value: Untyped,
+    /// Its value is that of the whole message, which has a list of readings.
+    pub has_shared_value: bool,
     pub date: Option<Date>,
     /// With the quality, as an [`Update`] has it.
     pub revision: u64,
@@ -45,7 +47,7 @@ pub struct Row {
 }
 
 /// How a message has spelled a key that is no plain number.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum KeyText {
     None,
     /// Only a key space with names takes it.
@@ -63,10 +65,12 @@ pub struct Date {
     /// None if the clocks showed that time twice, and both are possible.
     pub at_ms: Option<u64>,
     pub until_ms: Option<u64>,
+    /// By `interval_ms`, it begins so long before its meter's last interval has ended.
+    pub cut_ms: u64,
 }
 
 /// A value before its source's type is known.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Untyped {
     Null,
     Whole(i64),
@@ -91,6 +95,7 @@ impl Rows {
             });
         }
         if read.rows.iter().map(Row::bytes_without_end).sum::<usize>() > MESSAGE_BYTES_MAX {
+            folds.forget_guesses(&read.rows);
             return refused(format!("its {} readings are too much for one batch: split it", read.rows.len()));
         }
         read
@@ -140,6 +145,14 @@ impl Row {
             at_ms.is_some() == self.date.is_some(),
             "the clocks showed its time twice, and both are possible: send it with its offset from UTC"
         );
+        ensure!(
+            !self.has_shared_value || source.holds_keys,
+            "it has no {:?} of its own, and that of the whole message counts only for a mapping",
+            route.value.as_deref().unwrap_or_default()
+        );
+        // Events may overlap, and are known by their times.
+        let cut_ms = self.date.filter(|_| merge != Merge::Sum).map_or(0, |date| date.cut_ms);
+        let at_ms = at_ms.map(|at_ms| at_ms + cut_ms);
         if let Some((at_ms, until_ms)) = at_ms.zip(until_ms) {
             source
                 .check_interval(at_ms..until_ms)

@@ -1,8 +1,10 @@
 """A backlog in local time has the repeated hour only once. Before the next reading comes, an operator corrects one of that hour.
 The correction, which has an exact time, must stand. With --control the backlog has both hours.
-No reading may count at a time that is not its own.
+With --resent nobody corrects, and the meter sends both hours and then the second again with the same values.
+Each reading must count at its own time, or be listed as set aside.
 """
 
+# Also: --resent
 import os
 import tempfile
 
@@ -30,16 +32,22 @@ def test(lab: Lab) -> bool:
         sent.extend(halves)
         need(lambda: cluster.offsets() == [len(sent)], "the last reading")
 
+    def is_accounted_for(sure: set[int], corrected: dict[int, int]) -> bool:
+        got, aside = counted(), {json.loads(entry["payload"])["v"] for entry in cluster.set_aside("kafka")}
+        right = {it: it for it in sent if it in sure or it in got or it not in aside} | corrected
+        return verdict(got == right, right, got)
+
     send(1, 2, 3, 4, 5)
+    if "--resent" in sys.argv:
+        send(6, 7, 6, 7, 8)
+        return is_accounted_for({1, 2, 3, 8}, {})
     with tempfile.NamedTemporaryFile("w", suffix=".csv", delete=False) as file:
         file.write("source,time,value\nwh,2026-10-25T00:30:00Z,555\n")
     cluster.run("import", file.name)
     os.remove(file.name)
     need(lambda: counted().get(5) == 555, "the correction")
     send(*[6, 7] * lab.control, 8)
-    others = {at: value for at, value in counted().items() if at != 5}
-    is_right = counted().get(5) == 555 and others.keys() >= {1, 2, 3, 8} and all(at == it for at, it in others.items())
-    return verdict(is_right, "555 at 5, and each other at its own time", counted())
+    return is_accounted_for({1, 2, 3, 8}, {5: 555})
 
 
 main(test)

@@ -175,6 +175,7 @@ impl<'a> Input<'a> {
 
     async fn save(&mut self, round: Round<'_>, ends: &Positions) -> Result<()> {
         let mut sorted = round.sort(&mut self.folds)?;
+        self.ingest.save_confirmed(&self.folds.take_confirmed()).await?;
         loop {
             // A source that has gained a `per` or another merge would take a batch of the old graph without a word.
             self.ingest.follow_graph().await?;

@@ -25,7 +25,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout_at;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// Past this the socket is not read, which also holds back large messages, and those of QoS 0.
 const UNSAVED_BYTES_MAX: usize = 64 << 20;
@@ -149,7 +148,7 @@ async fn save(
     doubts: &mut Doubts,
     mut unsaved: mpsc::UnboundedReceiver<Delivery>,
 ) -> Result<()> {
-    let (routes, origin) = (&connector.config.routes, xxh3_64(connector.config.identity().as_bytes()).max(1));
+    let (routes, origin) = (&connector.config.routes, connector.config.origin());
     let (mut folds, mut followed_at) = (Folds::default(), None::<Instant>);
     while let mut next @ Some(_) = unsaved.recv().await {
         // A source that has become a `sum` source takes a batch without a word. Repeats come on a new connection.
@@ -174,6 +173,7 @@ async fn save(
         }
         let unconfirmed = folds.take_unconfirmed();
         run.messages.iter_mut().flat_map(|(_, read)| &mut read.rows).for_each(|row| row.take_back(&unconfirmed));
+        ingest.save_confirmed(&folds.take_confirmed()).await?;
         while !run.messages.is_empty() && !save_run(&run, ingest, doubts).await? {}
         // On a broken connection this does nothing, and the messages come again.
         receipts.into_iter().filter_map(|receipt| receipt.ack).for_each(|ack| _ = client.try_manual_ack(ack));

@@ -314,18 +314,59 @@ fn a_message_may_have_as_many_intervals_as_other_readings() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_reading_gets_neither_the_value_nor_the_key_of_its_gateway() {
-    let message = r#"{"id": 99, "v": 900, "all": [{"id": 1, "v": 4}, {"id": 2}, {"v": 5}]}"#;
-    let outcomes = read("each = 'all'\nvalue = 'v'\nkey = 'id'", "int", message);
-    assert_eq!(Vec::from_iter(outcomes.iter().map(Result::is_ok)), [true, false, false], "an open bug");
+    let keys = |source, list: &str| {
+        let outcomes =
+            read("each = 'all'\nvalue = 'v'\nkey = 'id'", source, &format!(r#"{{"id": 99, "v": 900, "all": {list}}}"#));
+        Vec::from_iter(outcomes.into_iter().map(|outcome| outcome.ok().map(|update| update.key)))
+    };
+    assert_eq!(keys("int", r#"[{"id": 1, "v": 4}, {"id": 2}, {"v": 5}]"#), [Some(1), None, None]);
+    assert_eq!(keys("int", r#"[{"id": 2}]"#), [None]);
+    assert_eq!(keys("int", r#"[{"v": 4}, {"v": 5}]"#), [Some(99); 2]);
+    assert_eq!(keys("plan", r#"[{"id": 1}, {"id": 2}]"#), [Some(1), Some(2)]);
+}
+
+#[test]
+fn uneven_stamps_make_no_intervals_that_overlap() {
+    let starts = |source, ends: &[u64]| {
+        let list = Json::from_iter(ends.iter().map(|s| serde_json::json!({"v": 1, "to": NOON_MS + 1000 * s})));
+        let outcomes = read("value = 'v'\nuntil = 'to'\ninterval_ms = 900000", source, &list.to_string());
+        Vec::from_iter(outcomes.into_iter().map(|it| (it.unwrap().at_ms.unwrap() - NOON_MS) / 1000))
+    };
+    assert_eq!(starts("int", &[902, 1800, 1800, 2701, 3600]), [2, 902, 902, 1801, 2701]);
+    assert_eq!(starts("int", &[9002, 900, 9900]), [8102, 0, 9002], "an older one in between");
+    assert_eq!(starts("int", &[900, 1350]), [0, 450], "a replacement");
+    assert_eq!(starts("events", &[902, 1800]), [2, 900]);
 }
 
 #[test]
 #[should_panic = "an open bug"]
-fn uneven_stamps_make_no_intervals_that_overlap() {
-    let ends = Json::from_iter([1000, 900_000].map(|ms| serde_json::json!({"v": 1, "to": NOON_MS + ms})));
-    let outcomes = read("value = 'v'\nuntil = 'to'\ninterval_ms = 900000", "int", &ends.to_string());
-    let starts = Vec::from_iter(outcomes.iter().flatten().filter_map(|update| update.at_ms));
-    assert!(starts.iter().skip(1).all(|&start| start >= NOON_MS + 1000), "an open bug");
+fn uneven_stamps_make_no_overlap_across_two_connections() {
+    let [first, second] = [902_000, 1_800_000].map(|ms| {
+        let message = serde_json::json!({"v": 1, "to": NOON_MS + ms}).to_string();
+        read("value = 'v'\nuntil = 'to'\ninterval_ms = 900000", "int", &message).remove(0).unwrap()
+    });
+    assert!(first.until_ms <= second.at_ms, "an open bug");
+}
+
+#[test]
+fn a_steady_backlog_counts_once_wherever_its_batches_end_and_a_skipped_hour_never() {
+    let routes = [route("value = 'v'\ntime = 't'\ntime_zone = 'Europe/Oslo'")];
+    let steady = ["01:00", "01:30", "02:00", "02:30", "02:00", "02:30", "03:00"];
+    let skipping = ["01:00", "01:30", "02:00", "02:30", "03:00"];
+    for (clocks, right) in [(&steady[..], &[0, 1, 2, 3, 4, 5, 6][..]), (&skipping, &[0, 1, 6])] {
+        for size in 1..=clocks.len() {
+            let (mut folds, mut times) = (Folds::default(), vec![]);
+            for batch in clocks.chunks(size) {
+                let list = batch.iter().map(|it| serde_json::json!({"v": 1, "t": format!("2025-10-26 {it}")}));
+                let payload = Json::from_iter(list).to_string().into();
+                let message = Message { topic: "m/int".into(), payload, ..Message::default() };
+                let (mut rows, unconfirmed) = (Rows::of(&message, &routes, &mut folds).rows, folds.take_unconfirmed());
+                rows.iter_mut().for_each(|row| row.take_back(&unconfirmed));
+                times.extend(folds.take_confirmed().iter().chain(&rows).filter_map(|row| row.date?.at_ms));
+            }
+            times.sort_unstable();
+            assert_eq!(Vec::from_iter(times.iter().map(|ms| (ms - 1_761_433_200_000) / 1_800_000)), right, "{size}");
+        }
+    }
 }
