@@ -39,6 +39,7 @@ impl Catalog {
             naming: Default::default(),
             keeps_names: false,
             holds_keys: name == "plan",
+            is_price: false,
             version: 0,
             takes_estimates: merge != Merge::Sum,
             per: None,

@@ -38,6 +38,8 @@ pub struct SignalInfo {
     pub keeps_names: bool,
     /// It is a source whose values are keys, and no quantities: it has `maps_to`, or is read as a mapping.
     pub holds_keys: bool,
+    /// It is a source with one price for all meters, which should not be given a meter's key.
+    pub is_price: bool,
     /// The cluster's version when this was told, or 0 from a node of 0.6.0. After a raise it must be asked again.
     pub version: u32,
 }
@@ -92,6 +94,7 @@ impl Client {
             holds_keys: signal.has_maps_to
                 || signal.is_mapping == Some(true)
                 || signal.is_source && !signal.named_values.is_empty(),
+            is_price: signal.is_price,
             version: found.version,
             merge: signal.is_source.then(|| signal.merge().into()),
             name: signal.name,

@@ -44,6 +44,7 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
             // An earlier graph is raised before it takes a write, so no writer may go by its rules.
             takes_estimates: graph.is_source(id) && graph.merge(id) != wavefront_graph::Merge::Sum,
             keeps_names: graph.keeps_names(id),
+            is_price: graph.is_shared_price(id),
             has_maps_to: graph.maps_to(id).is_some(),
             named_keys: naming.keys.unwrap_or_default(),
             named_values: naming.values.unwrap_or_default(),
@@ -63,7 +64,12 @@ pub async fn survey(selection: &Selection) -> proto::Survey {
             signals.iter().filter(|id| by_source.get(id.index()) == Some(&true)).map(|id| id.0).collect()
         };
         let (under_alarms, counted) = (chosen(graph.sources_under_alarms()), chosen(graph.counted_sources()));
-        proto::Survey { under_alarms, edits: graph.edits(), counted }
+        proto::Survey {
+            under_alarms,
+            edits: graph.edits(),
+            counted,
+            of_shifted_days: chosen(graph.sources_of_shifted_days()),
+        }
     })
     .await
 }

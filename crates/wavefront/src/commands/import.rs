@@ -57,7 +57,7 @@ pub fn run(ImportArgs { file, name, play, dry_run, target, options, answers }: I
             let reader = Reader { input: &input, options: &options, signals: &signals, saved_names: &saved_names, is_played: play, progress: show };
             let sheet = reader.read();
             if !saved_names.ask(&client).await.with_context(nothing)? {
-                break sheet.with_context(nothing)?;
+                break sheet.and_then(|sheet| sheet.check_days(&survey).map(|()| sheet)).with_context(nothing)?;
             }
         };
         sheet.left_out.is_cut = is_cut;

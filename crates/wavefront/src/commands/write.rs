@@ -72,7 +72,7 @@ pub fn run(args: WriteArgs) -> Result<ExitCode> {
     let updates = pairs.iter().map(|pair| named(pair, blank.clone())).collect::<Result<_>>()?;
     let (timeout, started) = (Duration::from_secs(timeout_s.into()), Instant::now());
     target.with_client_of(Options { call_timeout: timeout, ..Options::default() }, async |client: Client| {
-        let batch = batch_of(&client, updates, key, writer.is_some()).await?;
+        let batch = batch_of(&client, updates, key, writer.as_deref().zip(seq)).await?;
         let mut writer = match writer.zip(seq) {
             Some((name, seq)) => client.named_writer(&name, seq),
             None => client.writer_for(timeout.saturating_add(REPEATABLE_FOR)),
@@ -104,23 +104,36 @@ pub fn run(args: WriteArgs) -> Result<ExitCode> {
     })
 }
 
-/// Looks the sources up if a key or a value may be a name.
+/// Looks the sources up if a key or a value may be a name, or the key may not be for all of them.
 async fn batch_of(
     client: &Client,
     mut updates: Vec<(&str, Update)>,
     key: Option<AnyKey>,
-    may_be_a_repeat: bool,
+    numbered: Option<(&str, u64)>,
 ) -> Result<Batch> {
     let text_of = |update: &Update| serde_json::from_str::<String>(&update.written_value().to_string()).ok();
     let (name, mut names) = (key.as_ref().and_then(AnyKey::name), vec![]);
     let has_names = name.is_some() || updates.iter().any(|(_, update)| text_of(update).is_some());
-    let found = match has_names {
+    let shares_key = key.as_ref().is_some_and(|key| key.key() != 0) && updates.iter().any(|it| it.0 != updates[0].0);
+    let found = match has_names || shares_key {
         false => vec![],
         true => match client.signals(&Vec::from_iter(updates.iter().map(|&(source, _)| source))).await {
-            Err(Error::Invalid(_)) if may_be_a_repeat => vec![],
+            Err(Error::Invalid(_)) if numbered.is_some() || !has_names => vec![],
             found => found?.0,
         },
     };
+    if let Some(price) = found.iter().find(|it| it.is_price && shares_key && found.iter().any(|it| !it.is_price)) {
+        let is_repeat = match numbered {
+            Some((writer, seq)) => seq < client.next_seq(writer).await?,
+            None => false,
+        };
+        ensure!(
+            is_repeat,
+            "the price {:?} is the same for all meters, and with a meter's key it would outrank its own correction: \
+             write it by itself, without --key",
+            price.name
+        );
+    }
     let mut fits = true;
     for (source, update) in &mut updates {
         let Some(signal) = found.iter().find(|it| it.name == *source) else { continue };

@@ -165,7 +165,7 @@ fn a_long_day_or_month_hides_no_missing_row() {
     let days = (24..29).fold("date,value".to_owned(), |file, day| file + &format!("\n2025-10-{day},1"));
     assert_eq!(lengths(&days, flags), [day, day, day, day + 60, day]);
     let months = (4..8).fold("date,value".to_owned(), |file, month| file + &format!("\n2025-0{month}-01,1"));
-    assert_eq!(lengths(&months, flags)[1..], [30 * day, 31 * day, 30 * day]);
+    assert_eq!(lengths(&months, flags), [31 * day - 60, 30 * day, 31 * day, 30 * day]);
 }
 
 #[test]
@@ -184,4 +184,57 @@ fn what_a_clocks_column_says_beside_its_time_is_not_overlooked() {
 #[test]
 fn a_rows_key_is_for_each_of_its_columns() {
     means("key,time,dial,live\n7,1799190000,1,2", "", &["live 7 2 2027-01-05 23:00", "dial 7 1 2027-01-05 23:00"]);
+}
+
+#[test]
+fn a_price_does_not_get_the_key_of_a_meter() {
+    let (wide, cause) = ("key,time,dial,spot\n7,1799190000,1,2", "would outrank its own correction");
+    is_refused(wide, "", cause);
+    is_refused("key,time,source,value\n7,1799190000,tx,1\n7,1799190000,spot,2", "", cause);
+    means(wide, "--ignore spot", &["dial 7 1 2027-01-05 23:00"]);
+    means(wide, "--ignore dial --ignore key", &["spot 0 2 2027-01-05 23:00"]);
+    means(wide, "--ignore dial", &["spot 7 2 2027-01-05 23:00"]);
+    for key in ["", "0", "1"] {
+        let long = format!("key,time,source,value\n7,1799190000,dial,1\n{key},1799190000,spot,2");
+        assert_eq!(understood(&long, "").unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn no_month_or_year_ends_as_its_last_day_begins() {
+    let (file, cause) = (|ends: &[&str]| format!("end,value\n{},1", ends.join(",1\n")), "a month's last day");
+    let [monthly, yearly] = ["1mo", "1y"].map(|it| format!("--source live {UTC} --interval-end {it}"));
+    is_refused(&file(&["2026-02-28"]), &monthly, cause);
+    is_refused(&file(&["2024-02-29"]), &monthly, cause);
+    is_refused(&file(&["2025-12-31"]), &yearly, cause);
+    is_refused(&file(&["2025-02-28", "2026-02-28"]), &yearly, cause);
+    assert_eq!(lengths(&file(&["2026-02-28 24:00"]), &monthly), [28 * 1440]);
+    assert_eq!(lengths(&file(&["2025-12-31 24:00"]), &yearly), [365 * 1440]);
+    assert_eq!(lengths(&file(&["2026-02-28", "2026-03-28"]), &monthly), [31 * 1440, 28 * 1440]);
+}
+
+#[test]
+fn an_estimate_without_a_time_is_no_actual_reading() {
+    let file = "source,value,quality\nlive,1,actual\nlive,2,estimated";
+    is_refused(file, "", "an estimate needs a time");
+    means(file, "--quality estimated=actual", &["live 0 1", "live 0 2"]);
+    means(file, "--quality estimated=gap", &["live 0 1", "1 gaps"]);
+}
+
+#[test]
+fn no_first_interval_reaches_into_the_file_before_wherever_uneven_stamps_are_parted() {
+    let signals = super::tests::signals();
+    let intervals = |ends: &[u64]| {
+        let file = String::from_iter(ends.iter().map(|end_s| format!("{end_s},1\n")));
+        let sheet =
+            super::tests::sheet(&format!("end,value\n{file}"), "--source live --interval-end auto", false, &signals);
+        Vec::from_iter(sheet.unwrap().updates().unwrap().flatten().map(|it| it.at_ms.unwrap()..it.until_ms.unwrap()))
+    };
+    let late = [0, 1, 0, 2, 1, 0, 1, 2, 0, 1, 0, 2, 1, 0, 1, 0];
+    let ends = Vec::from_iter((0..).zip(late).map(|(nth, late_s)| 1_799_190_000 + 900 * nth + late_s));
+    for first in 1..ends.len() - 1 {
+        let gap_ms = intervals(&ends[first..])[0].start.checked_sub(1000 * ends[first - 1]);
+        assert!(gap_ms.is_some_and(|gap_ms| gap_ms < 15_000), "{first}: {gap_ms:?}");
+    }
+    assert_eq!(intervals(&[1_799_190_001, 1_799_190_901, 1_799_191_801])[0].start, 1_799_189_101_000);
 }

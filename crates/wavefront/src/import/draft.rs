@@ -38,6 +38,7 @@ pub struct Draft<'a> {
     /// How many rows were taken for titles.
     pub titles: u64,
     pub misreading: Option<Misreading>,
+    pub presumes_midnight: bool,
     pub ignored_meters: BTreeSet<String>,
     pub coarse_gaps: Vec<Gap>,
     pub fine_meters: FineMeters,
@@ -82,6 +83,7 @@ impl<'a> Draft<'a> {
             unwanted: 0,
             titles: 0,
             misreading: None,
+            presumes_midnight: false,
             quantities: Vec::new(),
             paces: Paces::new(options.interval_end),
             coarse_gaps: Vec::new(),
@@ -110,6 +112,11 @@ impl<'a> Draft<'a> {
             (_, Some(Merge::Sum)) => RowKind::Event,
             _ => RowKind::Reading,
         };
+        ensure!(
+            kind != RowKind::Undated || quality != Quality::Estimate || value.is_none(),
+            "an estimate needs a time, or no actual reading could replace it: give the rows times, \
+             or add --quality WORD=gap to leave such rows out, or --quality WORD=actual to let them count"
+        );
         let flags = match source.per {
             Some(_) if kind == RowKind::Reading && !self.is_played => Entry::KEYED | Entry::IN_SERIES,
             Some(_) => Entry::KEYED,
@@ -205,6 +212,7 @@ impl<'a> Draft<'a> {
             left_out,
             names: Default::default(),
             misreading,
+            presumes_midnight: self.presumes_midnight,
             coarse_gaps: self.coarse_gaps,
             fine_meters: self.fine_meters,
         })
@@ -254,7 +262,8 @@ impl Settled<'_> {
     }
 
     fn start_intervals(&mut self) -> Result<()> {
-        lengths::start(self.unstarted.take().unwrap_or_default(), |Unstarted { entry, has_clear_time }, start| {
+        let zone = self.options.time_zone.as_ref();
+        lengths::start(self.unstarted.take().unwrap_or_default(), zone, |Unstarted { entry, has_clear_time }, start| {
             let end_ms = if self.options.no_spans { 0 } else { entry.time_ms };
             match start {
                 Ok(time_ms) => self.push(Entry { time_ms, end_ms, ..entry }, has_clear_time[0]),

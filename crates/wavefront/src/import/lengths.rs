@@ -6,7 +6,8 @@ use super::sort::{Item, Sorter};
 use super::times::Stamp;
 use super::values::Quality;
 use anyhow::{Result, ensure};
-use jiff::{SignedDuration, Span};
+use jiff::tz::TimeZone;
+use jiff::{SignedDuration, Span, Timestamp, Unit};
 use std::ops::Range;
 use std::str::FromStr;
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
@@ -18,6 +19,8 @@ const STEP_MS_MAX: u64 = 60 * MINUTE_MS;
 const STEADY_STEPS: u32 = 8;
 /// Steps are alike if they differ by at most one part in so many, as days, months and a logger's late stamps do.
 const ALIKE_PARTS: u64 = 8;
+/// Where stamps are uneven, a meter's first interval is cut by at least one part in so many.
+const SPARED_PARTS: u64 = 100;
 const GAP_ROWS: &str = "give each missing interval a row without a value";
 
 #[derive(Clone, Copy)]
@@ -149,7 +152,11 @@ impl Item for Unstarted {
 }
 
 /// Gives `take` each row with its start, or with why it has none.
-pub fn start(rows: Sorter<Unstarted>, mut take: impl FnMut(Unstarted, Result<u64, String>)) -> Result<()> {
+pub fn start(
+    rows: Sorter<Unstarted>,
+    zone: Option<&TimeZone>,
+    mut take: impl FnMut(Unstarted, Result<u64, String>),
+) -> Result<()> {
     let rows = rows.finish()?;
     let (mut ahead, mut ends, mut meter) = (rows.cursor()?, Vec::new(), None);
     let mut next = ahead.next()?.map(|row| row.entry);
@@ -162,20 +169,59 @@ pub fn start(rows: Sorter<Unstarted>, mut take: impl FnMut(Unstarted, Result<u64
                 next = ahead.next()?.map(|row| row.entry);
             }
         }
-        let length_ms = length_ms(&ends, ends.partition_point(|&end_ms| end_ms < row.entry.time_ms));
+        let (end_ms, is_first) = (row.entry.time_ms, row.entry.time_ms == ends[0]);
+        let model = model(&ends, ends.partition_point(|&other_ms| other_ms < end_ms));
+        let start_ms = model.map(|place| ends[place - 1]..ends[place]).map(|model| {
+            let safe_ms = is_first.then(|| least_length_ms(&ends, model.end - model.start)).flatten();
+            safe_ms.map_or_else(|| start_like(end_ms, model, zone), |length_ms| end_ms - length_ms)
+        });
         let problem = || format!("the rows around it do not tell how long its interval is: {GAP_ROWS}, or its start");
-        take(row, length_ms.map(|length_ms| row.entry.time_ms - length_ms).ok_or_else(problem));
+        take(row, start_ms.ok_or_else(problem));
     }
     Ok(())
 }
 
+/// How long a first interval is at least, if the steps that are like this one show uneven stamps. One that reached a
+/// second into the last of an earlier file would cost a whole volume.
+fn least_length_ms(ends: &[u64], step_ms: u64) -> Option<u64> {
+    let alike = || ends.windows(2).map(|pair| pair[1] - pair[0]).filter(|&it| is_like(it, step_ms));
+    let (least_ms, most_ms) = (alike().min()?, alike().max()?);
+    // Days and months differ by the calendar. A single step tells only by its odd length.
+    let is_uneven = match alike().nth(1) {
+        Some(_) => least_ms < most_ms && alike().any(|it| it % (60 * MINUTE_MS) != 0),
+        None => step_ms > MINUTE_MS && !step_ms.is_multiple_of(MINUTE_MS),
+    };
+    is_uneven.then(|| least_ms - (most_ms - least_ms).max(least_ms / SPARED_PARTS))
+}
+
+fn is_like(one_ms: u64, other_ms: u64) -> bool {
+    one_ms.abs_diff(other_ms) <= one_ms.min(other_ms) / ALIKE_PARTS
+}
+
+/// An interval of whole days or months has its like by the calendar.
+fn start_like(end_ms: u64, model: Range<u64>, zone: Option<&TimeZone>) -> u64 {
+    let by_calendar = || {
+        let zone = zone.filter(|_| end_ms != model.end)?;
+        let local = |ms: u64| Some(zone.to_datetime(Timestamp::from_millisecond(ms as i64).ok()?));
+        let (from, to) = (local(model.start)?, local(model.end)?);
+        let length =
+            from.date().until((Unit::Month, to.date())).ok().filter(|it| from.time() == to.time() && !it.is_zero())?;
+        zone.to_timestamp(local(end_ms)?.checked_sub(length).ok()?).ok()?.as_millisecond().try_into().ok()
+    };
+    by_calendar().unwrap_or(end_ms - (model.end - model.start))
+}
+
+/// The place of the end whose step gives the length of this one's interval.
 /// The first interval is as long as the second. A step that is longer than one beside it, and like neither, hides missing rows.
-fn length_ms(ends: &[u64], place: usize) -> Option<u64> {
+fn model(ends: &[u64], place: usize) -> Option<usize> {
     let step = |place: usize| Some(ends.get(place)? - ends[place.checked_sub(1)?]);
     let place = place.max(1);
     let (before, own, after) = (step(place - 1), step(place)?, step(place + 1));
-    let is_like = |one: u64, other: u64| one.abs_diff(other) <= one.min(other) / ALIKE_PARTS;
     let beside = || [before, after].into_iter().flatten();
     let is_whole = beside().any(|it| is_like(it, own)) || beside().all(|it| it > own);
-    if is_whole { Some(own) } else { before.filter(|_| before == after) }
+    if is_whole {
+        Some(place)
+    } else {
+        before.zip(after).filter(|&(one, other)| is_like(one, other)).map(|_| place - 1)
+    }
 }

@@ -225,8 +225,26 @@ impl<'a> Meters<'a> {
         Ok(Err(parts.next().zip(parts.next()).unwrap_or_default()))
     }
 
-    /// Refuses a meter whose readings would replace those of another file's meter.
+    /// A price that has the key of a meter in its file.
+    fn keyed_price(&self) -> Option<&'a SignalInfo> {
+        let keys =
+            |source: &SignalInfo| self.owners.get(source.id.index()).map(|it| &it.by_key).filter(|it| !it.is_empty());
+        let written = || self.signals.values().filter_map(|&source| Some((source, keys(source)?)));
+        let prices = Vec::from_iter(written().filter(|it| it.0.is_price && it.1.keys().any(|&key| key != 0)));
+        let meters = Vec::from_iter(written().take_while(|_| !prices.is_empty()).filter(|it| !it.0.is_price));
+        let is_a_meters = |key: &u64| *key != 0 && meters.iter().any(|it| it.1.contains_key(key));
+        prices.iter().filter(|it| it.1.keys().any(is_a_meters)).map(|it| it.0).min_by_key(|it| it.id)
+    }
+
+    /// Refuses a meter whose readings would replace those of another file's meter, and a price that would outrank its correction.
     pub fn check_keys(&self) -> Result<()> {
+        if let Some(SignalInfo { name, .. }) = self.keyed_price() {
+            bail!(
+                "the price {name:?} is the same for all meters, and with a meter's key it would outrank its own correction.\n\
+                 Leave it out with --ignore or --only, and import it by itself, without the meters' keys and qualities. \
+                 Keep the keys only to correct a price that was imported with them."
+            );
+        }
         if let Some(name) = &self.unknown_column {
             bail!(
                 "the column {} is no meter that the cluster knows. If it holds something else, say what, as in \

@@ -7,10 +7,13 @@ use super::Sheet;
 use super::entry::RowKind;
 use super::row::{Row, Standing};
 use super::sheet::signal;
+use super::sort::{Item, Sorted, Sorter};
 use anyhow::Result;
 use rustc_hash::FxHashMap;
+use std::borrow::Borrow;
 use wavefront_graph::SignalId;
 use wavefront_proto::{BATCH_UPDATES_MAX, Survey};
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 #[derive(Default)]
 pub struct Newest {
@@ -18,6 +21,26 @@ pub struct Newest {
     from_ms: FxHashMap<(u32, u64), [u64; 2]>,
     /// By the cluster's clock.
     now_ms: u64,
+}
+
+/// In this order, a key's readings for several sources go in one batch.
+#[derive(Clone, Copy, Immutable, IntoBytes, TryFromBytes)]
+#[repr(transparent)]
+pub struct KeyByKey(Row);
+
+impl Item for KeyByKey {
+    type Key = (u64, u32, u64, u64, u64);
+
+    fn key(&self) -> Self::Key {
+        let Self(row) = self;
+        (row.key, row.source, row.time_ms, row.first.rows_before, row.place.rows_before)
+    }
+}
+
+impl Borrow<Row> for KeyByKey {
+    fn borrow(&self) -> &Row {
+        &self.0
+    }
 }
 
 impl Newest {
@@ -40,6 +63,16 @@ impl Newest {
             *from_ms = if needs_two && *from_ms > 0 { *from_ms } else { *last_ms };
         }
         Ok(newest)
+    }
+
+    pub fn rows(&self, sheet: &Sheet) -> Result<Sorted<KeyByKey>> {
+        let mut rows = Sorter::default();
+        sheet.rows.scan(|row| {
+            if self.has(row) {
+                rows.push(KeyByKey(*row));
+            }
+        })?;
+        rows.finish()
     }
 
     /// Whether it bears on what its meter will show: it is that reading, or overlaps it, or withdraws a later one.

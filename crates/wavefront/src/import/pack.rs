@@ -8,7 +8,9 @@ use super::progress::{Extent, Round};
 use super::record::Hull;
 use super::row::{Row, Standing};
 use super::sheet::{Groups, standing};
+use super::sort::{Item, Sorted};
 use anyhow::Result;
+use std::borrow::Borrow;
 use wavefront_client::Joiner;
 use wavefront_proto::BATCH_UPDATES_MAX;
 
@@ -34,6 +36,22 @@ pub struct BatchLoad {
     pub fresh: u64,
     pub times: Hull,
     plain_groups: u64,
+    /// Of the newest readings: the last key, the size before it, and the most that any key has added.
+    key: Option<u64>,
+    before_key: [u64; 2],
+    key_max: [u64; 2],
+}
+
+impl BatchLoad {
+    /// Whether it is as large as this, in groups or in updates, or would be before it has all of a next key's.
+    fn lacks_room_for(&mut self, key: u64, size_max: [u64; 2]) -> bool {
+        let (size, mut needed) = ([self.groups, self.updates.update_count() as u64], [1; 2]);
+        if self.key.replace(key) != Some(key) {
+            self.key_max = [0, 1].map(|it| self.key_max[it].max(size[it] - self.before_key[it]).max(1));
+            (self.before_key, needed) = (size, self.key_max);
+        }
+        (0..2).any(|it| size[it] + needed[it] > size_max[it])
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -64,16 +82,16 @@ impl Packing<'_> {
     }
 }
 
-pub struct Packer<'a> {
+pub struct Packer<'a, T: Item> {
     packing: Packing<'a>,
     /// Its last is yet to be packed.
-    groups: Groups<'a>,
+    groups: Groups<'a, T>,
 }
 
-impl<'a> Packer<'a> {
+impl<'a, T: Item + Borrow<Row>> Packer<'a, T> {
     /// It begins behind the group with this number.
-    pub fn new(packing: Packing<'a>, after: u64) -> Result<Self> {
-        let mut groups = packing.sheet.groups()?;
+    pub fn new(packing: Packing<'a>, rows: &'a Sorted<T>, after: u64) -> Result<Self> {
+        let mut groups = Groups::of(rows)?;
         while groups.next()?.is_some() && groups.count <= after {}
         Ok(Self { packing, groups })
     }
@@ -84,7 +102,7 @@ impl<'a> Packer<'a> {
         while let Some(group) = self.groups.last() {
             let mut rows = group.iter().filter(|row| packing.takes(row)).peekable();
             if let Some(row) = rows.peek() {
-                if self.is_full(&load, *first_ms.get_or_insert(row.time_ms), row.time_ms) {
+                if self.is_full(&mut load, *first_ms.get_or_insert(row.time_ms), row) {
                     break;
                 }
                 for row in rows {
@@ -101,15 +119,16 @@ impl<'a> Packer<'a> {
         Ok(Some(load).filter(|load| load.groups > 0))
     }
 
-    fn is_full(&self, load: &BatchLoad, first_ms: u64, next_ms: u64) -> bool {
+    fn is_full(&self, load: &mut BatchLoad, first_ms: u64, next: &Row) -> bool {
         let Packing { stage, is_played, groups_max, .. } = self.packing;
         if stage == Stage::Newest {
-            return load.groups >= groups_max || load.updates.update_count() >= BATCH_UPDATES_MAX;
+            return load.lacks_room_for(next.key, [groups_max, BATCH_UPDATES_MAX as u64]);
         }
         let is_large = load.plain_groups >= BATCH_ROWS_MAX
             || load.groups >= KEYED_ROWS_MAX
             || load.updates.update_count() >= KEYED_UPDATES_MAX;
-        load.groups >= groups_max || if is_played { next_ms != first_ms || first_ms == 0 && is_large } else { is_large }
+        load.groups >= groups_max
+            || if is_played { next.time_ms != first_ms || first_ms == 0 && is_large } else { is_large }
     }
 
     #[inline]

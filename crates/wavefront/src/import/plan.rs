@@ -209,8 +209,11 @@ mod tests {
             let groups_max @ 1.. = (rows - sent.len()) as u64 else { break };
             record.aim_at(agenda.after(round));
             let (stage, newest) = (Stage::Round(round), &Default::default());
-            let mut packer =
-                Packer::new(Packing { sheet, agenda, stage, newest, earlier: &[], is_played, groups_max }, 0)?;
+            let mut packer = Packer::new(
+                Packing { sheet, agenda, stage, newest, earlier: &[], is_played, groups_max },
+                &sheet.rows,
+                0,
+            )?;
             let mut groups = sheet.groups()?;
             while let Some(load) = packer.next().now_or_never().unwrap()? {
                 record.advance(load.rows);

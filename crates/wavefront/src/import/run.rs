@@ -18,12 +18,14 @@ use super::past;
 use super::plan::{AFTER_REPLACEMENT, Planner};
 use super::progress::{Progress, Round};
 use super::record::{Owed, Record, Unchecked};
-use super::row::Standing;
+use super::row::{Row, Standing};
 use super::sheet::signal;
 use super::sketch;
+use super::sort::{Item, Sorted};
 use super::trial::try_events;
 use anyhow::{Result, anyhow, bail, ensure};
 use jiff::tz::TimeZone;
+use std::borrow::Borrow;
 use wavefront_client::{Batch, Client, Error};
 use wavefront_graph::{OnConflict, Sender};
 use wavefront_proto::Survey;
@@ -188,11 +190,11 @@ impl Pass<'_> {
         self.due_count = agenda.due_count(sheet)?;
 
         let newest = &self.send_newest().await?;
-        self.send(Stage::Round(Round::Owed), newest).await?;
+        self.send(Stage::Round(Round::Owed), newest, &sheet.rows).await?;
         self.record.owed = Owed::default();
         for round in [Round::Begun, Round::Gained] {
             self.record.aim_at(self.sent.agenda.after(round));
-            self.send(Stage::Round(round), newest).await?;
+            self.send(Stage::Round(round), newest, &sheet.rows).await?;
         }
 
         let mut findings = Uncounted::default();
@@ -243,18 +245,18 @@ impl Pass<'_> {
         let now_ms = self.notes.save(&self.record, Batch::new()).await?.ok_or(Overtaken)?.time_ms;
         self.saved = Some(self.record.clone());
         let newest = Newest::of(sheet, survey, now_ms)?;
-        self.send(Stage::Newest, &newest).await?;
+        self.send(Stage::Newest, &newest, &newest.rows(sheet)?).await?;
         Ok(newest)
     }
 
-    async fn send(&mut self, stage: Stage, newest: &Newest) -> Result<()> {
+    async fn send(&mut self, stage: Stage, newest: &Newest, rows: &Sorted<impl Item + Borrow<Row>>) -> Result<()> {
         let Import { sheet, is_played, .. } = *self.import;
         let (agenda, earlier) = (&self.sent.agenda.clone(), &self.tally.passes.clone());
         if matches!(stage, Stage::Round(round) if !agenda.may_have_rows(round)) {
             return Ok(());
         }
         let packing = Packing { sheet, agenda, stage, newest, earlier, is_played, groups_max: u64::MAX };
-        let (mut packer, mut saved_through) = (Packer::new(packing, 0)?, 0);
+        let (mut packer, mut saved_through) = (Packer::new(packing, rows, 0)?, 0);
         let mut next = packer.next().await?;
         while let Some(load @ BatchLoad { groups, through, lines, .. }) = next {
             (self.progress)(sheet.update_count() - self.due_count);
@@ -266,7 +268,7 @@ impl Pass<'_> {
             match error.downcast_ref() {
                 // Too much for one batch.
                 Some(Error::Invalid(_)) if groups > 1 => {
-                    packer = Packer::new(Packing { groups_max: groups / 2, ..packing }, saved_through)?;
+                    packer = Packer::new(Packing { groups_max: groups / 2, ..packing }, rows, saved_through)?;
                     next = packer.next().await?;
                 }
                 Some(Error::Stopped(cause)) => bail!(

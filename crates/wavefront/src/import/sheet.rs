@@ -6,8 +6,9 @@ use super::misread::Misreading;
 use super::progress::Extent;
 use super::record::Hull;
 use super::row::{Row, Standing};
-use super::sort::{Cursor, Sorted, Sorter};
+use super::sort::{Cursor, Item, Sorted, Sorter};
 use anyhow::Result;
+use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
 use wavefront_client::SignalInfo;
 use wavefront_graph::{KeyName, Naming, Quality, SignalId, Update};
@@ -25,6 +26,8 @@ pub struct Sheet<'a> {
     pub(super) sources: Vec<u32>,
     pub(super) selection: Selection,
     pub(super) misreading: Option<Misreading>,
+    /// Some of its dates have no time of day.
+    pub(super) presumes_midnight: bool,
     /// Those in which its rows do not withdraw every reading that could begin there.
     pub(super) coarse_gaps: Vec<Gap>,
     pub(super) fine_meters: FineMeters,
@@ -82,6 +85,17 @@ impl<'a> Sheet<'a> {
         self.summary.extents.iter().map(|extent| extent.rows).sum::<u64>() - self.summary.superseded
     }
 
+    /// A date alone could be a gas day's, whose volume would count for the day before.
+    pub fn check_days(&self, survey: &wavefront_proto::Survey) -> Result<()> {
+        let is_shifted = |source: &&u32| self.presumes_midnight && survey.of_shifted_days.binary_search(source).is_ok();
+        let Some(&source) = self.sources.iter().find(is_shifted) else { return Ok(()) };
+        anyhow::bail!(
+            "a date has no time of day, and {:?} counts in periods with a `day_from`: write behind each date \
+             when its day begins, as in 2027-01-05 06:00 for a gas day, or 2027-01-05 00:00",
+            self.name(SignalId(source))
+        )
+    }
+
     /// Those rows' updates, in the order in which they are sent.
     pub fn updates(&self) -> Result<impl Iterator<Item = Result<Update>>> {
         let mut groups = self.groups()?;
@@ -103,7 +117,7 @@ impl<'a> Sheet<'a> {
     }
 
     pub(super) fn groups(&self) -> Result<Groups<'_>> {
-        Ok(Groups { cursor: self.rows.cursor()?, group: Vec::new(), count: 0 })
+        Groups::of(&self.rows)
     }
 
     pub(super) fn extent(&self, kind: RowKind) -> Extent {
@@ -167,18 +181,22 @@ impl<'a> Sheet<'a> {
     }
 }
 
-pub(super) struct Groups<'a> {
-    cursor: Cursor<'a, Row>,
+pub(super) struct Groups<'a, T: Item = Row> {
+    cursor: Cursor<'a, T>,
     group: Vec<Row>,
     /// How many have been given.
     pub count: u64,
 }
 
-impl Groups<'_> {
+impl<'a, T: Item + Borrow<Row>> Groups<'a, T> {
+    pub fn of(rows: &'a Sorted<T>) -> Result<Self> {
+        Ok(Self { cursor: rows.cursor()?, group: Vec::new(), count: 0 })
+    }
+
     #[inline]
     pub fn next(&mut self) -> Result<Option<&[Row]>> {
         self.group.clear();
-        while let Some(row) = self.cursor.next()? {
+        while let Some(row) = self.cursor.next()?.map(T::borrow) {
             self.group.push(*row);
             if row.followers == 0 {
                 self.count += 1;

@@ -141,6 +141,11 @@ impl<'a> Stamps<'a> {
         }
     }
 
+    /// Whether some date was taken for its midnight.
+    pub fn presumes_midnight(&self) -> bool {
+        self.times.has_bare_dates
+    }
+
     /// Offsets do not follow one another as ranges do.
     pub fn check_offsets(&self) -> Result<()> {
         ensure!(
@@ -152,7 +157,8 @@ impl<'a> Stamps<'a> {
     }
 
     /// Days that run from 1 to 24 are stamped at the ends of their hours, and would be read an hour late.
-    pub fn check_hours(&self) -> Result<()> {
+    pub fn check_ends(&self) -> Result<()> {
+        self.times.check_februaries()?;
         ensure!(
             self.short_clocks != (true, true),
             "some times of day have minutes, like 115, so one like 15 could be 00:15 or 15:00: write them like 0015 or 00:15"

@@ -59,10 +59,11 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
             let is_guessed = |line| !options.is_title(line) && table.titles.iter().any(|title| title.line == line);
             titles::check(heads, reader.signals, header.is_dated(), is_guessed)?;
             table.days.end_date(&mut draft.problems);
-            table.stamps.check_hours()?;
+            table.stamps.check_ends()?;
             // A row's own problem has the better advice.
             table.stamps.check_offsets().or_else(|doubt| draft.problems.check().and(Err(doubt)))?;
             draft.misreading = table.stamps.has_ranges.then_some(Misreading::RangeAsOffset);
+            draft.presumes_midnight = table.stamps.presumes_midnight();
             draft.ignored_meters = header.ignored_meters(options).collect();
             return Ok((meters, draft));
         }

@@ -25,12 +25,14 @@ pub(super) fn signals() -> Vec<SignalInfo> {
         ("dial", "int"),
         ("own", "tariff"),
         ("plan", "int"),
+        ("spot", "int"),
     ];
     let describe = |(id, (name, value_type)): (u32, (&str, &str))| SignalInfo {
         is_mapping: Some(name == "plan"),
         naming: Default::default(),
         keeps_names: false,
         holds_keys: name == "plan",
+        is_price: name == "spot",
         version: 0,
         born_in: 0,
         takes_estimates: name != "events",
@@ -200,7 +202,7 @@ fn an_empty_key_or_time_among_filled_ones_is_refused() {
 
 #[test]
 fn units_and_qualities_are_used_or_refused() {
-    let file = "source,value,unit,quality\nlive,500,Wh,ok\nlive,1.25,kWh,Estimated\nlive,9999,kWh,invalid";
+    let file = "source,value,unit,quality\nlive,500,Wh,ok\nlive,1.25,kWh,Substituted\nlive,9999,kWh,invalid";
     is_refused(file, "", "--unit Wh");
     means(file, "--unit Wh", &["live 0 500", "live 0 1250", "1 gaps"]);
     means(&file.replace("live", "kwh"), "--unit kWh", &["kwh 0 0.5", "kwh 0 1.25", "1 gaps"]);

@@ -10,6 +10,7 @@ use jiff::fmt::strtime;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
 use jiff::{SignedDuration, Span, Timestamp};
 use std::borrow::Cow;
+use std::cell::Cell;
 use wavefront_graph::{check_at_ms, offsets_of};
 
 const DATES: [&str; 12] = [
@@ -47,6 +48,7 @@ const ABBREVIATIONS: [(&[&str], i32); 15] = [
     (&["PDT"], -420),
 ];
 const FORM: &str = "write times like 2027-01-05 14:30";
+const LAST_DAY: &str = "the beginning of a month's last day, which its interval would lack: write 24:00 behind it, or give each row its start";
 pub const COUNTED_HOURS: &str = "if the file counts the hours of each day, add --hours-from-midnight";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -160,6 +162,10 @@ pub struct Times {
     zone: Option<TimeZone>,
     /// The length of the intervals, if times are their ends.
     interval: Option<Span>,
+    /// Whether a date has come without a time of day.
+    pub has_bare_dates: bool,
+    /// Of ends of months or years at midnight on a 28th or 29th: whether one was its month's last day, and whether one was not.
+    february: Cell<[bool; 2]>,
     /// No text fits two of these in different ways, so the last one that fitted can be tried first.
     formats: Vec<String>,
 }
@@ -181,7 +187,7 @@ impl Times {
             zone.is_some() || interval.is_none_or(|interval| SignedDuration::try_from(interval).is_ok()),
             "days and months differ in length: add --time-zone to this --interval-end"
         );
-        Ok(Self { order, zone, interval, formats })
+        Ok(Self { order, zone, interval, has_bare_dates: false, february: Default::default(), formats })
     }
 
     /// When the reading was taken, or its interval began.
@@ -221,12 +227,11 @@ impl Times {
         reading_ms(match self.interval {
             Some(length) => {
                 let end = moment.to_zoned_datetime(self.zone.clone().unwrap_or(TimeZone::UTC));
-                let is_last_day = end.day() >= 30 && end.day() == end.days_in_month() && end.time() == Time::MIN;
-                ensure!(
-                    length.get_months() == 0 || !is_last_day,
-                    "is the beginning of a month's last day, which its interval would lack: \
-                     write 24:00 behind it, or give each row its start"
-                );
+                if (length.get_years(), length.get_months()) != (0, 0) && end.time() == Time::MIN && end.day() >= 28 {
+                    let (is_last, [had_last, had_other]) = (end.day() == end.days_in_month(), self.february.get());
+                    ensure!(!is_last || end.day() < 30, "is {LAST_DAY}");
+                    self.february.set([had_last || is_last, had_other || !is_last]);
+                }
                 let start = end.checked_sub(length)?;
                 // Where the clocks skip midnight, a day begins at 01:00, and the day before does not.
                 let is_in_days = length.get_hours() == 0 && SignedDuration::try_from(length).is_err();
@@ -234,6 +239,12 @@ impl Times {
             }
             None => moment,
         })
+    }
+
+    /// Months may well end as the 28th begins, but only another month shows that.
+    pub fn check_februaries(&self) -> Result<()> {
+        ensure!(self.february.get() != [true, false], "an end in February is {LAST_DAY}");
+        Ok(())
     }
 
     fn check_order(&self, text: &str) -> Result<()> {
@@ -250,7 +261,9 @@ impl Times {
         let text: Cow<str> =
             if is_compact(text) { format!("{} {}", &text[..8], clock(&text[8..])).into() } else { text.into() };
         let (local, offset) = self.local(text.trim_end())?;
-        Ok(Spelled { local, offset, zone_name, has_clock: text.contains(':') })
+        let has_clock = text.contains(':');
+        self.has_bare_dates |= !has_clock;
+        Ok(Spelled { local, offset, zone_name, has_clock })
     }
 
     pub(super) fn moments(

@@ -1166,42 +1166,72 @@ fn a_gap_withdraws_the_short_intervals_of_an_older_file_that_comes_later() {
     }
 }
 
-/// Imports the files in turn, of which any may be refused.
-fn after_importing(sources: Value, reactors: Value, flags: &str, files: &[&str]) -> Option<Value> {
-    let site = Site::of(json!({"sources": sources, "reactors": reactors}), 1, &[]);
-    let is_taken = |(nth, file)| {
-        let shell = site.save(&format!("{nth}.csv"), file);
-        shell.command(&format!("import {nth}.csv {flags}")).output().unwrap().status.success()
-    };
-    files.iter().enumerate().all(is_taken).then(|| site.values())
+#[test]
+fn a_meters_newest_values_for_two_sources_go_in_one_wave() {
+    let by_meter = |name, kind, inputs: &[&str]| json!({"name": name, "kind": kind, "per": "meter", "inputs": inputs});
+    let mut high = by_meter("high", "threshold", &["both"]);
+    high["params"] = json!({"on_above": 750, "off_below": 740});
+    let site = Site::of(
+        json!({"keys": {"meter": {"expected": 60_000, "retain_days": 40}},
+            "sources": [{"name": "p", "per": "meter"}, {"name": "q", "per": "meter"}],
+            "reactors": [by_meter("both", "sum", &["p", "q"]), high,
+                {"name": "all", "kind": "group_sum", "inputs": ["both"]},
+                {"name": "most", "kind": "peak", "inputs": ["all"]}]}),
+        1,
+        &[],
+    );
+    let now_s = jiff::Timestamp::now().as_second();
+    for (name, at_s, values) in [("before.csv", now_s - 900, "300,400"), ("after.csv", now_s - 60, "400,300")] {
+        let rows = String::from_iter((0..50_001).map(|key| format!("{key},{at_s},{values}\n")));
+        site.save(name, format!("key,time,p,q\n{rows}")).ok(&format!("import {name}"));
+    }
+    let most = serde_json::from_str::<Value>(&site.shell.ok("read most --json")).unwrap();
+    assert_eq!(most["values"]["most"], 700 * 50_001);
 }
 
 #[test]
-#[should_panic = "an open bug"]
-fn a_price_beside_a_meters_reading_can_be_corrected() {
-    let sources = json!([{"name": "wh", "merge": "sum_by_key"}, {"name": "spot"}]);
-    let files = ["key,time,wh,spot\n7,2025-01-05T00:00Z,10,50\n", "time,spot,revision\n2025-01-05T00:00Z,20,1\n"];
-    let values = after_importing(sources, json!([]), "", &files);
-    assert!(values.is_none_or(|values| values["spot"] == 20), "an open bug");
+fn a_date_alone_needs_the_start_of_its_day_where_periods_have_another() {
+    let days = json!({"zone": "UTC", "period": "day", "day_from": "06:00"});
+    let site = Site::of(
+        json!({"sources": [{"name": "gas"}, {"name": "power"}], "reactors": [
+            {"name": "used", "kind": "total", "inputs": ["gas"]},
+            {"name": "daily", "kind": "close", "inputs": ["used"], "params": days}]}),
+        1,
+        &[],
+    );
+    let shell = site.save("days.csv", "date,value\n2025-01-05,1\n");
+    shell.fails("import days.csv --time-zone UTC --source gas", "2027-01-05 06:00 for a gas day");
+    shell.ok("import days.csv --time-zone UTC --source power");
+    site.save("days.csv", "date,value\n2025-01-05 06:00,1\n").ok("import days.csv --time-zone UTC --source gas");
+    assert!(site.shell.ok("series gas --from 2025-01-01T00:00Z --json").contains("1736056800000"));
 }
 
 #[test]
-#[should_panic = "an open bug"]
+fn a_price_beside_a_meters_reading_is_refused_and_a_dial_is_not() {
+    let site = Site::of(
+        json!({"sources": [{"name": "wh", "merge": "sum_by_key"}, {"name": "spot", "initial": 1}, {"name": "dial"}],
+            "reactors": [{"name": "bill", "kind": "bill", "inputs": ["spot", "wh"]},
+                {"name": "used", "kind": "register", "inputs": ["dial"]}]}),
+        1,
+        &[],
+    );
+    let (shell, cause) = (site.save("a.csv", "key,time,wh,spot,dial\n7,2025-01-05T00:00Z,10,50,1\n"), "outrank");
+    shell.fails("import a.csv", cause);
+    shell.fails("write wh 10 spot 50 --key 7 --at 2025-01-05T00:00Z --writer w --seq 1", cause);
+    shell.ok("write wh 10 dial 1 --key 7 --at 2025-01-05T00:00Z");
+    shell.ok("import a.csv --ignore spot");
+    shell.ok("import a.csv --ignore wh --ignore dial --ignore key");
+    assert_eq!(site.values()["bill"], 500);
+    site.save("b.csv", "time,spot,revision\n2025-01-05T00:00Z,20,1\n").ok("import b.csv");
+    assert_eq!(site.values()["bill"], 200);
+}
+
+#[test]
 fn no_volume_is_lost_between_two_files_with_uneven_stamps() {
     let used = json!([{"name": "used", "kind": "total", "inputs": ["wh"]}]);
-    let files = ["end,value\n1736035200,1\n1736036102,1\n", "end,value\n1736037000,1\n1736037901,1\n"];
-    let values = after_importing(json!([{"name": "wh"}]), used, "--source wh --interval-end auto", &files);
-    assert!(values.is_none_or(|values| values["used"] == 4), "an open bug");
-}
-
-#[test]
-#[should_panic = "an open bug"]
-fn a_gas_day_without_a_time_is_not_billed_on_the_day_before() {
-    let days = json!({"zone": "UTC", "period": "day", "day_from": "06:00"});
-    let reactors = json!([
-        {"name": "used", "kind": "total", "inputs": ["gas"]},
-        {"name": "daily", "kind": "close", "inputs": ["used"], "params": days}]);
-    let file = "date,value\n2025-01-05,1\n";
-    let values = after_importing(json!([{"name": "gas"}]), reactors, "--source gas --time-zone UTC", &[file]);
-    assert!(values.is_none(), "an open bug: nothing says when that day begins");
+    let site = Site::of(json!({"sources": [{"name": "wh"}], "reactors": used}), 1, &[]);
+    for (name, rows) in [("a.csv", "1736035200,1\n1736036102,1\n"), ("b.csv", "1736037000,1\n1736037901,1\n")] {
+        site.save(name, format!("end,value\n{rows}")).ok(&format!("import {name} --source wh --interval-end auto"));
+    }
+    assert_eq!(site.values()["used"], 4);
 }

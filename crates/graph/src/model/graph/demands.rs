@@ -126,6 +126,13 @@ impl Graph {
         self.demand(id).is_price_source
     }
 
+    /// Whether it is such a source with one value for all meters, whose keys only say which of two updates is newer.
+    #[doc(hidden)]
+    pub fn is_shared_price(&self, id: SignalId) -> bool {
+        let is_plain = self.is_source(id) && self.per(id).is_none() && self.merge(id) == crate::Merge::Last;
+        is_plain && self.is_price_source(id) && self.tracks(id).is_empty()
+    }
+
     /// Whether a late price or mapping may need its amounts again.
     #[doc(hidden)]
     pub fn is_pulled(&self, id: SignalId) -> bool {

@@ -128,6 +128,7 @@ mod tests {
             naming: Default::default(),
             keeps_names: false,
             holds_keys: false,
+            is_price: false,
             version: 0,
             takes_estimates: false,
         };
