@@ -39,10 +39,9 @@ All nodes see the same cells, so a load balancer would otherwise drop them all, 
 
 ## What is left
 
-- The first burst for a reactor is late if that is over about five times slower than it declares, or than 0.25 ms.
-- Standard kinds declare one cost, so corrections right after history on the same source still go by bytes.
+[Each source now pays for itself](each-source-pays-for-itself.md), which has ended the late first bursts and the corrections after history.
+
 - Each primary takes at least one batch, so many shards can let in more than 2 s of huge batches.
-- A slow plain kind that declares no cost gets many waves before it is measured.
 - Turns go by batches. A writer of many tiny batches to an overloaded source gets no more turns than those who flood it.
 - Seed 16 of `scenarios/cases/slow-links-overloaded.toml` has an output over 2 s late since shares wait to be asked for behind a jammed link. Beginning that at 1 s, and not at 450 ms, passed all 28 seeds, but a real small write then waited 7 s in one run of three.
 

@@ -147,7 +147,7 @@ pub use types::rule_set::RuleSet;
 pub use types::series::{IntReadings, Steps};
 #[doc(hidden)]
 pub use types::stoppage::Stoppage;
-pub use types::time::{Clocks, WaveTime};
+pub use types::time::{Clocks, WakeSet, WaveTime};
 #[doc(hidden)]
 pub use types::traits::{Keying, OfCombined, Sort, Tracking, Traits};
 pub use types::value::{SignalId, Update, Value};

@@ -1,6 +1,7 @@
 //! What waves have lately cost a runner. One that brings its cell something is *fed*.
 
 use crate::context::Context;
+use crate::health::CRAWLING_RATIO;
 use crate::types::Micros;
 use crate::types::timeout::{BURST_US, LAG, MEMORY_US};
 
@@ -27,11 +28,13 @@ pub struct Costs {
     pub empty_us: Micros,
     /// How many of those it has run since that last could rise, and what the quickest took.
     empty_run: Option<(usize, Micros)>,
-    /// When it last finished one that was fed, and one that was long.
+    /// When it last finished one that was fed.
     fed_at_us: Micros,
-    long_at_us: Option<Micros>,
-    /// What the last that was fed took.
+    /// Until when a twin that does not crawl may still be at one that was long.
+    long_until_us: Micros,
+    /// What the last that was fed took, and how many such its job had.
     last_us: Micros,
+    last_fed: usize,
     /// Whether it has an author's code, which may be slow whenever it runs.
     has_own_kinds: bool,
 }
@@ -60,7 +63,7 @@ impl Costs {
         blend(&mut self.turnaround_us, turnaround_us, waves);
         let empty_us = (self.empty_us * (waves - fed) as Micros).min(work_us / 2);
         if work_us > BURST_US * fed.max(1) as Micros {
-            self.long_at_us = Some(cx.mono_us());
+            self.long_until_us = self.long_until_us.max(cx.mono_us() + MEMORY_US.max(CRAWLING_RATIO * work_us));
         }
         if fed == 0 {
             // A batch that might feed it is not to wait for what others once cost.
@@ -77,7 +80,7 @@ impl Costs {
             self.empty_run = (count < EMPTY_RUN_WAVES).then_some((count, least_us));
             self.empty_us = if self.empty_run.is_some() { self.empty_us.min(least_us) } else { least_us };
         } else {
-            self.fed_at_us = cx.mono_us();
+            (self.fed_at_us, self.last_fed) = (cx.mono_us(), fed);
             blend(&mut self.fed_work_us, work_us - empty_us, fed);
             blend(&mut self.fed_us, turnaround_us.saturating_sub(empty_us), fed);
             // Two long waves in a row are no pause, and one that is far shorter ends a spell of long ones.
@@ -89,7 +92,7 @@ impl Costs {
     }
 
     pub fn had_long_wave(&self, cx: &Context) -> bool {
-        self.long_at_us.is_some_and(|at_us| cx.since(at_us) < MEMORY_US)
+        cx.mono_us() < self.long_until_us
     }
 
     fn of(&self, JobWaves { waves, fed }: JobWaves) -> Micros {
@@ -97,9 +100,12 @@ impl Costs {
     }
 
     /// How many of these waves are one job. Each says whether it is fed.
+    ///
+    /// A backlog may be there because its waves cost far more than the last did, so jobs grow only by doubling.
     pub fn stretch(&self, mut waves: impl Iterator<Item = bool>) -> JobWaves {
         let mut stretch = JobWaves::default();
         while self.of(stretch).max(self.empty_us * stretch.waves as Micros) <= JOB_US_MAX
+            && stretch.fed < 2 * self.last_fed.max(1)
             && let Some(is_fed) = waves.next()
         {
             stretch = JobWaves { waves: stretch.waves + 1, fed: stretch.fed + usize::from(is_fed) };
@@ -125,5 +131,36 @@ impl Costs {
     /// A job that takes longer is far longer than usual.
     pub fn bound_us(&self, stretch: JobWaves) -> Micros {
         (4 * self.of(stretch)).min(BURST_US)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ONE: JobWaves = JobWaves { waves: 1, fed: 1 };
+
+    #[test]
+    fn cheap_waves_do_not_size_the_job_of_a_sudden_backlog() {
+        let (cx, mut costs) = (&Context::for_tests(), Costs::default());
+        (0..20).for_each(|_| costs.on_ran(cx, ONE, 10, 10));
+        let sizes = [(); 4].map(|()| {
+            let stretch = costs.stretch(std::iter::repeat_n(true, 500));
+            costs.on_ran(cx, stretch, 10 * stretch.fed as Micros, 10 * stretch.fed as Micros);
+            stretch.fed
+        });
+        assert_eq!(sizes, [2, 4, 8, 16]);
+    }
+
+    #[test]
+    fn a_long_wave_is_remembered_until_only_a_twin_that_crawls_can_still_be_at_it() {
+        let (cx, mut costs) = (&mut Context::for_tests(), Costs::default());
+        costs.on_ran(cx, ONE, 8_000_000, 8_000_000);
+        let remembered = [20, 200].map(|seconds| {
+            cx.now.mono_us += seconds * 1_000_000;
+            costs.on_ran(cx, ONE, 10, 10);
+            costs.had_long_wave(cx)
+        });
+        assert_eq!(remembered, [true, false]);
     }
 }

@@ -14,7 +14,7 @@ pub const BYTES_MAX: usize = 16 << 20;
 const SMALL_BYTES_MAX: usize = 8 << 10;
 
 /// Each size of batch has its own room wherever writes wait, so that a backlog leaves live updates their way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, enum_map::Enum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, enum_map::Enum)]
 pub enum Size {
     Small,
     Large,

@@ -71,6 +71,16 @@ impl GaugeLoad {
 }
 
 impl Gauge {
+    /// It goes on from what another has learnt.
+    pub fn after(pipeline: Pipeline) -> Self {
+        Self { pipeline, ..Self::default() }
+    }
+
+    /// What is worth knowing long after the last batch.
+    pub fn into_lesson(self) -> Option<Pipeline> {
+        Some(self.pipeline).filter(Pipeline::was_ever_late)
+    }
+
     pub fn review(
         &mut self,
         cx: &Context,
@@ -99,11 +109,27 @@ impl Gauge {
         let usual = self.usual.bytes_in(moved_us, LAG.base_us + if is_own { 0 } else { 2 * stalled_us });
         self.limit[Size::Small] += usual + scale.trickle * stalled_us as usize / 1_000_000;
         self.is_lenient = !is_own && stalled_us > LAG.base_us;
+        let hang_us = if is_own { 0 } else { stalled_us.saturating_sub(BEHIND.base_us) };
+        self.limit[Size::Small] += scale.trickle_in_a_hang * hang_us as usize / 1_000_000;
+        self.limit.values_mut().for_each(|limit| *limit = scale.most.min(*limit));
     }
 
     /// Until the next review.
     pub fn set_limit(&mut self, size: Size, units: usize) {
         self.limit[size] = units;
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.load.batches == 0
+    }
+
+    /// Whether the open wave has fed it.
+    pub fn is_open(&self) -> bool {
+        self.open.batches > 0
+    }
+
+    pub fn forget_unfinished(&mut self) {
+        (self.waves, self.load, self.open) = Default::default();
     }
 
     pub fn load(&self, size: Size) -> usize {

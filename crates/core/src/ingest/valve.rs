@@ -71,6 +71,10 @@ pub struct Scale {
     at_first: BySize<usize>,
     /// In each second of a stall, so much is taken in small batches even if there were none before.
     pub trickle: usize,
+    /// And so much more in each after the first, unless the stall is of their own making. A reactor may hang.
+    pub trickle_in_a_hang: usize,
+    /// No measurement earns more.
+    pub most: usize,
     /// If all units cost alike, what is allowed for the way to the cells and back.
     distance_us: Option<Micros>,
 }
@@ -81,17 +85,49 @@ impl Scale {
     const SMALL_BYTES_AT_FIRST: usize = 128 << 10;
     /// The bytes at first grow by as much for each such part of the longest round trip.
     const DISTANCE_US: Micros = 5_000;
+    /// What one core corrects in the time of a queue, at 10 bytes and 0.1 ms for each reading.
+    const AMENDING_BYTES: u64 = 30_000;
+    /// A user's kind may take 0.4 s for each, and still be on time.
+    const RUNS_AT_FIRST: usize = 4;
 
     pub fn of_bytes(round_trip_us: Micros) -> Self {
         let times = (1 + round_trip_us / Self::DISTANCE_US) as usize;
         let at_first = BySize::from_array([Self::SMALL_BYTES_AT_FIRST * times, Self::BYTES_MIN * times]);
-        Self { least: Self::BYTES_MIN, at_first, trickle: Self::BYTES_MIN, distance_us: None }
+        let (least, trickle) = (Self::BYTES_MIN, Self::BYTES_MIN);
+        Self { least, at_first, trickle, trickle_in_a_hang: 0, most: usize::MAX, distance_us: None }
+    }
+
+    /// For readings that land among others, if so many such limits share a core.
+    pub fn of_amendments(sharers: u64) -> Self {
+        let bytes = Self::AMENDING_BYTES.div_ceil(sharers.max(1)) as usize;
+        Self { least: bytes.div_ceil(8), at_first: BySize::from_array([bytes; 2]), trickle: bytes, ..Self::of_bytes(0) }
     }
 
     pub fn of_keys(key_ns: u64, round_trip_us: Micros) -> Self {
         let keys = ((Pipeline::QUEUE.base_us + round_trip_us) * 1000 / key_ns).max(1) as usize;
         let (least, at_first) = (keys.div_ceil(64), BySize::from_array([keys; 2]));
-        Self { least, at_first, trickle: keys / 8, distance_us: Some(2 * round_trip_us) }
+        Self { least, at_first, trickle: keys / 8, distance_us: Some(2 * round_trip_us), ..Self::of_bytes(0) }
+    }
+
+    /// For keys that each visit very many others. A value that happens to change none says nothing of the next.
+    pub fn of_visits(key_ns: u64, is_plain: bool, round_trip_us: Micros) -> Self {
+        let scale = Self::of_keys(key_ns, round_trip_us);
+        match is_plain {
+            // All updates of a wave are one key, so this limits only how many waves have any.
+            true => Self { most: 2 * (scale.at_first[Size::Small] - 1) + 1, ..scale.starting_with(1) },
+            false => scale,
+        }
+    }
+
+    /// For users' kinds, which declare that much for a wave.
+    pub fn of_runs(wave_ns: u64, round_trip_us: Micros) -> Self {
+        let scale = Self::of_keys(wave_ns.max(1), round_trip_us);
+        let runs = scale.at_first[Size::Small].min(Self::RUNS_AT_FIRST);
+        Self { trickle: runs / 2, trickle_in_a_hang: Self::BYTES_MIN / 16, ..scale.starting_with(runs) }
+    }
+
+    fn starting_with(self, units: usize) -> Self {
+        Self { least: 1, at_first: BySize::from_array([units; 2]), ..self }
     }
 }
 
@@ -118,6 +154,15 @@ pub struct Pipeline {
 impl Pipeline {
     const GROWTH_MAX: usize = 4;
     const QUEUE: Timeout = Timeout::round_trip(300_000);
+
+    /// One in which so much has just been under way.
+    pub fn having_passed(cx: &Context, units: usize) -> Self {
+        Self { learnt: units, used_us: cx.mono_us(), ..Self::default() }
+    }
+
+    pub fn was_ever_late(&self) -> bool {
+        self.late_us.is_some()
+    }
 
     pub fn limit(&self, cx: &Context, scale: Scale, size: Size) -> usize {
         let is_recent = |at_us| !cx.is_past(at_us, PROMISE);

@@ -6,10 +6,12 @@
 //! ```
 
 mod digest;
+mod manner;
 mod rows;
 mod run;
 
-pub use run::{Updates, updates};
+pub use manner::{Manner, MannerClass};
+pub use run::{Updates, glance, updates};
 
 use super::Program;
 use super::codec::{Reader, put_bytes, put_varint};

@@ -88,6 +88,10 @@ impl<R: Reactor, C: Coding> Tuning for Tuned<R, C> {
         R::since(self.params.get())
     }
 
+    fn step_ms(&self) -> Option<u64> {
+        R::step_ms(self.params.get())
+    }
+
     fn input_of_dates(&self) -> Option<&str> {
         R::input_of_dates(self.params.get())
     }

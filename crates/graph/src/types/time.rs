@@ -30,6 +30,33 @@ pub struct Clocks {
     pub fell: bool,
     /// How far the right time may be ahead of the median, as while the leader doubts a jump. From version 6 on.
     pub doubt_ms: u64,
+    /// The reactors with `per` that step in time, and that this wave does not wake. From version 7 on.
+    pub asleep: WakeSet,
+}
+
+/// Some reactors, by their names. It is a Bloom filter, so one of thousands may be taken for a member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WakeSet(u64);
+
+impl WakeSet {
+    pub fn of(reactor: &str) -> Self {
+        let hash = xxhash_rust::xxh3::xxh3_64(reactor.as_bytes()).to_le_bytes();
+        hash[..4].iter().map(|byte| Self(1 << (byte % 64))).collect()
+    }
+
+    pub fn has(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+}
+
+impl FromIterator<Self> for WakeSet {
+    fn from_iter<T: IntoIterator<Item = Self>>(sets: T) -> Self {
+        Self(sets.into_iter().fold(0, |all, set| all | set.0))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,11 +71,13 @@ enum Course {
     Steady,
     Fell,
     InDoubt { fell: bool, doubt_ms: u64 },
+    WithSleepers { fell: bool, doubt_ms: u64, asleep: u64 },
 }
 
 impl From<Clocks> for StoredClocks {
-    fn from(Clocks { behind_ms, fell, doubt_ms }: Clocks) -> Self {
+    fn from(Clocks { behind_ms, fell, doubt_ms, asleep: WakeSet(asleep) }: Clocks) -> Self {
         let course = match (fell, doubt_ms) {
+            _ if asleep != 0 => Course::WithSleepers { fell, doubt_ms, asleep },
             (false, 0) => Course::Steady,
             (true, 0) => Course::Fell,
             _ => Course::InDoubt { fell, doubt_ms },
@@ -59,11 +88,13 @@ impl From<Clocks> for StoredClocks {
 
 impl From<StoredClocks> for Clocks {
     fn from(StoredClocks { behind_ms, course }: StoredClocks) -> Self {
-        match course {
-            Course::Steady => Self { behind_ms, fell: false, doubt_ms: 0 },
-            Course::Fell => Self { behind_ms, fell: true, doubt_ms: 0 },
-            Course::InDoubt { fell, doubt_ms } => Self { behind_ms, fell, doubt_ms },
-        }
+        let (fell, doubt_ms, asleep) = match course {
+            Course::Steady => (false, 0, 0),
+            Course::Fell => (true, 0, 0),
+            Course::InDoubt { fell, doubt_ms } => (fell, doubt_ms, 0),
+            Course::WithSleepers { fell, doubt_ms, asleep } => (fell, doubt_ms, asleep),
+        };
+        Self { behind_ms, fell, doubt_ms, asleep: WakeSet(asleep) }
     }
 }
 
@@ -83,12 +114,23 @@ impl WaveTime {
         Self { clocks: self.clocks.map(|clocks| Clocks { doubt_ms, ..clocks }), ..self }
     }
 
+    /// See [`Clocks::asleep`].
+    pub fn asleep(self) -> WakeSet {
+        self.clocks.unwrap_or_default().asleep
+    }
+
+    #[must_use]
+    pub fn with_asleep(self, asleep: WakeSet) -> Self {
+        Self { clocks: self.clocks.map(|clocks| Clocks { asleep, ..clocks }), ..self }
+    }
+
     /// The time of the next wave, in which the clocks show `clock_ms`.
     pub fn then(self, time_ms: u64, clock_ms: u64) -> Self {
         let behind_ms = time_ms.wrapping_sub(clock_ms) as i64;
         let gap_ms = time_ms.saturating_sub(self.time_ms);
         let outage_ms = if gap_ms > GAP_MS_MAX && self.time_ms > 0 { gap_ms } else { 0 };
-        Self { time_ms, clocks: Some(Clocks { behind_ms, fell: clock_ms < self.clock_ms(), doubt_ms: 0 }), outage_ms }
+        let clocks = Clocks { behind_ms, fell: clock_ms < self.clock_ms(), ..Clocks::default() };
+        Self { time_ms, clocks: Some(clocks), outage_ms }
     }
 
     /// The wake-ups that are due: those by wave time, those by the clocks, and those that wait for an outage.

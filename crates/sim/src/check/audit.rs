@@ -163,6 +163,7 @@ impl Auditor<'_> {
             let clock_ms = ledger.clocks.median_ms(wave, time_ms).or(logged.map(|it| it.clock_ms()));
             let time =
                 before.then(time_ms, clock_ms.unwrap_or(time_ms)).with_doubt(logged.map_or(0, WaveTime::doubt_ms));
+            let time = time.with_asleep(logged.map(WaveTime::asleep).unwrap_or_default());
             if time_ms < std::mem::replace(&mut before, time).time_ms {
                 return Err(violation(
                     Promise::InOrder,

@@ -51,6 +51,16 @@ fn so_is_a_flood_of_small_batches_for_a_costly_reactor() {
 }
 
 #[test]
+fn a_cheap_source_earns_no_credit_for_a_costly_one() {
+    play("hot-source.toml");
+}
+
+#[test]
+fn a_model_that_is_too_frequent_takes_fewer_and_longer_steps() {
+    play("too-frequent-steps.toml");
+}
+
+#[test]
 fn no_node_is_starved_by_very_slow_disks() {
     play("very-slow-disks.toml");
 }

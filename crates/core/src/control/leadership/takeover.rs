@@ -212,7 +212,7 @@ impl Leader {
             lender: Default::default(),
             dedup_table,
             replicator: Replicator::new(cx, saved, tempo),
-            pace: Pace::new(&blocks),
+            pace: Pace::new(cx, &program, &blocks),
             clock: Clock::new(cx, (last, time), &clocks, &roster),
             checkpoints,
             interims: Interims::new(&blocks),

@@ -107,9 +107,15 @@ impl Backlog {
 }
 
 impl Backlogs {
+    pub fn with(inflows: Inflows) -> Self {
+        Self { inflows, ..Self::default() }
+    }
+
     /// The regions have other numbers now.
     pub fn restart(&mut self) {
+        self.inflows.restart();
         *self = Self {
+            inflows: std::mem::take(&mut self.inflows),
             quickest_us: self.quickest_us,
             span_us: self.span_us,
             reviewed_us: self.reviewed_us,
@@ -147,6 +153,12 @@ impl Backlogs {
 
     fn among(&self, regions: Regions) -> impl Iterator<Item = &Backlog> {
         regions.iter().map_while(|region| self.regions.get(region))
+    }
+
+    /// The last wave that all of these have released, and the longest lag of those whose waves take long.
+    pub fn standing_of(&self, regions: Regions) -> (Wave, Micros) {
+        let reached = self.among(regions).map(|it| it.standing.reached).min();
+        (reached.unwrap_or(0), self.among(regions & self.apart).map(|it| it.standing.lag_us).max().unwrap_or(0))
     }
 
     /// A batch goes by the pace of its slowest region. If it waited for all, they might never be due together.

@@ -14,6 +14,7 @@ mod poll;
 pub mod questions;
 pub mod replicator;
 pub mod sequencer;
+mod steps;
 mod tail;
 pub mod turns;
 mod waves;

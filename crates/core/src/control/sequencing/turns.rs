@@ -7,6 +7,7 @@ use super::backlogs::Backlogs;
 use crate::context::Context;
 use crate::ingest::admission::{Gate, Size, holder_of};
 use crate::ingest::gauge::Turn;
+use crate::ingest::inflows::ClaimTally;
 use crate::ingest::unanswered::Unanswered;
 use crate::program::inflows::Demand;
 use crate::program::regions::Regions;
@@ -58,6 +59,8 @@ pub trait Intake {
 pub struct Turns {
     /// Those since the last wave, and any that it had no time for. They are taken apart only if they must wait longer.
     fresh: Vec<QueuedQuestion>,
+    /// What those claim, unless one must be taken apart.
+    tally: ClaimTally,
     writers: IndexMap<u64, QueuedWriter, FxBuildHasher>,
     /// The questions that were taken apart.
     unanswered: Unanswered<Asker>,
@@ -80,7 +83,8 @@ struct QueuedQuestion {
     entries: Bytes,
     reach: Regions,
     bytes: EnumMap<Size, usize>,
-    may_have_demand: bool,
+    /// Whether the tally lacks some of its demand.
+    is_untallied: bool,
     since_us: Micros,
 }
 
@@ -165,9 +169,12 @@ impl Turns {
         entries: Bytes,
     ) {
         let (mut reach, mut bytes, mut due_us) = (Regions::NONE, EnumMap::default(), Micros::MAX);
-        let mut may_have_demand = false;
+        let mut is_untallied = false;
         for entry in batch::entries(&entries) {
-            may_have_demand |= program.may_have_demand(epoch, &entry);
+            is_untallied |= match epoch == program.epoch() {
+                true => !self.tally.add(cx, program, &entry),
+                false => program.may_have_demand(epoch, &entry),
+            };
             let (own, size) = (program.regions_reached(epoch, &entry), Size::of(entry.whole.len()));
             (reach, bytes[size]) = (reach | own, bytes[size] + entry.whole.len());
             due_us = if due_us == 0 { 0 } else { due_us.min(backlogs.due_us(own)) };
@@ -185,7 +192,7 @@ impl Turns {
                 entries,
                 reach,
                 bytes,
-                may_have_demand,
+                is_untallied,
                 since_us: cx.mono_us(),
             });
         }
@@ -199,6 +206,7 @@ impl Turns {
             (*reach, *since_us) = (Regions::ALL, cx.mono_us());
         }
         (self.due_us, self.has_stale_demands) = (self.due_us.and(Some(0)), true);
+        self.tally.clear();
     }
 
     /// Fills a wave, but not with batches of the `paused` size. Gives the regions for which it was too small, and how
@@ -212,11 +220,14 @@ impl Turns {
     ) -> (Regions, usize) {
         (self.due_us, self.has_leftovers) = (None, false);
         if take(&mut self.has_stale_demands) {
-            self.fresh.iter_mut().for_each(|it| it.may_have_demand = !program.inflows().all.is_empty());
+            self.fresh.iter_mut().for_each(|it| it.is_untallied = !program.inflows().all.is_empty());
             let batches = self.writers.values_mut().flat_map(QueuedWriter::batches);
             batches.for_each(|batch| batch.demand = wave.demand(batch.epoch, &batch.entry));
         }
-        if self.writers.is_empty() && paused.is_none() && self.does_all_fit(cx, wave) {
+        let may_all_go = self.writers.is_empty() && paused.is_none() && self.does_all_fit(cx, wave);
+        let do_all_go = may_all_go && wave.backlogs().inflows.feed_all(cx, &self.tally);
+        self.tally.clear();
+        if do_all_go {
             for QueuedQuestion { asker, epoch, entries, reach, bytes, .. } in self.fresh.drain(..) {
                 let (answers, mut taken) = wave.admit(epoch, &entries, true);
                 for (size, bytes) in bytes.into_iter().filter(|&(_, bytes)| bytes > 0) {
@@ -259,7 +270,7 @@ impl Turns {
         let fits = self.bytes <= wave.room(Size::Small) && bytes[Size::Large] <= wave.room(Size::Large);
         let (backlogs, reach) = (&*wave.backlogs(), self.fresh.iter().map(|it| it.reach).collect());
         fits && backlogs.has_room_for(reach, bytes)
-            && self.fresh.iter().all(|it| !it.may_have_demand && backlogs.due_us(it.reach) <= cx.mono_us())
+            && self.fresh.iter().all(|it| !it.is_untallied && backlogs.due_us(it.reach) <= cx.mono_us())
     }
 
     fn next_place(&mut self) -> TurnPlace {
@@ -292,7 +303,8 @@ impl Turns {
             }
             batches += count;
         }
-        self.fresh.extend(fresh);
+        let is_untallied = !program.inflows().all.is_empty();
+        self.fresh.extend(fresh.map(|question| QueuedQuestion { is_untallied, ..question }));
     }
 
     /// The batches of lent writers need no room here, and their gateways hold all later ones until these are back.

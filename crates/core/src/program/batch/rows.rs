@@ -7,7 +7,9 @@
 //! rise   = an int's distance from the one before, less the row's least such, in the row's `rise bits`
 //! ```
 
+use super::Manner;
 use crate::program::codec::{Reader, put_varint, unzigzag, zigzag};
+use std::ops::Range;
 use wavefront_graph::bits::{BitWriter, bits_at, width_of};
 use wavefront_graph::{IntReadings, Run, Shape, SignalId};
 
@@ -23,6 +25,30 @@ const ROWS_MIN: usize = 5;
 struct RowColumn {
     base: i64,
     bits: u8,
+}
+
+/// How many rows there are, and their columns.
+#[inline]
+fn head(reader: &mut Reader) -> Option<(u64, [RowColumn; 10])> {
+    let (count, mut columns) = (reader.varint()?, [RowColumn::default(); 10]);
+    for column in &mut columns {
+        *column =
+            RowColumn { bits: reader.varint().filter(|&bits| bits <= 64)? as u8, base: unzigzag(reader.varint()?) };
+    }
+    Some((count, columns))
+}
+
+/// The numbers that a column may have.
+pub fn span(base: i64, bits: u32) -> Range<usize> {
+    base as usize..(base as usize).saturating_add(1_usize.checked_shl(bits).unwrap_or(usize::MAX))
+}
+
+/// As [`glance`](super::glance).
+#[inline]
+pub fn glance(mut reader: Reader) -> Option<(Range<usize>, Manner)> {
+    let (_, [place, _, start, _, _, revision, _, rises, ..]) = head(&mut reader)?;
+    let [is_revised, is_series] = [revision, rises].map(|column| column.base != 0 || column.bits > 0);
+    Some((span(place.base, place.bits.into()), Manner { is_revised, is_series, oldest_ms: Some(start.base as u64) }))
 }
 
 pub fn are_worth_it<'a>(mut readings: impl Iterator<Item = IntReadings<'a>>) -> bool {
@@ -88,11 +114,7 @@ pub struct Rows<'a> {
 
 impl<'a> Rows<'a> {
     pub fn new(mut reader: Reader<'a>) -> Option<Self> {
-        let (count, mut columns) = (reader.varint()?, [RowColumn::default(); 10]);
-        for column in &mut columns {
-            *column =
-                RowColumn { bits: reader.varint().filter(|&bits| bits <= 64)? as u8, base: unzigzag(reader.varint()?) };
-        }
+        let (count, columns) = head(&mut reader)?;
         (columns[KEY.0].bits >= KEY.1).then_some(Self {
             row: columns.map(|column| column.base),
             varying: columns.into_iter().enumerate().filter(|(_, column)| column.bits > 0).collect(),

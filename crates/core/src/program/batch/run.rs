@@ -12,8 +12,10 @@
 //! word    = `width` bytes with each column's distance from its base, the first in the lowest bits
 //! ```
 
+use super::Manner;
 use super::rows::{self, Rows};
 use crate::program::codec::{Reader, put_value, put_varint, unzigzag, zigzag};
+use std::ops::Range;
 use std::sync::Arc;
 use wavefront_graph::{IntReadings, Provenance, Sender, SignalId, Steps, Update, Value};
 
@@ -176,6 +178,35 @@ pub struct Updates<'a> {
 /// Reads what [`put`] wrote.
 #[inline]
 pub fn updates(bytes: &[u8]) -> Updates<'_> {
+    let mut updates = head(bytes);
+    if updates.form == IN_ROWS {
+        updates.rows = Rows::new(std::mem::replace(&mut updates.reader, Reader(&[]))).map(Box::new);
+    }
+    updates
+}
+
+/// The places that a run's sources may have, and its manner. It takes no longer for a long run than for a short one.
+#[inline]
+pub fn glance(bytes: &[u8]) -> (Range<usize>, Manner) {
+    let mut updates = head(bytes);
+    let (form, [place, .., at]) = (updates.form, updates.columns);
+    let of_first = |first: Update| {
+        let (place, manner) = (first.source.index(), Manner::of(&first));
+        (place..place + 1, Manner { is_revised: manner.is_revised || form == REVISED, ..manner })
+    };
+    match form {
+        IN_ROWS => rows::glance(updates.reader).unwrap_or_default(),
+        _ if updates.width == 0 => updates.next().map(of_first).unwrap_or_default(),
+        _ => {
+            let oldest_ms = (at.base as u64).checked_sub(1);
+            (rows::span(place.base, place.bits), Manner { oldest_ms, ..Manner::default() })
+        }
+    }
+}
+
+/// All that comes before the updates or their rows.
+#[inline]
+fn head(bytes: &[u8]) -> Updates<'_> {
     let read_header = || {
         let (mut reader, mut columns, mut shift) = (Reader(bytes), [RunColumn::default(); 4], 0);
         let provenance = crate::past::take_provenance(&mut reader)?;
@@ -193,11 +224,7 @@ pub fn updates(bytes: &[u8]) -> Updates<'_> {
             *column = RunColumn { base: unzigzag(reader.varint()?), shift, bits };
             shift += bits;
         }
-        let rows = match form {
-            IN_ROWS => Some(Box::new(Rows::new(std::mem::replace(&mut reader, Reader(&[])))?)),
-            _ => None,
-        };
-        Some(Updates { provenance, sender, reader, width, form, columns, rows })
+        Some(Updates { provenance, sender, reader, width, form, columns, rows: None })
     };
     let (provenance, sender, columns) = Default::default();
     read_header().unwrap_or(Updates { provenance, sender, reader: Reader(&[]), width: 0, form: 0, columns, rows: None })
@@ -314,17 +341,25 @@ mod tests {
                put(&mut bytes, written.iter().map(|update| (update.source.0, update)));
                put_int_readings(&mut direct, written.iter().map(|update| update.as_int_readings().unwrap()));
                prop_assert_eq!(&Vec::from_iter(updates(&direct)), &written);
+               if direct[0] == IN_ROWS {
+                   let (places, manner) = glance(&direct);
+                   prop_assert!(written.iter().all(|update| places.contains(&update.source.index())));
+                   prop_assert_eq!(manner, written.iter().map(Manner::of).fold(Manner::default(), Manner::with));
+               }
                prop_assert_eq!(Vec::from_iter(updates(&bytes)), written);
                for place in 0..direct.len() {
                    let mut damaged = direct.clone();
                    damaged[place] = damaged[place].wrapping_add(37);
+                   glance(&damaged);
                    prop_assert!(updates(&damaged).map(|it| it.count()).sum::<usize>() <= 8 * damaged.len());
                }
            }
 
            #[test]
            fn noise_ends_the_run_without_a_panic(width in 0..15u8, noise in prop::collection::vec(0..70u8, 0..40)) {
-               prop_assert!(updates(&[&[width], &noise[..]].concat()).count() <= noise.len());
+               let bytes = [&[width], &noise[..]].concat();
+               glance(&bytes);
+               prop_assert!(updates(&bytes).count() <= noise.len());
            }
        }
 

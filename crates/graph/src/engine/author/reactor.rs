@@ -74,6 +74,12 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
         RuleSet::Two
     }
 
+    /// The least time between two steps, if a standard kind takes steps and they may be of any length.
+    #[doc(hidden)]
+    fn step_ms(_params: &Self::Params) -> Option<u64> {
+        None
+    }
+
     /// The inputs that these params of a standard kind name.
     #[doc(hidden)]
     fn named_inputs(_: &crate::Graph, _params: &str) -> Vec<crate::types::traits::Named> {

@@ -369,6 +369,12 @@ impl Graph {
         !self.is_source(id) && !self.kinds.is_standard(self.kind(id))
     }
 
+    /// The least time between two steps, if it has `per` and a wave may leave it [asleep](crate::Clocks::asleep).
+    #[doc(hidden)]
+    pub fn step_ms(&self, id: SignalId) -> Option<u64> {
+        self.space(id).filter(|_| !self.is_source(id)).and_then(|_| self.setup(id).recipe.step_ms())
+    }
+
     /// Whether the reactor's value follows from its inputs' values alone.
     #[doc(hidden)]
     pub fn is_stateless(&self, reactor: SignalId) -> bool {

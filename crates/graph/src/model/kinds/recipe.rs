@@ -26,6 +26,7 @@ pub(crate) trait Tuning: Send + Sync {
     fn cost_ns(&self, inputs: usize) -> u64;
     fn tracking(&self) -> Option<Tracking>;
     fn since(&self) -> RuleSet;
+    fn step_ms(&self) -> Option<u64>;
     fn input_of_dates(&self) -> Option<&str>;
     /// False if the kind's `Default` saves no bytes.
     fn starts_with_state(&self) -> bool;

@@ -105,6 +105,10 @@ impl<T: Yield> Reactor for Model<T> {
         RuleSet::Six
     }
 
+    fn step_ms(params: &Self::Params) -> Option<u64> {
+        Some(params.every_ms())
+    }
+
     fn cost_ns(params: &Self::Params, _: usize) -> u64 {
         params.cost_ns()
     }

@@ -4,7 +4,7 @@ use super::{empty, error, float, formula, with};
 use crate::keys::rig::{KeyedRig, per};
 use crate::rig::{Rig, graph, reactor, source};
 use serde_json::{Value as Json, json};
-use wavefront_graph::{Edit, Kinds};
+use wavefront_graph::{Edit, Kinds, WakeSet, WaveTime};
 
 const START: u64 = 1_800_000_000_000;
 
@@ -93,6 +93,19 @@ fn each_key_has_its_own_clock_and_state() {
     let doubled = serde_json::to_value(retune(json!({"value": "2 * s"}))).unwrap();
     rig.edit(doubled, None, START + 2000).unwrap().wave(START + 2000);
     assert_eq!(rig.json("m"), json!({"1": 4.0, "2": 20.0}));
+}
+
+#[test]
+fn a_wave_that_leaves_it_asleep_steps_only_the_keys_with_news_and_the_next_step_is_longer() {
+    let other = reactor("other", "model", &["x"], model(json!({}))["params"].clone());
+    let mut rig = KeyedRig::new(&[per("meter", empty("x")), per("meter", model(json!({}))), per("meter", other)]);
+    let asleep = |ms| WaveTime::from(START + ms).with_asleep(WakeSet::of("m"));
+    rig.write("x", 1, 1.0, None).write("x", 2, 10.0, None).wave(START);
+    assert_eq!(rig.wave(asleep(1000)).json("m"), json!({"1": 0.0, "2": 0.0}));
+    assert_eq!(rig.json("other"), json!({"1": 1.0, "2": 10.0}));
+    assert_eq!(rig.write("x", 1, 2.0, None).wave(asleep(2000)).json("m"), json!({"1": 4.0, "2": 0.0}));
+    assert_eq!(rig.wave(START + 2500).json("m"), json!({"1": 4.0, "2": 25.0}));
+    assert_eq!(rig.wave(START + 3500).json("m"), json!({"1": 7.0, "2": 35.0}));
 }
 
 #[test]

@@ -174,7 +174,8 @@ fn an_undated_amount_lies_where_the_clocks_stood() {
         plain("all", "group_sum", &["event"]),
         daily("today", "so_far", "all"),
     ]);
-    let behind = WaveTime { clocks: Some(Clocks { behind_ms: DAY as i64, fell: true, doubt_ms: 0 }), ..NOW.into() };
+    let behind =
+        WaveTime { clocks: Some(Clocks { behind_ms: DAY as i64, fell: true, ..Clocks::default() }), ..NOW.into() };
     rig.write("event", 1, 1, None).wave(NOW).write("event", 1, 10, None).write("event", 2, 20, None).wave(behind);
     assert_eq!(rig.json("today"), 30);
     assert_eq!(rig.wave(NOW + 1).json("today"), 1);

@@ -6,7 +6,7 @@ use crate::oracle::number::Number;
 use crate::oracle::{fresh, whole_engine};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use wavefront_graph::{Engine, Graph, GraphSpec, ReactorSpec, SignalId, SourceSpec, Update, WaveTime};
+use wavefront_graph::{Engine, Graph, GraphSpec, ReactorSpec, SignalId, SourceSpec, Update, WakeSet, WaveTime};
 
 /// Each takes an engine, so only the first keys have a twin.
 const KEYS_MAX: usize = 32;
@@ -95,6 +95,9 @@ impl Twins {
     }
 
     pub fn step(&mut self, graph: &Graph, wave: u64, time: WaveTime, updates: &[Update]) {
+        // No wave leaves a plain model asleep, so from here on it has other steps.
+        let is_stepper = |name: &str| graph.find(name).is_some_and(|id| graph.kind(id) == "model");
+        self.followed.retain(|name, _| !(time.asleep().has(WakeSet::of(name)) && is_stepper(name)));
         let Some(plain) = self.plain.as_ref().filter(|_| !self.followed.is_empty()) else { return };
         let renumber = |it: &Update| Some(Update { source: plain.find(graph.name(it.source))?, ..it.clone() });
         let key_of = |update: &Update| graph.space(update.source).map(|_| update.key);

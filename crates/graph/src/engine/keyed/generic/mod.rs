@@ -20,7 +20,7 @@ use crate::engine::plain::{pieces, wiring_hash};
 use crate::engine::runner::Runner;
 use crate::storage::chunk::staggered;
 use crate::types::guard::on_key;
-use crate::{Change, Graph, Keying, Result, Rise, RuleSet, SetAside, SignalId, Value};
+use crate::{Change, Graph, Keying, Result, Rise, RuleSet, SetAside, SignalId, Value, WakeSet};
 use news::{KeyCause, Topic};
 use stage::Stage;
 use state::{Blank, KeyState, KeyStates};
@@ -36,6 +36,8 @@ pub(crate) struct PerKey {
     stage: Option<Stage>,
     /// The open wave is the first since its parts were restored.
     is_first: bool,
+    /// By which a wave may leave it asleep, if it takes steps.
+    name: Option<WakeSet>,
 }
 
 impl PerKey {
@@ -47,7 +49,8 @@ impl PerKey {
         let absent = graph.inputs(id).iter().filter_map(|&input| absent_value(graph, input));
         let hashes = absent.map(|value| xxh3_64(&postcard::to_stdvec(&value).expect("a value encodes")));
         let wiring = wiring_hash(graph, id, hashes);
-        Operators::of(Self { graph: graph.clone(), id, wiring, stage: None, is_first: false })
+        let name = graph.step_ms(id).map(|_| WakeSet::of(graph.name(id)));
+        Operators::of(Self { graph: graph.clone(), id, wiring, stage: None, is_first: false, name })
     }
 
     fn runner(&self) -> Runner {
@@ -76,7 +79,9 @@ impl Operator for PerKey {
             keys.blank = Blank { row, value, wake_ms, owed: Vec::new() };
         }
         let mut items = news::of_part(stage.wiring(), part, part.is_new || is_rewired);
-        items.extend(keys.take_due(time).into_iter().map(|key| KeyCause { key, slot: 0, topic: Topic::Due }));
+        if !self.name.is_some_and(|name| time.asleep().has(name)) {
+            items.extend(keys.take_due(time).into_iter().map(|key| KeyCause { key, slot: 0, topic: Topic::Due }));
+        }
         if is_rewired || stage.reaches_all() {
             items.extend(out.shown.keys().map(|key| KeyCause { key, slot: 0, topic: Topic::Nothing }));
         }
