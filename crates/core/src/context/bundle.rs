@@ -110,6 +110,8 @@ pub fn describe_packet(packet: &Bytes) -> String {
         Kind::Pong(_) => "Pong".into(),
         Kind::Session { segment: None, .. } => "Ack".into(),
         Kind::Session { .. } if body.is_empty() => "TailProbe".into(),
-        Kind::Session { .. } | Kind::Lone => Bundle::decode(&body).map_or("Segment".into(), |bundle| bundle.describe()),
+        Kind::Session { .. } | Kind::Unhurried { .. } | Kind::Lone => {
+            Bundle::decode(&body).map_or("Segment".into(), |bundle| bundle.describe())
+        }
     }
 }

@@ -2,7 +2,8 @@
 
 use super::Output;
 use super::bundle::{Bundle, Origin};
-use crate::net::{Duty, Groups, Packet, Relay, Transport};
+use super::job::JobId;
+use crate::net::{Cargo, Duty, Groups, Haste, Packet, Relay, Transport};
 use crate::protocol::message::Message;
 use crate::types::roster::Roster;
 use crate::types::{Class, Config, Invariant, Micros, NodeId, Version, holds};
@@ -16,6 +17,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const KEY_BYTES: usize = 4096;
 /// A relay is worth its hop if it spares this many packets.
 const COPIES_MIN: usize = 3;
+/// The live cells of one node get through a wave in about this time.
+const COMPANY_US: Micros = 1_500;
 
 /// How a message travels where there are relays.
 #[derive(Clone, Copy, PartialEq)]
@@ -28,10 +31,28 @@ pub enum Route {
     FanOut(usize),
     /// One of many for the receiver, through a relay of this node.
     FanIn(usize),
-    /// One of many that carry bulk work, through a relay that few other senders use and that runs no live cell.
-    Haul,
-    /// What any member may send to any other. In a sparse mesh it is hauled, or all would dial all.
+    /// One of many that carry bulk work, through a relay that runs no live cell.
+    Haul(Cargo),
+    /// What any member may send to any other. In a sparse mesh it takes such a relay too, or all would dial all.
     Scatter,
+}
+
+impl Route {
+    fn haste(self, message: &Message) -> Haste {
+        match self {
+            Self::Haul(_) if message.is_awaited_by_writers() => Haste::Steady,
+            Self::Haul(_) => Haste::Lingering,
+            _ => Haste::Prompt,
+        }
+    }
+}
+
+/// What goes to one peer in one packet.
+struct Parcel {
+    bundle: Bundle,
+    haste: Haste,
+    /// It may wait for jobs until then.
+    due_us: Micros,
 }
 
 pub struct MessageBus {
@@ -39,7 +60,9 @@ pub struct MessageBus {
     pub net: Transport,
     origin: Origin,
     patient_from_nodes: usize,
-    outbox: BTreeMap<(NodeId, Class), Bundle>,
+    outbox: BTreeMap<(NodeId, Class), Parcel>,
+    /// The runners' jobs that are under way. Frames for a relay wait for theirs.
+    jobs: Vec<JobId>,
     /// Each goes alone, so that the transport can drop a repeat.
     bulk: Vec<(NodeId, Bundle)>,
     /// What the node says to itself takes the same path through the code, without the wire.
@@ -63,6 +86,7 @@ impl MessageBus {
             origin: Origin { version, name: crc32c::crc32c(config.cluster.as_bytes()), ..Origin::default() },
             patient_from_nodes: config.settings.patient_from_nodes,
             outbox: BTreeMap::new(),
+            jobs: vec![],
             bulk: vec![],
             local: VecDeque::new(),
             groups: Groups::default(),
@@ -115,10 +139,19 @@ impl MessageBus {
         self.origin.cluster != 0 && other.cluster != 0 && self.origin.era.is_outgrown_by(other.era)
     }
 
-    fn bundle(&mut self, to: NodeId, class: Class) -> &mut Bundle {
+    fn bundle(&mut self, to: NodeId, manner: (Class, Haste)) -> &mut Bundle {
+        self.bundle_by(to, manner, 0)
+    }
+
+    fn bundle_by(&mut self, to: NodeId, (class, haste): (Class, Haste), due_us: Micros) -> &mut Bundle {
         match class {
             Class::Bulk => &mut self.bulk.push_mut((to, Bundle::default())).1,
-            _ => self.outbox.entry((to, class)).or_default(),
+            _ => {
+                let new = || Parcel { bundle: Bundle::default(), haste, due_us };
+                let parcel = self.outbox.entry((to, class)).or_insert_with(new);
+                (parcel.haste, parcel.due_us) = (haste.min(parcel.haste), due_us.min(parcel.due_us));
+                &mut parcel.bundle
+            }
         }
     }
 
@@ -129,7 +162,7 @@ impl MessageBus {
     fn send_straight(&mut self, to: NodeId, message: Message) {
         match to == self.me {
             true => self.local.push_back(message),
-            false => self.bundle(to, message.class()).messages.push(message),
+            false => self.bundle(to, (message.class(), Haste::Prompt)).messages.push(message),
         }
     }
 
@@ -142,9 +175,35 @@ impl MessageBus {
     }
 
     pub fn send_by(&mut self, route: Route, to: NodeId, message: Message) {
+        self.send_until(route, to, message, 0);
+    }
+
+    /// A node's cells finish a wave one after another, and all send to the same few relays. So their frames go together.
+    pub fn send_frames(&mut self, route: Route, to: NodeId, message: Message, now_us: Micros) {
+        let wait_us = match route {
+            Route::FanIn(_) | Route::FanOut(_) => COMPANY_US,
+            Route::Haul(Cargo::Frames) => Haste::Lingering.linger_us(),
+            _ => 0,
+        };
+        self.send_until(route, to, message, now_us + wait_us);
+    }
+
+    pub fn on_job_begun(&mut self, job: JobId) {
+        self.jobs.push(job);
+    }
+
+    pub fn on_job_ended(&mut self, job: JobId) {
+        self.jobs.retain(|&other| other != job);
+    }
+
+    fn send_until(&mut self, route: Route, to: NodeId, message: Message, due_us: Micros) {
         // Bulk is not held, so a relay saves it no packet.
         match self.relay_for(route, to).filter(|_| message.class() != Class::Bulk || route == Route::Scatter) {
-            Some(relay) => self.entrust(relay, vec![to], message.class(), message.encode_alone(self.version())),
+            Some(relay) => {
+                let haste = if self.version() >= Version::SEVEN { route.haste(&message) } else { Haste::Prompt };
+                let bytes = message.encode_alone(self.version());
+                self.bundle_by(relay, (message.class(), haste), due_us).entrusted.push((vec![to], bytes));
+            }
             None => self.send_straight(to, message),
         }
     }
@@ -158,7 +217,7 @@ impl MessageBus {
             match root.filter(|_| nodes.len() >= COPIES_MIN) {
                 Some(root) => {
                     let bytes = bytes.get_or_insert_with(|| message.encode_alone(version)).clone();
-                    self.entrust(root, nodes, message.class(), bytes)
+                    self.bundle(root, (message.class(), Haste::Prompt)).entrusted.push((nodes, bytes))
                 }
                 None => nodes.into_iter().for_each(|node| self.send(node, message.clone())),
             }
@@ -174,7 +233,8 @@ impl MessageBus {
             Route::FanOut(lane) => self.in_reach(self.groups.relays(to, Duty::Out(lane))?),
             Route::FanIn(lane) => self.in_reach(self.groups.relays(self.me, Duty::In(lane))?),
             Route::Scatter if !self.net.is_sparse() => None,
-            Route::Haul | Route::Scatter => {
+            Route::Haul(cargo) => self.in_reach(self.groups.line(cargo, to, self.me)?),
+            Route::Scatter => {
                 self.in_reach(self.groups.carriers(to, self.me)?).filter(|&relay| relay != self.me && relay != to)
             }
         }
@@ -192,15 +252,13 @@ impl MessageBus {
         self.relay_for(Route::Scatter, peer).unwrap_or(peer)
     }
 
-    fn entrust(&mut self, relay: NodeId, to: Vec<NodeId>, class: Class, message: Bytes) {
-        self.bundle(relay, class).entrusted.push((to, message));
-    }
-
     /// Passes on what a node has entrusted to this one. It may wait for company for a part of a wave after `now_us`.
-    pub fn relay(&mut self, from: NodeId, to: NodeId, class: Class, message: Bytes, now_us: Micros) {
-        match class {
-            Class::Bulk => self.bundle(to, class).relayed.push((from, message)),
-            _ => self.relay.hold(to, (class, from, message), now_us + self.wave_gap_us / 4),
+    pub fn relay(&mut self, from: NodeId, to: NodeId, manner: (Class, Haste), message: Bytes, now_us: Micros) {
+        match manner {
+            (Class::Bulk, _) => self.bundle(to, manner).relayed.push((from, message)),
+            (_, haste) => {
+                self.relay.hold(to, (manner, from, message), now_us + self.wave_gap_us / 4 + haste.linger_us())
+            }
         }
     }
 
@@ -211,30 +269,32 @@ impl MessageBus {
     }
 
     pub fn deadline_us(&self) -> Micros {
-        self.relay.deadline_us()
+        self.outbox.values().map(|parcel| parcel.due_us).fold(self.relay.deadline_us(), Micros::min)
     }
 
     pub fn flush(&mut self, now_us: Micros, outputs: &mut Vec<Output>) {
         // A relay's own messages travel with those of its group.
         for class in [Class::Control, Class::Live] {
-            for (to, message) in self.outbox.remove(&(self.me, class)).into_iter().flat_map(|own| own.entrusted) {
-                to.into_iter().for_each(|to| self.relay(self.me, to, class, message.clone(), now_us));
+            let Some(Parcel { bundle: own, haste, .. }) = self.outbox.remove(&(self.me, class)) else { continue };
+            for (to, message) in own.entrusted {
+                to.into_iter().for_each(|to| self.relay(self.me, to, (class, haste), message.clone(), now_us));
             }
         }
-        for (to, held) in self.relay.release(now_us) {
-            for (class, from, message) in held {
-                self.outbox.entry((to, class)).or_default().relayed.push((from, message));
+        for (to, held) in Vec::from_iter(self.relay.release(now_us)) {
+            for (manner, from, message) in held {
+                self.bundle(to, manner).relayed.push((from, message));
             }
         }
-        for ((to, class), bundle) in take(&mut self.outbox) {
-            self.net.send(to, class, Bundle { origin: self.origin, ..bundle }.encode(), None, now_us);
+        let is_due = |_: &_, parcel: &mut Parcel| self.jobs.is_empty() || parcel.due_us <= now_us;
+        for ((to, class), Parcel { bundle, haste, .. }) in self.outbox.extract_if(.., is_due) {
+            self.net.send(to, (class, haste), Bundle { origin: self.origin, ..bundle }.encode(), None, now_us);
         }
         for (to, bundle) in take(&mut self.bulk) {
             let parts = Bundle { origin: self.origin, ..bundle }.encode();
             let mix =
                 |key, part: &Bytes| xxh3_64_with_seed(&part[..part.len().min(KEY_BYTES)], key ^ part.len() as u64);
             let key = parts.iter().fold(0, mix);
-            self.net.send(to, Class::Bulk, parts, Some(key), now_us);
+            self.net.send(to, (Class::Bulk, Haste::Prompt), parts, Some(key), now_us);
         }
         self.net.flush(now_us, |Packet { to, address, class, parts }| {
             outputs.push(Output::Send { to, address, class, parts })
@@ -243,7 +303,8 @@ impl MessageBus {
     }
 
     pub fn invariant(&self) -> Invariant {
-        holds!(self.local.is_empty() && self.outbox.is_empty() && self.bulk.is_empty());
+        holds!(self.local.is_empty() && self.bulk.is_empty());
+        holds!(self.outbox.is_empty() || !self.jobs.is_empty());
         self.net.invariant()
     }
 }
@@ -261,6 +322,25 @@ mod tests {
         bus.groups = Groups::new(ids.iter().map(|&id| ("a", id)).collect(), &[], |_| true, |_| false);
         (bus.me, bus.net.members) = (NodeId(sender), ids.clone());
         ids.into_iter().map(|to| bus.relay_for(Route::Scatter, to).unwrap_or(to)).collect()
+    }
+
+    #[test]
+    fn frames_for_a_relay_wait_for_the_nodes_other_cells_but_not_for_long() {
+        let mut bus = Context::for_tests().bus;
+        let ids = Vec::from_iter((0..40).map(|n| bus.net.learn(&format!("n{n}"))));
+        bus.groups = Groups::new(ids.iter().map(|&id| ("a", id)).collect(), &[], |id| id != bus.me, |_| false);
+        let packets = |bus: &mut MessageBus, now_us| {
+            let mut outputs = vec![];
+            bus.send_frames(Route::FanIn(0), ids[7], Message::Missed(Default::default()), now_us);
+            bus.flush(now_us, &mut outputs);
+            outputs.len()
+        };
+        [1, 2].into_iter().for_each(|job| bus.on_job_begun(JobId(job)));
+        assert_eq!((packets(&mut bus, 0), bus.deadline_us()), (0, COMPANY_US));
+        bus.on_job_ended(JobId(1));
+        assert_eq!([packets(&mut bus, 100), packets(&mut bus, COMPANY_US)], [0, 1]);
+        bus.on_job_ended(JobId(2));
+        assert_eq!(packets(&mut bus, COMPANY_US), 1);
     }
 
     #[test]

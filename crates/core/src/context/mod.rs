@@ -159,8 +159,11 @@ impl Context {
         self.outputs.push(Output::Reply { id, reply });
     }
 
-    pub(crate) fn work(&mut self, task: impl Task) -> JobId {
+    pub(crate) fn work<T: Task>(&mut self, task: T) -> JobId {
         let id = JobId(self.token());
+        if T::IS_A_RUNNERS {
+            self.bus.on_job_begun(id);
+        }
         self.outputs.push(Output::Work(Job::new(id, task, self.kinds.clone())));
         id
     }

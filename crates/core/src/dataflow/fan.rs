@@ -1,11 +1,12 @@
 //! Which way a producer's frames take, and how often. `journal/bulk-at-scale.md` has the reasons.
 //!
 //! Where many cells feed many others, a message for each pair and wave would cost far more than the data. So in a large
-//! cluster, the cells that rest on keys tell each other their waves in *strides*.
+//! cluster, the cells that rest on keys are told of the waves of other cells in *strides*.
 
 use super::record::WaveRecord;
 use crate::context::Context;
 use crate::context::bus::Route;
+use crate::net::Cargo;
 use crate::program::Program;
 use crate::protocol::stream::{Consumer, Producer, Stream};
 use crate::types::timeout::BULK_GAP_US;
@@ -26,10 +27,17 @@ impl Fan {
         match self.lane {
             None => Route::Tree,
             Some(_) if !self.is_hub && !is_crowded => Route::Direct,
-            Some(_) if self.keyed_ends(stream).contains(&true) => Route::Haul,
+            Some(_) if self.keyed_ends(stream).contains(&true) => {
+                Route::Haul(if self.is_of_shard(stream) { Cargo::Shares } else { Cargo::Frames })
+            }
             Some(lane) if self.is_hub => Route::FanOut(lane),
             Some(lane) => Route::FanIn(lane),
         }
+    }
+
+    fn is_of_shard(&self, stream: Stream) -> bool {
+        let cells = self.keyed.as_ref().map_or(usize::MAX, |program| program.cells.len());
+        matches!(stream.producer, Producer::Cell(cell) if cell as usize >= cells)
     }
 
     /// Whether the producer rests on keys, and whether the consumer does.
@@ -73,8 +81,10 @@ impl Strides {
         is_late
     }
 
-    /// The last wave that a consumer may be sent for now. A sink waits for no stride.
+    /// The last wave that a consumer may be sent for now. A sink waits for no stride, and a deduplicator sends only
+    /// when it has a blob.
     pub fn limit(&self, fan: &Fan, stream: Stream, is_crowded: bool) -> Wave {
-        if (fan.is_hub || is_crowded) && fan.keyed_ends(stream) == [true; 2] { self.ended } else { Wave::MAX }
+        let [_, is_for_keys] = fan.keyed_ends(stream);
+        if (fan.is_hub || is_crowded) && is_for_keys && !fan.is_of_shard(stream) { self.ended } else { Wave::MAX }
     }
 }

@@ -266,7 +266,7 @@ impl Outlet {
             let more = *sent < last || is_jammed || is_backlog;
             (*is_paused, *told_us) = (more, cx.mono_us());
             let flow = Flow::Frames { pull: puller.pull, first, frames, more };
-            cx.bus.send_by(route, node, Message::Flow(*stream, flow));
+            cx.bus.send_frames(route, node, Message::Flow(*stream, flow), cx.now.mono_us);
             true
         });
     }

@@ -3,7 +3,7 @@
 //! TCP does this within a connection. A channel outlasts connections and changes of path, and sends a segment again only
 //! when the receiver has shown it to be missing. So a slow link never gets a second copy.
 
-use super::packet::SegmentPlace;
+use super::packet::{Haste, SegmentPlace};
 use crate::types::{Class, Invariant, Micros, holds};
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -11,11 +11,21 @@ use std::collections::VecDeque;
 /// A message of a higher class waits for no more than one segment. Within these limits, that is about a burst of the path.
 pub const SEGMENT_BYTES_MIN: usize = 16 << 10;
 const SEGMENT_BYTES_MAX: [usize; Class::COUNT] = [256 << 10, 256 << 10, 64 << 10];
+/// Acknowledgements that come seldom show no bursts.
+const UNHURRIED_SEGMENT_BYTES: usize = 64 << 10;
 /// A peer that is this far behind loses further messages.
 const QUEUED_BYTES_MAX: [usize; Class::COUNT] = [64 << 20, 64 << 20, MESSAGE_BYTES_MAX];
 /// The driver has room for this much of each class.
 const IN_FLIGHT_BYTES_MAX: usize = 16 << 20;
 const MESSAGE_BYTES_MAX: usize = 1 << 30;
+
+/// A message for a channel.
+pub struct Outgoing {
+    pub parts: Vec<Bytes>,
+    /// It is dropped while another with this key is on its way.
+    pub key: Option<u64>,
+    pub haste: Haste,
+}
 
 pub struct Sender {
     class: Class,
@@ -35,6 +45,7 @@ struct ChannelSegment {
     offset: usize,
     total: usize,
     key: Option<u64>,
+    haste: Haste,
     queued_us: Micros,
     sent_us: Option<Micros>,
     is_resent: bool,
@@ -54,14 +65,20 @@ impl Sender {
         Self { class, segments: VecDeque::new(), base, sent: 0, pass: 0, probed_us: 0, bytes: 0, bytes_in_flight: 0 }
     }
 
-    /// Returns how many segments it made. A message is dropped if one with the same key is still here.
-    pub fn push(&mut self, message: Vec<Bytes>, key: Option<u64>, burst_bytes: usize, now_us: Micros) -> usize {
+    /// Returns how many segments it made.
+    pub fn push(
+        &mut self,
+        Outgoing { parts: message, key, haste }: Outgoing,
+        burst_bytes: usize,
+        now_us: Micros,
+    ) -> usize {
         let total: usize = message.iter().map(Bytes::len).sum();
         let is_repeat = || key.is_some() && self.segments.iter().any(|segment| segment.key == key);
         if self.bytes > QUEUED_BYTES_MAX[self.class as usize] || total > MESSAGE_BYTES_MAX || is_repeat() {
             return 0;
         }
         let size = burst_bytes.clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX[self.class as usize]);
+        let size = if haste == Haste::Prompt { size } else { size.max(UNHURRIED_SEGMENT_BYTES) };
         let mut rest = VecDeque::from(message);
         for offset in (0..total).step_by(size) {
             let len = size.min(total - offset);
@@ -74,6 +91,7 @@ impl Sender {
                 offset,
                 total,
                 key,
+                haste,
                 queued_us,
                 sent_us,
                 is_resent: false,
@@ -91,9 +109,16 @@ impl Sender {
         self.sent < self.segments.len()
     }
 
-    /// When the oldest message was queued that is not known to have arrived.
+    /// When the oldest message was queued that is not known to have arrived. Its grace does not count as a wait.
     pub fn queued_us(&self) -> Option<Micros> {
-        self.segments.front().map(|segment| segment.queued_us)
+        self.segments.front().map(|segment| segment.queued_us + segment.haste.grace_us())
+    }
+
+    /// The least of the segments that are on their way.
+    pub fn grace_us(&self) -> Option<Micros> {
+        let mut graces = self.segments.iter().take(self.sent).map(|segment| segment.haste.grace_us());
+        let first = graces.next()?;
+        Some(if first == 0 || graces.any(|us| us == 0) { 0 } else { first })
     }
 
     /// When the oldest segment left that is on its way.
@@ -101,13 +126,14 @@ impl Sender {
         self.segments.front().filter(|_| self.sent > 0)?.sent_us
     }
 
-    pub fn next_segment(&mut self, now_us: Micros) -> Option<(SegmentPlace, Vec<Bytes>)> {
+    pub fn next_segment(&mut self, now_us: Micros) -> Option<(SegmentPlace, Haste, Vec<Bytes>)> {
         let place = self.probe();
         let segment = self.segments.get_mut(self.sent).filter(|_| self.bytes_in_flight < IN_FLIGHT_BYTES_MAX)?;
         segment.is_resent = segment.sent_us.replace(now_us).is_some();
         (self.sent, self.bytes_in_flight) = (self.sent + 1, self.bytes_in_flight + segment.len);
         Some((
             SegmentPlace { offset: segment.offset as u32, total: segment.total as u32, ..place },
+            segment.haste,
             segment.parts.clone(),
         ))
     }
@@ -119,7 +145,7 @@ impl Sender {
 
     /// If the last segments were lost, no later one shows it. So they are followed by a probe now and then.
     pub fn tail_probe(&mut self, now_us: Micros, patience_us: Micros) -> Option<SegmentPlace> {
-        let sent_us = self.sent_us()?;
+        let sent_us = self.sent_us()? + self.grace_us()?;
         let is_due = now_us > sent_us.max(self.probed_us) + patience_us;
         is_due.then(|| {
             self.probed_us = now_us;

@@ -1,9 +1,9 @@
 //! In a large cluster the members form groups, each within a zone if that is not too small. A node that talks to all
 //! others then talks to one *relay* in each group, so what it sends crosses each slow link once.
 
+use super::haulage::{Cargo, Lines, rank};
 use crate::types::NodeId;
 use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A zone gets groups of its own if they are at least this part of the usual size.
 const SMALLEST_PART: usize = 3;
@@ -13,6 +13,8 @@ const GROUPS_MIN: usize = 5;
 const CARRIERS_PART: usize = 3;
 /// If less than this part of a group is not slow, its machine is. Without relays that would only get more packets.
 const PROMPT_PART: usize = 4;
+/// Beside the root's.
+const DUTIES: usize = 4;
 
 /// What a relay is for. Each duty falls to another member, so that no member gets all the work, and twins do not
 /// depend on the same relay.
@@ -28,7 +30,8 @@ pub enum Duty {
 #[derive(Default)]
 pub struct Groups {
     groups: Vec<RelayGroup>,
-    group_of: FxHashMap<NodeId, usize>,
+    /// With the place in it.
+    group_of: FxHashMap<NodeId, (usize, usize)>,
 }
 
 struct RelayGroup {
@@ -38,6 +41,9 @@ struct RelayGroup {
     root: usize,
     /// Those that relay bulk.
     carriers: Vec<NodeId>,
+    lines: Lines,
+    /// Those that do no bulk work, if there is one for each duty. Alarms then pass through no node that bulk keeps busy.
+    couriers: Vec<NodeId>,
 }
 
 impl Groups {
@@ -58,14 +64,14 @@ impl Groups {
         for zone in zones {
             let count = ((zone.len() + size / 2) / size).max(1);
             for part in (0..count).map(|part| &zone[part * zone.len() / count..(part + 1) * zone.len() / count]) {
-                groups.group_of.extend(part.iter().map(|&(_, id)| (id, groups.groups.len())));
+                groups.group_of.extend(part.iter().zip(0..).map(|(&(_, id), at)| (id, (groups.groups.len(), at))));
                 let mut members: Vec<_> = part.iter().map(|&(_, id)| (id, may_relay(id) && !is_slow(id))).collect();
                 if PROMPT_PART * members.iter().filter(|(_, is_prompt)| *is_prompt).count() < members.len() {
                     members.iter_mut().for_each(|(id, is_able)| *is_able = may_relay(*id));
                 }
                 let root = members.iter().position(|(id, may_relay)| *may_relay && roots.contains(id)).unwrap_or(0);
                 let carriers = members.iter().filter(|(_, may_relay)| *may_relay).map(|&(id, _)| id).collect();
-                groups.groups.push(RelayGroup { members, root, carriers });
+                groups.groups.push(RelayGroup { members, root, carriers, lines: Lines::default(), couriers: vec![] });
             }
         }
         groups
@@ -80,8 +86,19 @@ impl Groups {
         if self.groups.iter().any(has_enough) {
             for group in &mut self.groups {
                 let has_enough = has_enough(group);
+                let root = group.members[group.root].0;
+                group.couriers = group.carriers.iter().copied().filter(|&id| id != root && !is_carrier(id)).collect();
+                if group.couriers.len() < DUTIES {
+                    group.couriers.clear();
+                }
                 group.carriers.retain(|&id| has_enough && is_carrier(id));
             }
+        }
+        let count = self.groups.len();
+        for group in &mut self.groups {
+            let root = group.members[group.root].0;
+            let others = Vec::from_iter(group.carriers.iter().copied().filter(|&id| id != root));
+            group.lines = Lines::new(&others, group.members.len(), count);
         }
         self
     }
@@ -89,11 +106,24 @@ impl Groups {
     /// The relay of a sender's bulk for this member's group, and its stand-ins. Senders spread evenly over the carriers of
     /// the group, or else of their own. A sender changes its relay only if that one goes, or a better one comes.
     pub fn carriers(&self, member: NodeId, sender: NodeId) -> Option<impl Iterator<Item = NodeId>> {
-        let place = *self.group_of.get(&member)?;
-        let own = self.group_of.get(&sender).map(|&own| &self.groups[own]);
+        let &(place, _) = self.group_of.get(&member)?;
+        self.ranked(place, sender, sender.0 ^ place as u64)
+    }
+
+    /// The relay of the line that takes this cargo to the member, and its stand-ins.
+    pub fn line(&self, cargo: Cargo, member: NodeId, sender: NodeId) -> Option<impl Iterator<Item = NodeId>> {
+        let &(group, place) = self.group_of.get(if matches!(cargo, Cargo::Receipts(_)) { &sender } else { &member })?;
+        let from_group = self.group_of.get(&sender).map_or(0, |&(own, _)| own);
+        let (line, relay) = self.groups[group].lines.find(cargo, from_group, place);
+        let others = self.ranked(group, sender, (line * self.groups.len() + group) as u64)?;
+        Some(relay.into_iter().chain(others.filter(move |&id| Some(id) != relay)))
+    }
+
+    fn ranked(&self, place: usize, sender: NodeId, seed: u64) -> Option<impl Iterator<Item = NodeId>> {
+        let own = self.group_of.get(&sender).map(|&(own, _)| &self.groups[own]);
         let mut candidates = [&self.groups[place]].into_iter().chain(own).chain(&self.groups);
         let carriers = &candidates.find(|group| !group.carriers.is_empty())?.carriers;
-        let rank = move |&id: &NodeId| (xxh3_64_with_seed(&id.0.to_le_bytes(), sender.0 ^ place as u64), id);
+        let rank = move |&id: &NodeId| rank(id, seed);
         let mut last = None;
         Some(std::iter::from_fn(move || {
             last = Some(carriers.iter().map(rank).filter(|&it| last.is_none_or(|last| it < last)).max()?);
@@ -108,14 +138,17 @@ impl Groups {
 
     /// That relay, and those that stand in for it, in their order.
     pub fn relays(&self, member: NodeId, duty: Duty) -> Option<impl Iterator<Item = NodeId>> {
-        let RelayGroup { members, root, .. } = &self.groups[*self.group_of.get(&member)?];
-        let place = match duty {
-            Duty::Root => 0,
-            Duty::Out(lane) => (1 + lane % 2 * 2) * members.len() / 5,
-            Duty::In(lane) => (2 + lane % 2 * 2) * members.len() / 5,
+        let RelayGroup { members, root, couriers, .. } = &self.groups[self.group_of.get(&member)?.0];
+        let (nth, couriers) = match duty {
+            Duty::Root => (0, &[][..]),
+            Duty::Out(lane) => (1 + lane % 2 * 2, &couriers[..]),
+            Duty::In(lane) => (2 + lane % 2 * 2, &couriers[..]),
         };
-        let (before, after) = members.split_at((root + place) % members.len());
-        Some(after.iter().chain(before).filter(|(_, may_relay)| *may_relay).map(|&(id, _)| id))
+        let (before, after) = members.split_at((root + nth * members.len() / (1 + DUTIES)) % members.len());
+        let all = after.iter().chain(before).filter(|(_, may_relay)| *may_relay).map(|&(id, _)| id);
+        // By their places among all members, so that one more or less changes at most one duty.
+        let nearest = all.clone().filter(|id| couriers.contains(id));
+        Some(nearest.chain(all.filter(|id| !couriers.contains(id))))
     }
 
     pub fn roots(&self) -> impl Iterator<Item = NodeId> {
@@ -165,6 +198,37 @@ mod tests {
             *counts.entry(relay).or_default() += 1;
         }
         assert!(counts.len() > 110 && counts.values().all(|&count| count < 18), "{counts:?}");
+    }
+
+    /// The relays through which all members reach those of site b.
+    fn lines_to_one_site(groups: &Groups) -> Vec<NodeId> {
+        let cargoes = [Cargo::Fragments, Cargo::Shares, Cargo::Frames];
+        let pairs = (0..150).flat_map(|sender| (1..150).step_by(5).map(move |member| (NodeId(member), NodeId(sender))));
+        let relay = |cargo, (member, sender)| groups.line(cargo, member, sender).unwrap().next().unwrap();
+        pairs.flat_map(|pair| cargoes.map(|cargo| relay(cargo, pair))).collect()
+    }
+
+    #[test]
+    fn the_senders_of_a_site_share_their_relays_and_no_carrier_has_two_lines() {
+        let is_carrier = |id: NodeId| !id.0.is_multiple_of(5) || id.0 == 5;
+        let all = lines_to_one_site(&five_sites(|_| true).with_carriers(is_carrier));
+        let relays = BTreeSet::from_iter(all.iter().copied());
+        assert!(relays.len() == 5 * 4 && relays.iter().all(|id| id.0 % 5 == 1 && id.0 != 11), "{relays:?}");
+        let moved = |lost: &NodeId| {
+            let later = lines_to_one_site(&five_sites(|id| id != *lost).with_carriers(is_carrier));
+            assert!(!later.contains(lost));
+            BTreeSet::from_iter(all.iter().zip(later).filter(|(old, new)| *old != new).map(|(old, _)| old)).len()
+        };
+        assert!(relays.iter().map(moved).sum::<usize>() < 3 * relays.len());
+    }
+
+    #[test]
+    fn alarms_pass_through_nodes_without_bulk_work() {
+        let groups = five_sites(|_| true).with_carriers(|id| id.0.is_multiple_of(2));
+        for duty in [Duty::Out(0), Duty::Out(1), Duty::In(0), Duty::In(1)] {
+            let relay = groups.relay(NodeId(1), duty, |_| true).unwrap();
+            assert!(relay.0 % 10 == 1 && relay != NodeId(11), "{relay:?}");
+        }
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod channel;
 mod cost;
 mod directory;
 mod groups;
+mod haulage;
 mod packet;
 mod path;
 mod relay;
@@ -18,9 +19,10 @@ mod transport;
 
 pub use cost::PacketCost;
 pub use groups::{Duty, Groups};
-pub use packet::{Kind, PacketHead};
+pub use haulage::Cargo;
+pub use packet::{Haste, Kind, PacketHead};
 pub use relay::Relay;
-pub use transport::{ForeignPacket, Packet, Transport};
+pub use transport::{Arrival, ForeignPacket, Packet, Transport};
 
 use crate::types::Micros;
 

@@ -2,6 +2,7 @@
 //!
 //! Heads are the same in every cluster version. A release may append kinds, and send those once the version is raised.
 
+use crate::types::timeout::{BULK_GAP_US, BURST_US};
 use crate::types::{Class, Micros, NodeId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,35 @@ pub enum Kind {
     },
     /// Carries a whole message outside any session. It may be lost or overtaken.
     Lone,
+    /// As `Session`, with a segment that is in no haste. Since version 7.
+    Unhurried {
+        run: u32,
+        ack: Option<Ack>,
+        segment: SegmentPlace,
+        haste: Haste,
+    },
+}
+
+/// How soon a message must be acknowledged, and passed on. Of several in one packet, the least decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Haste {
+    Prompt,
+    /// It is one of a steady series, and no wave waits if its path breaks. So one acknowledgement does for several.
+    Steady,
+    /// Nor does any writer wait for it, so a relay may hold it for company too.
+    Lingering,
+}
+
+impl Haste {
+    /// How much longer its acknowledgement may take.
+    pub fn grace_us(self) -> Micros {
+        if self == Self::Prompt { 0 } else { 4 * BULK_GAP_US }
+    }
+
+    /// How much longer a relay may hold it.
+    pub fn linger_us(self) -> Micros {
+        if self == Self::Lingering { BURST_US } else { 0 }
+    }
 }
 
 /// Where a segment belongs. One with `total` 0 is a probe: it only shows how many were sent.

@@ -85,13 +85,14 @@ impl Path {
         self.is_stalled() || has_just_stalled || is_delayed
     }
 
-    pub fn on_sent(&mut self, now_us: Micros) {
-        self.owed_us.get_or_insert(now_us);
+    /// An acknowledgement is owed from then on.
+    pub fn on_sent(&mut self, from_us: Micros) {
+        self.owed_us = Some(self.owed_us.map_or(from_us, |owed_us| owed_us.min(from_us)));
     }
 
     /// Only the part of the span counts in which something was owed.
     pub fn excuse(&mut self, span_us: Micros, now_us: Micros) {
-        self.owed_us.iter_mut().for_each(|owed_us| *owed_us = (*owed_us + span_us).min(now_us));
+        self.owed_us.iter_mut().for_each(|owed_us| *owed_us = (*owed_us + span_us).min(now_us.max(*owed_us)));
         self.delay_us = self.delay_us.saturating_sub(span_us);
     }
 
@@ -100,8 +101,9 @@ impl Path {
         self.delay_us = 0;
     }
 
-    pub fn on_ack(&mut self, now_us: Micros, sample_us: Option<Micros>, is_more_owed: bool) {
-        self.owed_us = is_more_owed.then_some(now_us);
+    /// `grace_us` is that of the segments that are still on their way.
+    pub fn on_ack(&mut self, now_us: Micros, sample_us: Option<Micros>, grace_us: Option<Micros>) {
+        self.owed_us = grace_us.map(|grace_us| now_us + grace_us);
         if self.stall.take().is_some() {
             self.recovered_us = Some(now_us);
         }

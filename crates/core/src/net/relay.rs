@@ -3,6 +3,7 @@
 //! It waits until all who have lately sent to that receiver have done so again, or else for a part of a wave. So what
 //! only one node sends is never held up.
 
+use super::Haste;
 use crate::types::{Class, Micros, NodeId};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -11,8 +12,8 @@ use std::collections::BTreeMap;
 /// Longer than an idle cluster's wave.
 const SWEEP_TICKS: u32 = 5;
 
-/// A message, its class, and the node that it is from.
-pub type HeldMessage = (Class, NodeId, Bytes);
+/// A message, how it travels, and the node that it is from.
+pub type HeldMessage = ((Class, Haste), NodeId, Bytes);
 
 #[derive(Default)]
 pub struct Relay {
@@ -80,10 +81,11 @@ mod tests {
     use super::*;
 
     const TO: NodeId = NodeId(0);
+    const LIVE: (Class, Haste) = (Class::Live, Haste::Prompt);
 
     /// How many messages leave, once these senders have sent one each.
     fn released(relay: &mut Relay, senders: &[u64], now_us: Micros) -> usize {
-        senders.iter().for_each(|&from| relay.hold(TO, (Class::Live, NodeId(from), Bytes::new()), now_us + 5));
+        senders.iter().for_each(|&from| relay.hold(TO, (LIVE, NodeId(from), Bytes::new()), now_us + 5));
         relay.release(now_us).map(|(_, held)| held.len()).sum()
     }
 
@@ -104,7 +106,7 @@ mod tests {
         released(&mut relay, &[1, 2, 3, 1], 0);
         assert_eq!(released(&mut relay, &[1], 10) + released(&mut relay, &[], 15), 1);
         released(&mut relay, &[2, 3], 20);
-        relay.hold(TO, (Class::Live, NodeId(1), Bytes::new()), 100);
+        relay.hold(TO, (LIVE, NodeId(1), Bytes::new()), 100);
         assert_eq!([released(&mut relay, &[2], 30), released(&mut relay, &[], 35)], [0, 2]);
     }
 

@@ -1,14 +1,17 @@
 //! All that passes between this node and one peer: a channel for each class, over one path.
 
 use super::ceiling::{Arrived, QUEUE_US_MAX};
-use super::channel::{Freed, Receiver, Sender};
-use super::packet::{Ack, SegmentPlace};
+use super::channel::{Freed, Outgoing, Receiver, Sender};
+use super::packet::{Ack, Haste, SegmentPlace};
 use super::path::{Path, Via};
 use crate::types::timeout::{ACK_DELAY_US, ANSWER, BURST_US};
 use crate::types::window::Window;
 use crate::types::{Class, Micros, NodeId};
 use bytes::Bytes;
 use std::collections::BTreeMap;
+
+/// So much is acknowledged at once, however little haste it was in. Its sender holds it until then.
+const UNACKNOWLEDGED_BYTES_MAX: usize = 1 << 20;
 
 pub struct Session {
     pub senders: [Sender; Class::COUNT],
@@ -35,9 +38,10 @@ pub struct Session {
 struct OwedAck {
     /// It goes back the way that the segment came, which is known to work.
     via: Via,
-    /// When the first and the last segment came that it is for.
-    since_us: Micros,
+    /// When it has waited long enough, and when the last segment came that it is for.
+    due_us: Micros,
     came_us: Micros,
+    bytes: usize,
     is_urgent: bool,
 }
 
@@ -60,19 +64,13 @@ impl Session {
     }
 
     /// Returns how many segments it made.
-    pub fn push(
-        &mut self,
-        class: Class,
-        (message, key): (Vec<Bytes>, Option<u64>),
-        segment_bytes_min: usize,
-        now_us: Micros,
-    ) -> usize {
+    pub fn push(&mut self, class: Class, message: Outgoing, segment_bytes_min: usize, now_us: Micros) -> usize {
         self.queued_us = now_us;
         if class == Class::Bulk && self.bulk().is_empty() {
             self.idle_round_trip_us = self.path.round_trip_us;
         }
         let burst_bytes = self.acknowledged.bytes_in(now_us, BURST_US).max(segment_bytes_min);
-        self.senders[class as usize].push(message, key, burst_bytes, now_us)
+        self.senders[class as usize].push(message, burst_bytes, now_us)
     }
 
     pub fn bulk(&self) -> &Sender {
@@ -95,16 +93,25 @@ impl Session {
         }
     }
 
-    pub fn on_segment(&mut self, place: SegmentPlace, bytes: Bytes, via: Via, now_us: Micros) -> Option<Bytes> {
+    pub fn on_segment(
+        &mut self,
+        (place, haste): (SegmentPlace, Haste),
+        bytes: Bytes,
+        via: Via,
+        now_us: Micros,
+    ) -> Option<Bytes> {
         if place.class == Class::Bulk && bytes.len() < place.total as usize {
             self.streamed_us = now_us;
         }
         let receiver = &mut self.receivers[place.class as usize];
         let is_doubted = place.total == 0 || receiver.is_reset_by(place);
+        let unacknowledged = self.owed.as_ref().map_or(0, |owed| owed.bytes) + bytes.len();
         let message = receiver.on_segment(place, bytes);
+        let is_long = if haste == Haste::Prompt { place.offset > 0 } else { unacknowledged > UNACKNOWLEDGED_BYTES_MAX };
         // The sender waits for credit, or doubts its path.
-        let is_urgent = place.class == Class::Bulk || place.offset > 0 || is_doubted || receiver.has_gap();
-        let since_us = self.owed.as_ref().map_or(now_us, |owed| owed.since_us);
+        let is_urgent = place.class == Class::Bulk || is_long || is_doubted || receiver.has_gap();
+        let due_us =
+            self.owed.iter().map(|owed| owed.due_us).fold(now_us + ACK_DELAY_US + haste.grace_us(), Micros::min);
         // The peer has found the link broken, and a route that works in both directions.
         let has_turned_off = !via.is_empty() && !self.is_peer_on_detour;
         self.is_peer_on_detour = !via.is_empty();
@@ -113,7 +120,13 @@ impl Session {
         } else if !via.is_empty() {
             self.path.on_found(&via);
         }
-        self.owed = Some(OwedAck { via, since_us, came_us: now_us, is_urgent: is_urgent || self.owes_urgent_ack() });
+        self.owed = Some(OwedAck {
+            via,
+            due_us,
+            came_us: now_us,
+            bytes: unacknowledged,
+            is_urgent: is_urgent || self.owes_urgent_ack(),
+        });
         message
     }
 
@@ -125,7 +138,7 @@ impl Session {
         self.acknowledged.count(now_us, freed.iter().map(|freed| freed.bytes).sum(), ANSWER.base_us);
         let sent_us = freed.iter().filter_map(|freed| freed.sent_us).max();
         let sample_us = sent_us.and_then(|sent_us| now_us.checked_sub(sent_us + Micros::from(ack.held_us)));
-        self.path.on_ack(now_us, sample_us, self.senders.iter().any(|sender| sender.bytes_in_flight > 0));
+        self.path.on_ack(now_us, sample_us, self.senders.iter().filter_map(Sender::grace_us).min());
         self.idle_round_trip_us = self.idle_round_trip_us.into_iter().chain(self.path.round_trip_us).min();
         let allowed_us = self.idle_round_trip_us.map(|us| 2 * us + QUEUE_US_MAX);
         let leaves_queue = self.bulk().sent_us().zip(allowed_us).is_some_and(|(at_us, us)| now_us > at_us + us);
@@ -146,8 +159,7 @@ impl Session {
     }
 
     pub fn lone_ack(&mut self, now_us: Micros) -> Option<(Via, Ack)> {
-        let via =
-            self.owed.as_ref().filter(|owed| owed.is_urgent || now_us > owed.since_us + ACK_DELAY_US)?.via.clone();
+        let via = self.owed.as_ref().filter(|owed| owed.is_urgent || now_us > owed.due_us)?.via.clone();
         self.ack_for(&via, now_us).map(|ack| (via, ack))
     }
 

@@ -1,6 +1,6 @@
 //! Transports on a small network with a virtual clock.
 
-use super::{Packet, Transport};
+use super::{Haste, Packet, Transport};
 use crate::types::{Class, Micros, NodeId};
 use bytes::Bytes;
 use proptest::prelude::*;
@@ -19,6 +19,7 @@ struct Network {
     now_us: Micros,
     under_way: Vec<(Micros, usize, Bytes)>,
     bytes_sent: usize,
+    packets: usize,
     packets_to_last: usize,
     /// By the last node.
     received: Vec<(Class, Bytes)>,
@@ -44,13 +45,24 @@ impl Network {
         };
         let (nodes, random) = ((0..count).map(node).collect(), Random::seed_from_u64(1));
         let (under_way, received, uplink) = Default::default();
-        Self { nodes, links, now_us: 0, under_way, bytes_sent: 0, packets_to_last: 0, received, random, uplink }
+        Self {
+            nodes,
+            links,
+            now_us: 0,
+            under_way,
+            bytes_sent: 0,
+            packets: 0,
+            packets_to_last: 0,
+            received,
+            random,
+            uplink,
+        }
     }
 
     /// From the first node to the last.
     fn send(&mut self, class: Class, message: impl Into<Bytes>, key: Option<u64>) {
         let last = id(self.nodes.len() - 1);
-        self.nodes[0].send(last, class, vec![message.into()], key, self.now_us);
+        self.nodes[0].send(last, (class, Haste::Prompt), vec![message.into()], key, self.now_us);
     }
 
     fn run_ms(&mut self, ms: u64) {
@@ -59,7 +71,7 @@ impl Network {
             let (now_us, count) = (self.now_us, self.nodes.len());
             for (_, to, packet) in self.under_way.extract_if(.., |(at_us, ..)| *at_us <= now_us) {
                 let message = self.nodes[to].receive(packet, now_us).ok().unwrap().filter(|_| to == count - 1);
-                self.received.extend(message.map(|(_, class, bytes)| (class, bytes)));
+                self.received.extend(message.map(|it| (it.class, it.bytes)));
             }
             for (from, node) in self.nodes.iter_mut().enumerate() {
                 if now_us.is_multiple_of(TICK_US) {
@@ -70,6 +82,7 @@ impl Network {
                 for Packet { to, parts, .. } in packets {
                     let (to, packet) = ((0..count).find(|&node| id(node) == to).unwrap(), Bytes::from(parts.concat()));
                     self.bytes_sent += packet.len();
+                    self.packets += 1;
                     self.packets_to_last += usize::from(to == count - 1);
                     if from == 0 {
                         self.uplink.1 = self.uplink.1.max(now_us) + self.uplink.0 * packet.len() as Micros;
@@ -152,8 +165,8 @@ fn two_nodes_that_each_reach_the_leader_by_a_detour_reach_each_other() {
     let mut network = Network::new(5, broken_between(|from, to| from.abs_diff(to) > 1));
     for end in [0, 4] {
         network.nodes[end].leader = Some(id(2));
-        network.nodes[end].send(id(2), Class::Control, vec!["report".into()], None, 0);
-        network.nodes[2].send(id(end), Class::Control, vec!["beat".into()], None, 0);
+        network.nodes[end].send(id(2), (Class::Control, Haste::Prompt), vec!["report".into()], None, 0);
+        network.nodes[2].send(id(end), (Class::Control, Haste::Prompt), vec!["beat".into()], None, 0);
     }
     network.run_ms(600);
     network.send(Class::Live, "frame", None);
@@ -178,7 +191,7 @@ fn nodes_far_from_the_one_link_between_two_sides_reach_each_other() {
     let is_broken = move |from: usize, to: usize| (from < 5) != (to < 5) && (from.min(to), from.max(to)) != link;
     let mut network = Network::new(10, broken_between(is_broken));
     for node in (0..10).filter(|&node| node != leader) {
-        network.nodes[node].send(id(leader), Class::Control, vec!["report".into()], None, 0);
+        network.nodes[node].send(id(leader), (Class::Control, Haste::Prompt), vec!["report".into()], None, 0);
     }
     network.run_ms(1_000);
     network.send(Class::Live, "frame", None);
@@ -189,7 +202,9 @@ fn nodes_far_from_the_one_link_between_two_sides_reach_each_other() {
 #[test]
 fn a_slow_peer_that_all_seek_gets_one_probe_from_each() {
     let mut network = Network::new(20, Box::new(|from, _| vec![if from == 19 { 5_000_000 } else { STEP_US }]));
-    network.nodes[..19].iter_mut().for_each(|node| node.send(id(19), Class::Control, vec!["report".into()], None, 0));
+    network.nodes[..19]
+        .iter_mut()
+        .for_each(|node| node.send(id(19), (Class::Control, Haste::Prompt), vec!["report".into()], None, 0));
     network.run_ms(1_500);
     assert_eq!(network.packets_to_last, 19 * 5, "a report and four probes");
 }
@@ -213,6 +228,40 @@ fn a_pause_before_a_message_was_sent_does_not_put_off_its_stall() {
     network.send(Class::Live, "first", None);
     network.run_ms(5);
     network.nodes[0].tick(network.now_us, 10_000_000, &mut network.random);
+    network.run_ms(400);
+    assert!(network.nodes[0].is_stalled(id(1)));
+}
+
+#[test]
+fn a_steady_series_is_acknowledged_seldom_and_still_finds_its_way_round_a_broken_link() {
+    let mut network = Network::new(3, broken_between(|_, _| false));
+    let series = |network: &mut Network, haste| {
+        let before = network.packets - network.packets_to_last;
+        for _ in 0..20 {
+            network.nodes[0].send(id(2), (Class::Live, haste), vec!["frame".into()], None, network.now_us);
+            network.run_ms(100);
+        }
+        network.packets - network.packets_to_last - before
+    };
+    assert_eq!([Haste::Prompt, Haste::Steady].map(|haste| series(&mut network, haste)), [20, 4]);
+    let (own, now_us) = (&network.nodes[0], network.now_us);
+    assert!(
+        !own.is_flaky(id(2), now_us) && !own.is_poor(id(2), now_us) && own.round_trip_us(id(2)) == Some(STEP_US * 2)
+    );
+    network.links = broken_between(|from, to| (from, to) == (0, 2));
+    series(&mut network, Haste::Steady);
+    assert_eq!(network.received.len(), 60);
+}
+
+#[test]
+fn a_prompt_message_behind_an_unhurried_one_shows_a_stall_as_soon_as_ever() {
+    let mut network = Network::new(2, broken_between(|_, _| true));
+    network.nodes[0].send(id(1), (Class::Live, Haste::Lingering), vec!["frame".into()], None, 0);
+    network.run_ms(400);
+    assert!(!network.nodes[0].is_stalled(id(1)));
+    let mut network = Network::new(2, broken_between(|_, _| true));
+    network.nodes[0].send(id(1), (Class::Live, Haste::Lingering), vec!["frame".into()], None, 0);
+    network.send(Class::Live, "wave", None);
     network.run_ms(400);
     assert!(network.nodes[0].is_stalled(id(1)));
 }

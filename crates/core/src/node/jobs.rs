@@ -52,6 +52,7 @@ impl Node {
 
     pub(super) fn on_done(&mut self, mut done: Done) {
         let (cx, job, took_us) = (&mut self.cx, done.id(), done.took_us);
+        cx.bus.on_job_ended(job);
         if let Some(cause) = done.misreading() {
             return cx.output(Output::Halt(Err(cause)));
         }

@@ -6,24 +6,21 @@ use crate::context::bundle::{Bundle, Origin};
 use crate::control::Leader;
 use crate::dataflow::spread::unfold;
 use crate::log::election::Election;
-use crate::net::ForeignPacket;
+use crate::net::{Arrival, ForeignPacket, Haste};
 use crate::protocol::blob::BlobMessage;
 use crate::protocol::message::{LeaderMessage, Message, Promise};
 use crate::protocol::repair::RepairMessage;
 use crate::protocol::stream::{Consumer, Producer, Pull, Stream};
 use crate::protocol::stripe_fragment::StripeMessage;
-use crate::protocol::view::ClusterState;
 use crate::types::rules::Mandate;
-use crate::types::timeout::BURST_US;
 use crate::types::{Class, NodeId, Term};
 use bytes::Bytes;
 
-/// A larger message costs more than its packet does.
-const LINGERING_BYTES_MAX: usize = 8 << 10;
-
 impl Node {
     pub(super) fn on_packet(&mut self, packet: Bytes) -> Result<(), ForeignPacket> {
-        let Some((from, class, bytes)) = self.cx.bus.net.receive(packet, self.cx.now.mono_us)? else { return Ok(()) };
+        let Some(Arrival { from, class, haste, bytes }) = self.cx.bus.net.receive(packet, self.cx.now.mono_us)? else {
+            return Ok(());
+        };
         let (origin, body) = Origin::split(&bytes).ok_or(ForeignPacket)?;
         if !self.on_origin(from, origin, !body.is_empty()) {
             return Ok(());
@@ -63,7 +60,7 @@ impl Node {
         if is_foreign || is_behind || is_ahead {
             return Ok(());
         }
-        entrusted.into_iter().try_for_each(|(to, message)| self.on_entrusted(from, to, class, message))?;
+        entrusted.into_iter().try_for_each(|(to, message)| self.on_entrusted(from, to, (class, haste), message))?;
         relayed.into_iter().try_for_each(|(sender, message)| self.on_relayed(sender, from, &message))
     }
 
@@ -71,33 +68,16 @@ impl Node {
         &mut self,
         from: NodeId,
         nodes: Vec<NodeId>,
-        class: Class,
+        manner: (Class, Haste),
         message: Bytes,
     ) -> Result<(), ForeignPacket> {
-        let since_us = self.cx.mono_us() + if self.may_linger(&message) { BURST_US } else { 0 };
         for to in nodes {
             match to == self.cx.me {
                 true => self.on_relayed(from, to, &message)?,
-                false => self.cx.bus.relay(from, to, class, message.clone(), since_us),
+                false => self.cx.bus.relay(from, to, manner, message.clone(), self.cx.now.mono_us),
             }
         }
         Ok(())
-    }
-
-    /// Whether no write and no live cell waits for a message that is to be passed on. Such come from many senders, at
-    /// times that differ by their distances, and each would else have a packet to itself.
-    fn may_linger(&self, message: &[u8]) -> bool {
-        let Some(ClusterState { program, .. }) = &self.follower.cluster_state else { return false };
-        let is_worth_it =
-            self.cx.spares_live_path() && program.graph().has_keys() && message.len() < LINGERING_BYTES_MAX;
-        match is_worth_it.then(|| Message::decode_alone(message)).flatten() {
-            Some(Message::Flow(Stream { producer: Producer::Cell(_), consumer: Consumer::Cell(cell), .. }, _)) => {
-                program.rests_on_keys(cell)
-            }
-            Some(Message::Blob(BlobMessage::Kept(kept))) => kept.key.is_of_state(),
-            Some(Message::Blob(BlobMessage::Keep { blob_fragment, .. })) => blob_fragment.key.is_of_state(),
-            _ => false,
-        }
     }
 
     fn on_relayed(&mut self, from: NodeId, relay: NodeId, message: &[u8]) -> Result<(), ForeignPacket> {
@@ -373,7 +353,7 @@ impl Node {
                         true => self.on_message(from, message),
                         false => {
                             let (class, bytes) = (message.class(), message.encode_alone(self.cx.bus.version()));
-                            self.cx.bus.relay(from, to, class, bytes, self.cx.now.mono_us);
+                            self.cx.bus.relay(from, to, (class, Haste::Prompt), bytes, self.cx.now.mono_us);
                         }
                     }
                 }

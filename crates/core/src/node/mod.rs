@@ -177,6 +177,7 @@ impl Node {
             Input::Done(done) => self.on_done(done),
             Input::PageWanted { token, page, has_room } => self.page_fetches.on_wanted(&self.cx, token, page, has_room),
             Input::Stuck { job, reactor, key, wave, cause } => {
+                self.cx.bus.on_job_ended(job);
                 // The job may be of an earlier program.
                 let cluster_state = self.follower.cluster_state.as_ref().filter(|_| self.cells.has_job(job));
                 let name = cluster_state.zip(reactor).map(|(it, id)| (it.program.graph(), id));

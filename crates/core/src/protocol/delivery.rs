@@ -15,12 +15,21 @@ use bytes::Bytes;
 const LIVE_PAGE_BYTES_MAX: usize = 64 << 10;
 
 impl Message {
-    /// Messages that must stay in order have the same class.
     /// Whether it is one of those that a node sends to most members at once, or that answer those.
     pub fn is_among_all(&self) -> bool {
         matches!(self, Self::Blob(_) | Self::Fetch { .. } | Self::Fetched { .. } | Self::Repair(_))
     }
 
+    /// Whether it is a step in saving a batch that goes through a shard.
+    pub fn is_awaited_by_writers(&self) -> bool {
+        match self {
+            Self::Blob(BlobMessage::Keep { blob_fragment, .. }) => !blob_fragment.key.is_of_state(),
+            Self::Blob(BlobMessage::Kept(kept)) => !kept.key.is_of_state(),
+            _ => false,
+        }
+    }
+
+    /// Messages that must stay in order have the same class.
     pub fn class(&self) -> Class {
         match self {
             // A wave may be waiting for it.

@@ -3,6 +3,7 @@
 use super::record::{self, Record, Secret};
 use crate::context::bus::Route;
 use crate::context::{Context, DiskOp, DiskRange, Output};
+use crate::net::Cargo;
 use crate::protocol::blob::{BlobFragment, BlobMessage, Kept, Key};
 use crate::protocol::erasure::Code;
 use crate::protocol::message::Message;
@@ -123,7 +124,8 @@ impl BlobIndex {
     pub fn on_synced(&mut self, cx: &mut Context) {
         for OwedKept { to, key, code, index, lane } in take(&mut self.appending) {
             let kept = BlobMessage::Kept(Kept { key, code, index, incarnation: cx.incarnation });
-            cx.bus.send_by(Route::FanIn(lane), to, Message::Blob(kept));
+            let route = if cx.spares_live_path() { Route::Haul(Cargo::Receipts(lane)) } else { Route::FanIn(lane) };
+            cx.bus.send_by(route, to, Message::Blob(kept));
         }
     }
 

@@ -3,6 +3,7 @@
 use super::quorum::Quorum;
 use crate::context::Context;
 use crate::context::bus::Route;
+use crate::net::Cargo;
 use crate::protocol::blob::{BlobFragment, BlobMessage, BlobRef, Kept};
 use crate::protocol::erasure::Code;
 use crate::protocol::message::{FollowerMessage, Message};
@@ -148,7 +149,8 @@ impl Deposit {
                 _ if is_keeper => Route::Direct,
                 // A second try is usual in a checkpoint, and would dial every member.
                 1 | 2 if is_bulk => Route::Scatter,
-                1 if shard.len() > SMALL_FRAGMENT_BYTES && cx.spares_live_path() => Route::Haul,
+                1 if shard.len() > SMALL_FRAGMENT_BYTES && cx.spares_live_path() => Route::Haul(Cargo::Fragments),
+                1 if cx.spares_live_path() => Route::Haul(Cargo::Scraps(lane)),
                 1 => Route::FanOut(lane),
                 2 if cx.bus.net.is_sparse() => Route::FanOut(lane + 1),
                 _ if cx.bus.net.is_sparse() => Route::Scatter,

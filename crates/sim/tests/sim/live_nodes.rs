@@ -107,3 +107,36 @@ fn an_edit_waits_for_no_turns_of_a_checkpoint() {
     let report = simulation.run(1, Watch { until: Some(4.2), ..Watch::default() }).unwrap();
     assert_eq!((&report.violations[..], report.counters.get("graph_changed")), (&[][..], 1));
 }
+
+#[test]
+fn a_tariff_that_stands_still_costs_the_meters_no_packet_in_each_wave() {
+    let graph = json!({
+        "keys": {"meter": {"expected": 100_000, "retain_days": 3}},
+        "sources": [{"name": "line"}, {"name": "tariff"}, {"name": "use", "per": "meter"}],
+        "reactors": [
+            {"name": "alarm", "kind": "sum", "inputs": ["line"]},
+            {"name": "price", "kind": "sum", "inputs": ["tariff"]},
+            {"name": "cost", "kind": "sum", "per": "meter", "inputs": ["use", "price"]},
+        ],
+    });
+    let stream = json!({"sources": "line", "values": [1, 1000], "batch": 1, "phases": [{"seconds": 6, "rate": 400}]});
+    let traffic = json!({"sinks": ["alarm"], "streams": [stream]});
+    let simulation = Simulation::new(Kinds::standard()).scenario(scenario("lanes/many-cells-feed-many.toml"));
+    let simulation = simulation.graph(serde_json::from_value(graph).unwrap());
+    let watch = Watch { until: Some(4.0), ..Watch::default() };
+    let report = simulation.traffic(serde_json::from_value(traffic).unwrap()).run(1, watch).unwrap();
+    assert_eq!(report.violations, []);
+    // The log needs two. With the tariff's empty frames in each wave they are 4.6.
+    let each = report.speed.work.packets_per_wave / report.nodes as f64;
+    assert!(each < 3.3, "{each} packets for each node and wave");
+}
+
+#[test]
+fn frames_between_keyed_cells_share_their_packets_and_acknowledgements() {
+    let simulation = Simulation::new(Kinds::standard()).scenario(scenario("lanes/many-cells-feed-many.toml"));
+    let report = simulation.run(1, Watch { until: Some(3.0), ..Watch::default() }).unwrap();
+    assert_eq!((&report.violations[..], report.counters.get("frames_missed")), (&[][..], 0));
+    // With a relay for each sender, and an acknowledgement for each packet, they are 9.3.
+    let each = report.speed.work.packets_per_wave / report.nodes as f64;
+    assert!(each < 5.0, "{each} packets for each node and wave");
+}

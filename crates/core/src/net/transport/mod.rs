@@ -6,9 +6,10 @@
 mod search;
 
 use super::ceiling::Ceiling;
+use super::channel::Outgoing;
 use super::cost::LinkLoad;
 use super::directory::Directory;
-use super::packet::{Kind, PacketHead, SegmentPlace};
+use super::packet::{Ack, Haste, Kind, PacketHead, SegmentPlace};
 use super::path::{PathStep, Via};
 use super::session::Session;
 use crate::types::timeout::{BEHIND, BURST_US, MEMORY_US, OPERATION_US, PROMISE, Slack, Timeout};
@@ -60,6 +61,14 @@ pub struct Transport {
 
 /// The packet is none of ours.
 pub struct ForeignPacket;
+
+/// A whole message.
+pub struct Arrival {
+    pub from: NodeId,
+    pub class: Class,
+    pub haste: Haste,
+    pub bytes: Bytes,
+}
 
 pub struct Packet {
     pub to: NodeId,
@@ -126,9 +135,17 @@ impl Transport {
     }
 
     /// A message with a key is dropped while another with that key is on its way.
-    pub fn send(&mut self, to: NodeId, class: Class, message: Vec<Bytes>, key: Option<u64>, now_us: Micros) {
+    pub fn send(
+        &mut self,
+        to: NodeId,
+        (class, haste): (Class, Haste),
+        parts: Vec<Bytes>,
+        key: Option<u64>,
+        now_us: Micros,
+    ) {
+        let message = Outgoing { parts, key, haste };
         let least_bytes = if class == Class::Bulk { self.bulk_window(now_us) / WINDOW_SEGMENTS } else { 0 };
-        self.segments_made += self.session(to, now_us).push(class, (message, key), least_bytes, now_us) as u64;
+        self.segments_made += self.session(to, now_us).push(class, message, least_bytes, now_us) as u64;
         self.may_send_bulk |= class == Class::Bulk;
         if class == Class::Bulk { &mut self.bulky } else { &mut self.ready }.insert(to);
     }
@@ -138,12 +155,8 @@ impl Transport {
         self.emit(to, &vec![], Class::Control, self.head(Kind::Lone).before(message));
     }
 
-    /// Gives a message with its sender and class, if the packet completes one.
-    pub fn receive(
-        &mut self,
-        mut packet: Bytes,
-        now_us: Micros,
-    ) -> Result<Option<(NodeId, Class, Bytes)>, ForeignPacket> {
+    /// Gives a message, if the packet completes one.
+    pub fn receive(&mut self, mut packet: Bytes, now_us: Micros) -> Result<Option<Arrival>, ForeignPacket> {
         let mut via = vec![];
         self.load.count(now_us, packet.len());
         loop {
@@ -160,33 +173,50 @@ impl Transport {
                     passed.insert(0, self.me);
                     self.pass_on(passed, ahead, class, vec![body]);
                 }
-                Kind::Lone => return Ok(Some((from, Class::Control, body))),
+                Kind::Lone => {
+                    return Ok(Some(Arrival { from, class: Class::Control, haste: Haste::Prompt, bytes: body }));
+                }
                 Kind::Ping(sent_us) => self.signal(from, &via, Kind::Pong(sent_us)),
                 Kind::Pong(sent_us) => self.on_pong(from, via, sent_us, now_us),
                 Kind::Seek(peers) => self.on_seek(from, &via, peers, now_us),
                 Kind::Offer { peer, via: onward } => self.on_offer(peer, via.into_iter().chain([from]).chain(onward)),
                 Kind::Session { run, ack, segment } => {
-                    let ack = ack.filter(|ack| ack.run == self.run);
-                    // The peer misses an acknowledgement, which may be stuck at this end.
-                    self.doubted.extend(segment.filter(|it| it.total == 0).map(|_| *via.first().unwrap_or(&from)));
-                    let session = self.session(from, now_us);
-                    session.on_packet(run, now_us);
-                    let arrived = ack.map(|ack| session.on_ack(ack, now_us)).unwrap_or_default();
-                    let message = segment.and_then(|place| session.on_segment(place, body, via, now_us));
-                    // As much bulk may be on its way as has arrived in this span.
-                    let span_us = BURST_US + 2 * session.path.round_trip_us.unwrap_or(0);
-                    self.may_send_bulk |= session.bulk().has_unsent() || arrived.bytes > 0;
-                    if arrived.bytes > 0 {
-                        self.bulk_arrived.count(now_us, arrived.bytes, span_us);
-                        self.ceiling.on_arrived(arrived, self.usual_bulk_window(now_us), now_us);
-                    }
-                    ack.into_iter().for_each(|_| self.offer(from));
-                    self.ready.insert(from);
-                    return Ok(message.zip(segment).map(|(message, place)| (from, place.class, message)));
+                    let segment = segment.map(|place| (place, Haste::Prompt));
+                    return Ok(self.on_session((from, via), (run, ack), segment, body, now_us));
+                }
+                Kind::Unhurried { run, ack, segment, haste } => {
+                    return Ok(self.on_session((from, via), (run, ack), Some((segment, haste)), body, now_us));
                 }
             }
             return Ok(None);
         }
+    }
+
+    fn on_session(
+        &mut self,
+        (from, via): (NodeId, Via),
+        (run, ack): (u32, Option<Ack>),
+        segment: Option<(SegmentPlace, Haste)>,
+        body: Bytes,
+        now_us: Micros,
+    ) -> Option<Arrival> {
+        let ack = ack.filter(|ack| ack.run == self.run);
+        // The peer misses an acknowledgement, which may be stuck at this end.
+        self.doubted.extend(segment.filter(|(place, _)| place.total == 0).map(|_| *via.first().unwrap_or(&from)));
+        let session = self.session(from, now_us);
+        session.on_packet(run, now_us);
+        let arrived = ack.map(|ack| session.on_ack(ack, now_us)).unwrap_or_default();
+        let message = segment.and_then(|segment| session.on_segment(segment, body, via, now_us));
+        // As much bulk may be on its way as has arrived in this span.
+        let span_us = BURST_US + 2 * session.path.round_trip_us.unwrap_or(0);
+        self.may_send_bulk |= session.bulk().has_unsent() || arrived.bytes > 0;
+        if arrived.bytes > 0 {
+            self.bulk_arrived.count(now_us, arrived.bytes, span_us);
+            self.ceiling.on_arrived(arrived, self.usual_bulk_window(now_us), now_us);
+        }
+        ack.into_iter().for_each(|_| self.offer(from));
+        self.ready.insert(from);
+        message.zip(segment).map(|(bytes, (place, haste))| Arrival { from, class: place.class, haste, bytes })
     }
 
     /// Measures the round trip to a peer that this node has nothing to say to yet.
@@ -363,10 +393,14 @@ impl Transport {
     /// Returns its length.
     fn send_segment(&mut self, to: NodeId, class: Class, now_us: Micros) -> Option<usize> {
         let session = self.sessions.get_mut(&to)?;
-        let (place, parts) = session.senders[class as usize].next_segment(now_us)?;
+        let (segment, haste, parts) = session.senders[class as usize].next_segment(now_us)?;
         let (via, len) = (session.path.via.clone(), parts.iter().map(Bytes::len).sum());
-        session.path.on_sent(now_us);
-        let kind = Kind::Session { run: self.run, ack: session.ack_for(&via, now_us), segment: Some(place) };
+        session.path.on_sent(now_us + haste.grace_us());
+        let (run, ack) = (self.run, session.ack_for(&via, now_us));
+        let kind = match haste {
+            Haste::Prompt => Kind::Session { run, ack, segment: Some(segment) },
+            _ => Kind::Unhurried { run, ack, segment, haste },
+        };
         self.emit(to, &via, class, self.head(kind).before(parts));
         Some(len)
     }
