@@ -10,6 +10,8 @@
 //!
 //! [`history`] checks that old waves outlive lost disks and changes of the members, and are not stored twice.
 //!
+//! [`codes`] checks that `can_lose` is true of a wave or a blob that was sent in two codes.
+//!
 //! [`settling`] checks that the state outlives changes of the roster that do not write it again.
 //!
 //! [`expiry`] checks that no leader deletes history that a named sink is owed.
@@ -23,6 +25,7 @@
 
 pub mod catalog;
 mod check;
+pub mod codes;
 pub mod expiry;
 pub mod history;
 pub mod juries;

@@ -4,8 +4,8 @@ use std::{num::NonZeroUsize, process::ExitCode};
 
 use clap::{Parser, Subcommand};
 use wavefront_model::{
-    catalog::Catalog, check, expiry::Expiry, history::History, juries::Juries, loans::Loans, recovery::Recovery,
-    rosters::Rosters, settling::Settling, stripes::Stripes,
+    catalog::Catalog, check, codes::Codes, expiry::Expiry, history::History, juries::Juries, loans::Loans,
+    recovery::Recovery, rosters::Rosters, settling::Settling, stripes::Stripes,
 };
 
 /// Searches every state of a model for a lost block or page, or a value that changes
@@ -26,6 +26,7 @@ enum Which {
     Catalog(Catalog),
     Expiry(Expiry),
     History(History),
+    Codes(Codes),
     Settling(Settling),
     Juries(Juries),
     Loans(Loans),
@@ -40,6 +41,7 @@ fn main() -> ExitCode {
         Which::Catalog(model) => check(model, threads.get()),
         Which::Expiry(model) => check(model, threads.get()),
         Which::History(model) => check(model, threads.get()),
+        Which::Codes(model) => check(model, threads.get()),
         Which::Settling(model) => check(model, threads.get()),
         Which::Juries(model) => check(model, threads.get()),
         Which::Loans(model) => check(model, threads.get()),

@@ -2,6 +2,7 @@
 
 use clap::Parser;
 use wavefront_model::catalog::{Catalog, FREEING, KEEPING, SWEEPING};
+use wavefront_model::codes::{self, Codes};
 use wavefront_model::expiry::{Expiry, OWING};
 use wavefront_model::history::{self, History};
 use wavefront_model::settling::{self, Settling};
@@ -17,6 +18,7 @@ fn search(command: &str) -> Report {
     let report = match command.split(' ').next() {
         Some("stripes") => check(Stripes::parse_from(command.split(' ')), 1),
         Some("history") => check(History::parse_from(command.split(' ')), 1),
+        Some("codes") => check(Codes::parse_from(command.split(' ')), 1),
         Some("settling") => check(Settling::parse_from(command.split(' ')), 1),
         Some("expiry") => check(Expiry::parse_from(command.split(' ')), 1),
         _ => check(Catalog::parse_from(command.split(' ')), 1),
@@ -131,6 +133,13 @@ fn history_outlives_one_replacement_after_another_and_is_stored_once() {
     breaks(history::SURVIVAL, command, &["replicas"]);
     breaks(history::TRUTH, command, &["slots"]);
     breaks(history::THRIFT, command, &["same-code"]);
+}
+
+#[test]
+fn only_fragments_that_fit_together_count() {
+    holds("codes", &["can_lose is whole again beside two codes"]);
+    breaks(codes::TRUTH, "codes", &["codes", "indexes", "originals"]);
+    breaks(codes::CALM, "codes", &["saving"]);
 }
 
 #[test]

@@ -8,13 +8,12 @@ use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{LeaderMessage, Message, Spread};
 use crate::protocol::stream::{Consumer, Flow, Producer, Stream};
 use crate::protocol::view::ClusterState;
-use crate::types::{NodeId, Version};
+use crate::types::NodeId;
 
 /// What the leader would have sent to each node. A root without the program leaves the runners to pull their shares.
 pub fn unfold(spread: Spread, cluster_state: Option<&ClusterState>) -> Vec<(NodeId, Message)> {
     let Spread { whole, code, attempt, holders, course, runners } = spread;
-    let version = cluster_state.map_or(Version::OLDEST_SPOKEN, |it| Version::of(it.program.graph()));
-    let fragments = whole.cut(code, version);
+    let fragments = whole.cut(code);
     let store = |(node, place): (NodeId, Option<u16>)| {
         let fragment =
             place.map_or(Some(Fragment { code, ..whole.clone() }), |at| fragments.get(usize::from(at)).cloned())?;

@@ -71,14 +71,7 @@ pub fn samples() -> Vec<Vec<u8>> {
     }
     for block in blocks.iter().filter(|block| !block.batches.is_empty()) {
         add(Decoder::Batches, &block.batches);
-        add(
-            Decoder::Fragments,
-            &encode(
-                &Fragment::whole(block, block.origin)
-                    .cut(Code { k: 2, n: 4 }, crate::types::Version::FIVE)
-                    .split_off(1),
-            ),
-        );
+        add(Decoder::Fragments, &encode(&Fragment::whole(block, block.origin).cut(Code { k: 2, n: 4 }).split_off(1)));
     }
     let chunks = blocks.iter().filter_map(|block| block.chunk.as_ref().filter(|chunk| chunk.is_last));
     let (_, first) = Checkpoint::find(0, &blocks).unwrap();

@@ -8,11 +8,12 @@ use crate::context::bus::Route;
 use crate::context::job::Task;
 use crate::health::{MemoryUse, Symptoms};
 use crate::program::{PackedProgram, Program};
+use crate::protocol::codes::{CodeBook, CodeNews};
 use crate::protocol::fingerprints::Recorded;
 use crate::protocol::message::{FollowerMessage, Heartbeat, IDLE_WAVE_US, Message, Report, RunnerReport};
 use crate::protocol::repair::Stock;
 use crate::protocol::view::{ClusterState, Marks, View};
-use crate::types::timeout::{ACK_DELAY_US, ANSWER, BEHIND, MEMORY_US, OVERDUE, PROMISE};
+use crate::types::timeout::{ACK_DELAY_US, ANSWER, BEHIND, MEMORY_US, OVERDUE, PROMISE, RETRY};
 use crate::types::{Micros, NodeId, Progress, Term, Wave};
 use std::sync::Arc;
 use wavefront_graph::Kinds;
@@ -61,6 +62,8 @@ pub struct Follower {
     memory_use: Option<MemoryUse>,
     /// The serial of the stock that this leader was last told, and when.
     stock_told: Option<(u64, Micros)>,
+    /// The codes that went with it, and when all of them last did.
+    book_told: Option<(Arc<CodeBook>, Micros)>,
 }
 
 impl Follower {
@@ -258,10 +261,21 @@ impl Follower {
     }
 
     /// It is told again now and then, since it may be lost.
-    fn tell_stock(&mut self, cx: &mut Context, stock: Arc<Stock>) {
-        if self.stock_told.is_none_or(|(serial, told_us)| serial != stock.serial || cx.is_past(told_us, BEHIND)) {
-            self.stock_told = Some((stock.serial, cx.mono_us()));
-            self.tell_leader(cx, FollowerMessage::Stock(stock));
+    fn tell_stock(&mut self, cx: &mut Context, stock: Arc<Stock>, store: &Store) {
+        if self.stock_told.is_some_and(|(serial, told_us)| serial == stock.serial && !cx.is_past(told_us, BEHIND)) {
+            return;
+        }
+        let told = self.stock_told.replace((stock.serial, cx.mono_us())).zip(self.book_told.take());
+        let Some((book, room)) = store.codes() else { return self.tell_leader(cx, FollowerMessage::Stock(stock)) };
+        let news = CodeNews::new(told.as_ref().map(|((serial, _), (old, _))| (*serial, old)), &book);
+        self.book_told = Some((book, told.map_or(cx.mono_us(), |(_, (_, in_full_us))| in_full_us)));
+        self.tell_leader(cx, FollowerMessage::CodedStock(stock, news, room));
+    }
+
+    /// The leader asks once for each stock that was under way.
+    pub fn on_stock_wanted(&mut self, cx: &Context) {
+        if self.book_told.as_ref().is_some_and(|&(_, in_full_us)| cx.is_past(in_full_us, RETRY)) {
+            self.stock_told = None;
         }
     }
 
@@ -276,7 +290,7 @@ impl Follower {
         (self.report_us, self.reported_watching) = (None, is_watching);
         let Some((_, term)) = self.leader else { return };
         let (gap, footing) = (store.gap(self.marks.kept), own_footing(cx, store, self.marks.kept));
-        self.tell_stock(cx, store.stock(cx, self.marks.kept, footing));
+        self.tell_stock(cx, store.stock(cx, self.marks.kept, footing), store);
         let has_own_kinds = self.cluster_state.as_ref().is_some_and(|it| !it.program.own_cells.is_empty());
         if let Some(build) = self.build.filter(|_| has_own_kinds) {
             let lately =

@@ -3,7 +3,7 @@
 use super::ties::Ties;
 use crate::context::DiskRange;
 use crate::protocol::block::TermLineage;
-use crate::protocol::cuts::{CutId, hold};
+use crate::protocol::cuts::{CutId, Runs, has_all, hold};
 use crate::protocol::fragment::Fragment;
 use crate::protocol::repair::Stock;
 use crate::store::Inventory;
@@ -27,6 +27,8 @@ pub struct Index {
     tombstones: BTreeMap<u64, BTreeSet<Tombstone>>,
     /// Rises whenever what it holds changes, but for new waves.
     revision: u64,
+    /// Rises whenever other extents may count than before.
+    pub recounts: u64,
 }
 
 /// What was given up of a segment: the waves after `after` in its records before byte `end`. It is stored, in a summary.
@@ -147,6 +149,14 @@ struct WaveExtent {
     is_damaged: bool,
     offset: u64,
     end: u64,
+}
+
+/// The part that counts of an extent with fragments of the first cut.
+pub struct FirstExtent {
+    pub segment: u64,
+    pub origin: Term,
+    pub first: Wave,
+    pub last: Wave,
 }
 
 pub struct Outdated {
@@ -359,7 +369,7 @@ impl Index {
     }
 
     pub fn recount(&mut self) {
-        (self.held, self.widest_k) = Default::default();
+        (self.held, self.widest_k, self.recounts) = (BTreeMap::new(), 0, self.recounts + 1);
         self.revise();
         for extent in self.segments.values().flat_map(|segment| &segment.extents) {
             self.standard.count(extent, &mut self.held, &mut self.widest_k);
@@ -399,20 +409,44 @@ impl Index {
         (start <= end).then_some((start, end))
     }
 
-    /// What it holds of these waves, going by the blocks alone.
-    pub fn stock(&self, from: Wave, through: Wave) -> Stock {
+    /// The oldest first.
+    pub fn first_extents(&self) -> impl Iterator<Item = FirstExtent> {
+        let all = self.segments.iter().flat_map(|(&id, segment)| segment.extents.iter().map(move |it| (id, it)));
+        all.filter(|(_, it)| it.k > 1 && it.cut.is_by_code()).filter_map(|(segment, extent)| {
+            let (first, last) = self.standard.useful_part(extent)?;
+            Some(FirstExtent { segment, origin: extent.origin, first, last })
+        })
+    }
+
+    /// The waves that these segments have whole.
+    pub fn whole_in(&self, is_meant: impl Fn(u64) -> bool) -> Runs {
+        let extents = self.segments.iter().filter(|(id, _)| is_meant(**id)).flat_map(|(_, it)| &it.extents);
+        let mut runs = Runs::new();
+        let parts = extents.filter(|it| it.k == 1).filter_map(|it| self.standard.useful_part(it));
+        parts.for_each(|(first, last)| hold(&mut runs, first, last));
+        runs
+    }
+
+    /// The runs of waves in one segment, useful or not.
+    pub fn waves_in(&self, id: u64) -> impl Iterator<Item = (Wave, Wave)> {
+        self.segments.get(&id).into_iter().flat_map(|it| &it.extents).map(|it| (it.first, it.last))
+    }
+
+    /// What it holds of these waves, going by the blocks alone. With `tells_codes`, those tell the first cuts apart.
+    pub fn stock(&self, from: Wave, through: Wave, tells_codes: bool) -> Stock {
         let older = self.segments.values().filter(|segment| segment.ties.is_none()).map(|segment| segment.last_wave);
         let mut stock = Stock { exact_from: older.max().map_or(0, |last| last + 1), ..Stock::default() };
         for extent in self.segments.values().flat_map(|segment| &segment.extents) {
             let part = self.standard.useful_part(extent).map(|(first, last)| (first.max(from), last.min(through)));
             let Some((first, last)) = part.filter(|(first, last)| first <= last) else { continue };
+            let own = if tells_codes && extent.cut.is_by_code() { CutId::FIRST } else { extent.cut };
             if extent.k == 1 {
                 hold(&mut stock.whole, first, last);
-            } else if let Some(cut) = self.standard.slot.and_then(|slot| extent.cut.on_slot(slot)) {
+            } else if let Some(cut) = self.standard.slot.and_then(|slot| own.on_slot(slot)) {
                 let (k, runs) = stock.coded.entry(cut).or_default();
                 *k = (extent.k as u16).max(*k);
                 hold(runs, first, last);
-                if extent.cut == CutId::CONTESTED {
+                if own == CutId::CONTESTED {
                     hold(&mut stock.contested, first, last);
                 }
             }
@@ -424,7 +458,7 @@ impl Index {
     pub fn has_in_any_code(&self, first: Wave, last: Wave) -> bool {
         let mut stored = BTreeMap::new();
         self.segments.values().flat_map(|it| &it.extents).for_each(|it| hold(&mut stored, it.first, it.last));
-        stored.range(..=first).next_back().is_some_and(|(_, &end)| end >= last)
+        has_all(&stored, first, last)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -520,12 +554,10 @@ mod tests {
         use crate::protocol::erasure::Code;
         let whole = Fragment::whole(&block(1, 1, 0), Term::default());
         let k = |blobs| {
-            let fragment = Fragment { blobs: Some(blobs), ..whole.clone() }
-                .cut(Code { k: 2, n: 40 }, crate::types::Version::FIVE)
-                .swap_remove(0);
+            let fragment = Fragment { blobs, ..whole.cut(Code { k: 2, n: 40 }).swap_remove(0) };
             IndexEntry::of(&fragment, &Inventory::default(), (40, 0)).k
         };
-        assert_eq!((k(vec![]), k(vec![crate::protocol::blob::Key { until: 9, id: 1 }])), (2, 13));
+        assert_eq!((k(Some(vec![])), k(None)), (2, 13));
     }
 
     #[test]
@@ -543,14 +575,13 @@ mod tests {
     #[test]
     fn a_fragment_that_came_after_the_members_changed_fits_no_earlier_one() {
         let whole = Fragment::whole(&crate::protocol::block::samples::block(1, 1, 0), Term::default());
-        let coded =
-            whole.cut(crate::protocol::erasure::Code { k: 2, n: 5 }, crate::types::Version::FIVE).swap_remove(0);
+        let coded = whole.cut(crate::protocol::erasure::Code { k: 2, n: 5 }).swap_remove(0);
         let [old, new, copy] = [(&coded, 0), (&coded, 9), (&whole, 9)].map(|(fragment, positions_since)| {
             let (mut index, entry) =
                 (Index::default(), IndexEntry::of(fragment, &Inventory::default(), (5, positions_since)));
             index.take_slot(0);
             index.add(DiskRange::default(), vec![entry]);
-            index.stock(1, 1).holds(CutId::FIRST, 1)
+            index.stock(1, 1, false).holds(CutId::FIRST, 1)
         });
         assert_eq!([old, new, copy], [true, false, true]);
     }

@@ -7,6 +7,7 @@ pub mod follower;
 pub mod footing;
 pub mod founding;
 mod index;
+mod ledger;
 pub mod recovery;
 pub mod store;
 mod ties;

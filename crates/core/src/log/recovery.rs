@@ -73,7 +73,7 @@ mod tests {
 
     #[test]
     fn fragments_of_two_codes_do_not_add_up() {
-        let fragment = |k| whole(2, 1, 1, 1).cut(Code { k, n: 5 }, crate::types::Version::FIVE).swap_remove(k.into());
+        let fragment = |k| whole(2, 1, 1, 1).cut(Code { k, n: 5 }).swap_remove(k.into());
         assert_eq!(origins([whole(1, 1, 0, 1), fragment(2), fragment(3), whole(3, 1, 1, 1)]), [1]);
     }
 }

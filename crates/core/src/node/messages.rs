@@ -378,6 +378,8 @@ impl Node {
             LeaderMessage::Heard(serial, verdict) => self.cold.on_heard(term, serial, verdict),
             LeaderMessage::Audit(number) => self.on_audit(from, (term, number)),
             LeaderMessage::Code(order) => self.coder.on_order(cx, order),
+            LeaderMessage::WantStock => self.follower.on_stock_wanted(cx),
+            LeaderMessage::Surplus(waves) => self.store.give_up_surplus(cx, &waves),
             LeaderMessage::Repair(order) => self.cutter.on_order(*order),
             LeaderMessage::Succeed => self.vote(|election, voter| election.on_succeed(voter, term)),
             LeaderMessage::Resign { .. } | LeaderMessage::Refill { .. } | LeaderMessage::Cut(_) => {}

@@ -34,11 +34,17 @@ pub struct Cuts {
 
 impl CutId {
     pub const FIRST: Self = Self { ballot: Term::NONE, positions_since: 0, k: 0 };
-    /// Of the first cut, for a wave that was sent in more than one code. No node knows which of them was saved.
+    /// Of the first cut, for a wave that was sent in more than one code. Only version 6 goes by it, and version 7 by the codes.
     pub const CONTESTED: Self = Self { k: 1, ..Self::FIRST };
 
     pub fn by_slot(k: u16) -> Self {
         Self { positions_since: Wave::MAX, k, ..Self::FIRST }
+    }
+
+    /// Whether a fragment with this cut is of the code that its wave was saved in, or of one that version 5 gave all
+    /// members in its place. Its code and index then tell what it fits.
+    pub fn is_by_code(self) -> bool {
+        self.k == 0 || Slot::try_from(Wave::MAX - self.positions_since).is_err()
     }
 
     pub fn k_by_slot(self) -> Option<u16> {
@@ -76,14 +82,17 @@ pub fn hold(runs: &mut Runs, mut first: Wave, mut last: Wave) {
 }
 
 pub fn has(runs: &Runs, wave: Wave) -> bool {
-    runs.range(..=wave).next_back().is_some_and(|(_, &last)| last >= wave)
+    has_all(runs, wave, wave)
 }
 
-pub fn release(runs: &mut Runs, wave: Wave) {
-    if let Some((&first, &last)) = runs.range(..=wave).next_back().filter(|&(_, &last)| last >= wave) {
-        runs.remove(&first);
-        runs.extend(
-            (first < wave).then(|| (first, wave - 1)).into_iter().chain((wave < last).then(|| (wave + 1, last))),
-        );
+pub fn has_all(runs: &Runs, first: Wave, last: Wave) -> bool {
+    runs.range(..=first).next_back().is_some_and(|(_, &end)| end >= last)
+}
+
+pub fn release_run(runs: &mut Runs, first: Wave, last: Wave) {
+    while let Some((&start, &end)) = runs.range(..=last).next_back().filter(|&(_, &end)| end >= first) {
+        runs.remove(&start);
+        runs.extend((last < end).then(|| (last + 1, end)));
+        runs.extend((start < first).then(|| (start, first - 1)));
     }
 }

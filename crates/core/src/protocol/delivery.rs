@@ -56,7 +56,10 @@ impl Message {
             )
             | Self::ToLeader(
                 _,
-                FollowerMessage::Ask { .. } | FollowerMessage::Listing(_) | FollowerMessage::Stock(_),
+                FollowerMessage::Ask { .. }
+                | FollowerMessage::Listing(_)
+                | FollowerMessage::Stock(_)
+                | FollowerMessage::CodedStock(..),
             )
             | Self::ToPrimary(..)
             | Self::Blob(BlobMessage::Keep { .. })

@@ -4,12 +4,9 @@ use super::blob::Key;
 use super::block::{Block, CheckpointChunk};
 use super::erasure::{self, Code, Shards};
 use crate::program::codec::put_varint;
-use crate::types::{Term, Version, Wave};
+use crate::types::{Term, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-
-/// Before version 6, the fragments of a larger cluster named no blobs. Its nodes could not tell which they had missed.
-pub const NAMING_NODES_MAX: u16 = 32;
 
 /// What one node holds of a block.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,7 +19,8 @@ pub struct Fragment {
     pub code: Code,
     /// `None` for the whole block, which can stand in for any fragment.
     pub index: Option<u16>,
-    /// Those that the block names, by which a node can tell that it missed one. `None` if they are left out.
+    /// Those that the block names, by which a node can tell that it missed one. Before version 6, a cluster of
+    /// over 32 nodes left them out.
     pub blobs: Option<Vec<Key>>,
     pub bytes: Bytes,
 }
@@ -68,11 +66,14 @@ impl Fragment {
     }
 
     /// Cuts a whole fragment into one fragment for each of `code.n` nodes.
-    pub fn cut(&self, code: Code, version: Version) -> Vec<Self> {
-        let are_named = version >= Version::SIX || code.n <= NAMING_NODES_MAX;
-        let blobs = || self.blobs.as_ref().filter(|keys| are_named || keys.is_empty()).cloned();
-        let fragment =
-            |(bytes, index)| Self { code, index: (code.k > 1).then_some(index), blobs: blobs(), bytes, ..*self };
+    pub fn cut(&self, code: Code) -> Vec<Self> {
+        let fragment = |(bytes, index)| Self {
+            code,
+            index: (code.k > 1).then_some(index),
+            blobs: self.blobs.clone(),
+            bytes,
+            ..*self
+        };
         code.cut(&self.bytes).into_iter().zip(0..).map(fragment).collect()
     }
 }
@@ -147,7 +148,7 @@ mod tests {
             let batches: Vec<u8> = (0..len).map(|at| (at % 251 + at / 4093) as u8 ^ seed).collect();
             let block = Block { batches: batches.clone().into(), ..crate::protocol::block::samples::block(1, 1, 0) };
             let k = 1 + k.index(order.len());
-            let fragments = Fragment::whole(&block, block.origin).cut(Code { k: k as u16, n: order.len() as u16 }, Version::SIX);
+            let fragments = Fragment::whole(&block, block.origin).cut(Code { k: k as u16, n: order.len() as u16 });
             let mut pile = Pile::default();
             for &index in &order[..k] {
                 prop_assert!(pile.rebuild().is_none());

@@ -199,6 +199,10 @@ pub enum LeaderMessage {
     Repair(Box<RepairOrder>),
     /// Since version 6.
     Misfits(Vec<Misfit>),
+    /// The leader lacks the codes that the receiver's last stock amends. Since version 7.
+    WantStock,
+    /// The waves whose first cut needs no other beside it. Since version 7.
+    Surplus(super::cuts::Runs),
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -257,6 +261,8 @@ pub enum FollowerMessage {
     Build(Incarnation, u64, Option<TwinDifference>),
     /// With the program's generation. Since version 6.
     Interim(u32, InterimState),
+    /// It takes the place of `Stock` in version 7.
+    CodedStock(Arc<Stock>, super::codes::CodeNews, super::repair::HistoryRoom),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

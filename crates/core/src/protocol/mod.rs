@@ -7,6 +7,7 @@ pub mod bookmark;
 pub mod carry;
 pub mod catalog;
 pub mod checkpoint;
+pub mod codes;
 pub mod cursor;
 pub mod cuts;
 pub mod dedup_table;

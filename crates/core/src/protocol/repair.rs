@@ -30,7 +30,7 @@ pub struct Stock {
     pub whole: Runs,
     /// Each with the largest `k` among those waves.
     pub coded: BTreeMap<CutId, (u16, Runs)>,
-    /// The waves that it knows to have been sent in more than one code.
+    /// In version 6, the waves that it knows to have been sent in more than one code.
     pub contested: Runs,
 }
 
@@ -38,6 +38,15 @@ impl Stock {
     pub fn holds(&self, cut: CutId, wave: Wave) -> bool {
         has(&self.whole, wave) || self.coded.get(&cut).is_some_and(|(_, runs)| has(runs, wave))
     }
+}
+
+/// What the history takes of a node's disk.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct HistoryRoom {
+    /// While a member is drained: the bytes that are no whole copies, and what fits beside all before history gives way.
+    pub recut_bytes: Option<[u64; 2]>,
+    /// Whether it has segments with nothing but cuts by slot.
+    pub has_recuts: bool,
 }
 
 /// A member is to read a stretch of the history, and send the takers their fragments of it.

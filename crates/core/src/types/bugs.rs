@@ -69,6 +69,8 @@ pub enum Bug {
     OldCodeFreedEarly,
     /// A node is a replica though it lacks history that is not covered without it.
     UncoveredHistoryExcused,
+    /// Fragments of a wave count together whatever their codes.
+    CodesNotCompared,
     /// The leader logs a batch that it sends on to its writer's shard.
     MovedBatchCounted,
     /// A writer is lent without its receipts.

@@ -55,6 +55,8 @@ pub(super) struct History {
     pub state_bytes: u64,
     /// Those that have been short of room, and have said that they leave history to the others.
     pub shed: BTreeSet<usize>,
+    /// As a leader last said.
+    can_lose: usize,
     /// The replicas and `can_lose` when the disks were last read, and when they may be read again.
     audited: ((Vec<usize>, usize), Micros),
 }

@@ -43,3 +43,19 @@ fn a_short_outage_has_nothing_coded_anew() {
 fn a_drain_ends_beside_a_lasting_outage() {
     assert_eq!(members(&drain_beside_an_outage(30.0, AMPLE, 30.0)), 11);
 }
+
+#[test]
+fn a_narrow_code_is_freed_once_the_members_are_back() {
+    let [before, narrowed, after] = [11.9, 29.0, 50.0].map(|until| drain_beside_an_outage(18.0, AMPLE, until));
+    let bytes = [&before, &narrowed, &after].map(median_bytes);
+    assert!(bytes[1] > 2 * bytes[0] && bytes[2] < bytes[0] * 3 / 2, "{bytes:?}");
+}
+
+#[test]
+fn without_room_for_a_narrow_code_the_drain_waits() {
+    let room_kb = median_bytes(&drain_beside_an_outage(18.0, AMPLE, 11.9)) * 5 / 1000;
+    let crowded = format!("{AMPLE}\nmachines = {{ disk_kb = [{room_kb}, {room_kb}], fixed_disks = true }}");
+    let [waiting, after] = [29.0, 40.0].map(|until| drain_beside_an_outage(18.0, &crowded, until));
+    assert_eq!([&waiting, &after].map(members), [12, 11]);
+    assert_eq!(after.counters.get("segment_outdated"), 0);
+}

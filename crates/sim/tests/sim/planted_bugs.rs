@@ -11,7 +11,7 @@ use wavefront_sim::{Promise, Scenario, Simulation, Violation, Watch};
 const SEEDS: u64 = 1_000;
 const OF_STRIPES: [Bug; 4] =
     [Bug::LackingNodesAreReplicas, Bug::StripesNotHandedOver, Bug::EarlierRunsHold, Bug::UnsavedCatalogSweeps];
-const OF_HISTORY: [Bug; 2] = [Bug::OldCodeFreedEarly, Bug::UncoveredHistoryExcused];
+const OF_HISTORY: [Bug; 3] = [Bug::OldCodeFreedEarly, Bug::UncoveredHistoryExcused, Bug::CodesNotCompared];
 const OF_LOANS: [Bug; 2] = [Bug::MovedBatchCounted, Bug::ReceiptsNotLent];
 /// Every seed from here on has stripes.
 const WITH_STRIPES: u64 = 800_000_000;
@@ -24,7 +24,7 @@ fn betrays(bug: Bug, violation: &Violation) -> bool {
         Bug::OwedHistoryDeleted => violation.message.contains("deleted the waves"),
         _ if OF_STRIPES.contains(&bug) => violation.promise == Promise::Durable,
         Bug::OldCodeFreedEarly => loses_history,
-        Bug::UncoveredHistoryExcused => violation.message.contains("history would not outlive"),
+        Bug::UncoveredHistoryExcused | Bug::CodesNotCompared => violation.message.contains("history would not outlive"),
         // The audit of the disks ends the run before anything is lost.
         Bug::OldBlobsNotRenewed if violation.message.contains("history would not outlive") => true,
         Bug::NoRepair => violation.promise == Promise::Timely,
@@ -73,6 +73,11 @@ fn so_is_a_value_that_outlives_its_jury() {
 #[test]
 fn so_is_an_old_code_that_is_freed_early() {
     find([Bug::OldCodeFreedEarly], 0..20, Some(scenario("cases/recut-history-beside-a-lost-minority.toml")));
+}
+
+#[test]
+fn so_are_fragments_of_two_codes_that_count_together() {
+    find([Bug::CodesNotCompared], 0..20, Some(scenario("cases/two-codes-and-replaced-disks.toml")));
 }
 
 #[test]

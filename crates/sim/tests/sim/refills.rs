@@ -75,3 +75,24 @@ fn a_newcomer_to_a_large_cluster_is_a_replica_without_any_repair() {
     // Only the waves that were under way as the members changed may have been sent in two codes.
     assert!(counters.get("history_backfilled") <= 4 && counters.get("history_audited") > 0);
 }
+
+#[test]
+fn only_fragments_that_fit_together_count() {
+    let scenario = Scenario::from_toml(include_str!("../../../../scenarios/cases/two-codes-and-replaced-disks.toml"));
+    let sweep = Simulation::new(Kinds::standard()).scenario(scenario.unwrap()).check(0..3);
+    assert!(sweep.reached["history_audited"].times > 9);
+}
+
+#[test]
+fn the_repair_after_an_outage_does_not_lower_can_lose() {
+    let scenario = include_str!("../../../../scenarios/cases/two-zones-return.toml");
+    for (at, nodes) in [(13, 10), (3, 10), (13, 15)] {
+        let scenario =
+            scenario.replace("at = 13", &format!("at = {at}")).replace("nodes = 10", &format!("nodes = {nodes}"));
+        let [healed, repaired] = [at + 5, 24].map(|until| run(&scenario, Some(until.into())));
+        let falls = [&healed, &repaired].map(|it| it.counters.get("can_lose_fell"));
+        assert!(falls[0] > 0 && falls[0] == falls[1], "{falls:?} on {nodes} after second {at}");
+        assert!(repaired.counters.get("history_backfilled") > 0);
+        assert!(repaired.statuses.iter().all(|status| status.can_lose == (nodes - 1) / 2));
+    }
+}

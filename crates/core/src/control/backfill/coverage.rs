@@ -5,6 +5,8 @@
 
 mod chapters;
 
+use super::fit::{Fits, PageFit};
+use crate::protocol::codes::page_of;
 use crate::protocol::cuts::{CutId, Runs, hold};
 use crate::protocol::repair::Stock;
 use crate::protocol::view::Footing;
@@ -22,7 +24,11 @@ use std::sync::Arc;
 /// All that a judgement rests on.
 #[derive(Clone, Default, PartialEq)]
 pub struct CoverageRoll {
+    /// In order of id.
     pub rows: Vec<CoverageRow>,
+    pub fits: Fits,
+    /// In version 6 the members tell no codes, but only the waves that they know to have two.
+    pub knows_codes: bool,
     /// The waves that are judged.
     pub first: Wave,
     pub last: Wave,
@@ -53,6 +59,8 @@ pub struct CoverageRow {
     pub is_audited: bool,
     /// From this wave on, what it lacks never came. It may have lost earlier ones, or their blobs.
     pub sound_from: Wave,
+    /// It has read all its records, and so has whole copies of what it tells no code of.
+    pub tells_all_codes: bool,
     /// Of its present run.
     pub stock: Option<Arc<Stock>>,
 }
@@ -66,6 +74,8 @@ pub struct Coverage {
     pub due: Vec<Due>,
     /// Of the awaited waves.
     pub uncovered: Runs,
+    /// The waves whose first cut would not do by itself.
+    pub needs_recuts: Runs,
     /// Up to here those that stay and are up cover the history by themselves, and up to the second by their audits.
     pub held_through: Wave,
     pub audited_through: Wave,
@@ -90,6 +100,9 @@ enum Word {
     Whole,
     Coded(CutId, u16),
     Contested,
+    /// These two follow from its codes.
+    Misfit,
+    Refilled,
     Dropped,
     Untold,
     Sound,
@@ -109,6 +122,7 @@ struct MemberSets {
     takers: FixedBitSet,
     /// They have no stock that counts.
     silent: FixedBitSet,
+    telling_all_codes: FixedBitSet,
 }
 
 /// One way to rebuild a wave. Whole copies are among the holders of each.
@@ -173,11 +187,30 @@ impl CoverageRoll {
         sayings
     }
 
+    fn fit(&self, wave: Wave) -> Option<&PageFit> {
+        self.fits.get(&page_of(wave)).map(|fit| &**fit)
+    }
+
+    /// Of the page with this wave.
+    fn sayings_of_codes(&self, wave: Wave) -> Sayings<'_> {
+        let mut sayings = Sayings::new();
+        for (word, all) in
+            self.fit(wave).into_iter().flat_map(|it| [(Word::Misfit, &it.misfits), (Word::Refilled, &it.refilled)])
+        {
+            let rows = all.iter().filter_map(|(id, runs)| {
+                Some((self.rows.binary_search_by_key(id, |it| it.id).ok()?, Cow::Borrowed(runs)))
+            });
+            sayings.insert(word, rows.collect());
+        }
+        sayings
+    }
+
     fn members(&self) -> MemberSets {
         MemberSets {
             sides: [self.set(|it| it.sides[0]), self.set(|it| it.sides[1]), self.set(|it| it.is_staying)],
             up: self.set(|it| it.is_up),
             away: self.set(|it| !it.is_up && !it.is_gone),
+            telling_all_codes: self.set(|it| it.tells_all_codes),
             takers: self.set(|it| it.can_take),
             silent: self.set(|it| self.told(it).is_none()),
         }
@@ -201,6 +234,7 @@ impl Coverage {
             let chapter = chapter.unwrap_or_else(|| Chapter::new(roll, (&members, &audited), &sayings, (first, last)));
             excused.difference_with(&chapter.unexcused);
             chapter.uncovered.iter().for_each(|(&first, &last)| hold(&mut self.uncovered, first, last));
+            chapter.needs_recuts.iter().for_each(|(&first, &last)| hold(&mut self.needs_recuts, first, last));
             chapter.due.iter().for_each(|due| add(&mut self.due, due.clone()));
             self.held_through = self.held_through.min(chapter.held_through);
             self.audited_through = self.audited_through.min(chapter.audited_through);
@@ -222,7 +256,8 @@ impl Chapter {
         let mut chapter = Self { held_through, audited_through, audited: audited.clone(), ..Self::default() };
         // With each wave, who begins or ends to say which word.
         let mut changes = vec![vec![]; (last - first) as usize + 2];
-        for (word, sayers) in sayings.values().enumerate() {
+        let of_codes = roll.sayings_of_codes(first);
+        for (word, sayers) in sayings.values().chain(of_codes.values()).enumerate() {
             for (at, runs) in sayers {
                 for (&from, &through) in runs.range(..=last).rev().take_while(|&(_, &through)| through >= first) {
                     changes[(from.max(first) - first) as usize].push((word as u32, *at as u32));
@@ -234,12 +269,17 @@ impl Chapter {
             [first, roll.steady_from, roll.awaited_from].contains(&wave) || !changes[(wave - first) as usize].is_empty()
         };
         let starts = Vec::from_iter((first..=last).filter(is_start).chain([last + 1]));
-        let mut words = Vec::from_iter(sayings.keys().map(|&word| (word, FixedBitSet::with_capacity(roll.rows.len()))));
+        let mut words = Vec::from_iter(
+            sayings.keys().chain(of_codes.keys()).map(|&word| (word, FixedBitSet::with_capacity(roll.rows.len()))),
+        );
         let plenty = Plenty::new(members, audited);
         for (&start, &end) in starts.iter().zip(&starts[1..]) {
             changes[(start - first) as usize].iter().for_each(|&(word, at)| words[word as usize].1.toggle(at as usize));
-            let span = || CoveredSpan::new(roll, members, start, &words);
-            if plenty.is_in(&words, chapter.audited_through == Wave::MAX) {
+            let span = || CoveredSpan::new(roll, members, (start, end - 1), &words);
+            if let Some(cut) = plenty.cut_in(&words, chapter.audited_through == Wave::MAX) {
+                if cut != CutId::FIRST {
+                    hold(&mut chapter.needs_recuts, start, end - 1);
+                }
                 debug_assert!(span().is_covered() && span().is_handed_to(&members.up) && span().due(end - 1).is_none());
                 debug_assert!(chapter.audited_through < Wave::MAX || span().is_handed_to(audited));
             } else {
@@ -262,6 +302,9 @@ impl Chapter {
             if *through == Wave::MAX && !span.is_handed_to(among) {
                 *through = span.first - 1;
             }
+        }
+        if !span.has_ample_first_cut() {
+            hold(&mut self.needs_recuts, span.first, last);
         }
         span.due(last).into_iter().for_each(|due| add(&mut self.due, due));
     }
@@ -313,7 +356,8 @@ impl Plenty {
         }
     }
 
-    fn is_in(&self, words: &[(Word, FixedBitSet)], needs_audit: bool) -> bool {
+    /// The first cut that has plenty of holders.
+    fn cut_in(&self, words: &[(Word, FixedBitSet)], needs_audit: bool) -> Option<CutId> {
         let counted = if needs_audit { self.up.min(self.audited) } else { self.up };
         let largest_k = |cut| {
             let mut said = words.iter().rev().filter(|it| !it.1.is_clear());
@@ -321,12 +365,14 @@ impl Plenty {
                 .unwrap_or(1)
         };
         let is_enough = |(word, holders): &(Word, FixedBitSet)| {
-            let &Word::Coded(cut, _) = word else { return false };
+            let &Word::Coded(cut, _) = word else { return None };
             let (lacking, k) = (holders.count_zeroes(..), largest_k(cut).into());
             let is_ample = |&n: &usize| n >= lacking + holders_needed(n, k) && !is_thin(n, lacking + self.gone, k);
-            self.sides.iter().all(is_ample) && counted >= lacking + holders_needed(self.sides[2], k)
+            (self.sides.iter().all(is_ample) && counted >= lacking + holders_needed(self.sides[2], k)).then_some(cut)
         };
-        words.iter().any(is_enough) && words.iter().all(|(word, sayers)| *word != Word::Contested || sayers.is_clear())
+        let is_split =
+            |(word, sayers): &(Word, FixedBitSet)| matches!(word, Word::Contested | Word::Misfit) && !sayers.is_clear();
+        words.iter().find_map(is_enough).filter(|_| !words.iter().any(is_split))
     }
 }
 
@@ -336,25 +382,52 @@ struct CoveredSpan<'a> {
     members: &'a MemberSets,
     first: Wave,
     ways: Vec<Holders>,
+    /// Whether some fragments of the first cut do not fit the others.
+    is_split: bool,
+    refilled: FixedBitSet,
     dropped: FixedBitSet,
     untold: FixedBitSet,
     sound: FixedBitSet,
 }
 
 impl<'a> CoveredSpan<'a> {
-    fn new(roll: &'a CoverageRoll, members: &'a MemberSets, first: Wave, words: &[(Word, FixedBitSet)]) -> Self {
+    fn new(
+        roll: &'a CoverageRoll,
+        members: &'a MemberSets,
+        (first, last): (Wave, Wave),
+        words: &[(Word, FixedBitSet)],
+    ) -> Self {
         let nobody = || FixedBitSet::with_capacity(roll.rows.len());
         let who = |word| words.iter().find(|it| it.0 == word).map_or_else(nobody, |it| it.1.clone());
         let mut ways = vec![Holders { cut: None, k: 1, members: who(Word::Whole), is_sure: true }];
+        let (misfits, mut is_split) = (who(Word::Misfit), false);
         for (word, holders) in words.iter().filter(|it| !it.1.is_clear()) {
-            let &Word::Coded(cut, k) = word else { continue };
-            // A cut's words come together, with the largest `k` last.
-            let known = ways.pop_if(|way| way.cut == Some(cut)).map_or_else(|| who(Word::Whole), |way| way.members);
+            let &Word::Coded(cut, mut k) = word else { continue };
+            let mut holders = holders.clone();
+            if cut == CutId::FIRST {
+                is_split |= !holders.is_disjoint(&misfits);
+                holders.difference_with(&misfits);
+                // A stock has only the largest of all its waves.
+                let untold = if holders.is_subset(&members.telling_all_codes) { 1 } else { k };
+                k = roll.fit(first).and_then(|fit| fit.k(first, last)).unwrap_or(untold).min(k);
+            }
+            // A cut's words come together.
+            let known = ways.pop_if(|way| way.cut == Some(cut));
+            let (least, known) = known.map_or_else(|| (1, who(Word::Whole)), |way| (way.k, way.members));
             let is_sure = cut != CutId::FIRST || who(Word::Contested).is_clear();
-            ways.push(Holders { cut: Some(cut), k: k.into(), members: &known | holders, is_sure });
+            ways.push(Holders { cut: Some(cut), k: least.max(k.into()), members: &known | &holders, is_sure });
         }
-        let [dropped, untold, sound] = [Word::Dropped, Word::Untold, Word::Sound].map(who);
-        Self { roll, members, first, ways, dropped, untold, sound }
+        let [refilled, dropped, untold, sound] = [Word::Refilled, Word::Dropped, Word::Untold, Word::Sound].map(who);
+        Self { roll, members, first, ways, is_split, refilled, dropped, untold, sound }
+    }
+
+    /// The first cut, if it is the only code of its kind.
+    fn sole_first_cut(&self) -> Option<&Holders> {
+        self.ways.iter().find(|way| way.cut == Some(CutId::FIRST) && way.is_sure && !self.is_split)
+    }
+
+    fn has_ample_first_cut(&self) -> bool {
+        self.sole_first_cut().is_some_and(|way| self.covers(&way.members, way.k) && self.is_ample(way))
     }
 
     /// One that is down counts with what it last told. If it has lost that, it is one of the minority.
@@ -372,20 +445,40 @@ impl<'a> CoveredSpan<'a> {
             return None;
         }
         let best = self.ways.iter().max_by_key(|way| way.members.intersection_count(&self.members.up))?;
-        let mut excused = &(&self.dropped | &self.members.silent) | &best.members;
-        // What a member merely missed, enough of the others saved. But they may have given that up for a later cut.
-        let has_no_later_cut = self.ways.iter().all(|way| way.cut.is_none_or(|cut| cut == CutId::FIRST));
-        if self.first >= self.roll.steady_from && has_no_later_cut {
-            excused.union_with(&self.sound);
-        }
+        let exempt = &self.dropped | &self.members.silent;
+        let mut excused = &exempt | &best.members;
         let short = |side: &FixedBitSet| {
             let holders = if best.is_sure { side.intersection_count(&best.members) } else { 0 };
             holders_needed(side.count_ones(..), best.k).saturating_sub(holders)
         };
+        let holders = [0, 1].map(|at| short(&self.members.sides[at]));
+        // What a member merely missed, enough of the others saved.
+        let is_steady = self.first >= self.roll.steady_from;
+        if is_steady && self.roll.knows_codes {
+            // Then all those count against `can_lose` that may have lost their part, whatever they have got since.
+            let savers = &(&exempt | &self.sound) | &self.intact();
+            // The plain count takes those that may have lost the wave, and more if it is short of further holders.
+            let outside = |set: &FixedBitSet| self.members.up.difference_count(set);
+            let absent = self.members.silent.difference_count(&best.members);
+            let short = holders[0].max(holders[1]).saturating_sub(absent).min(outside(&excused));
+            if outside(&savers) <= outside(&(&excused | &self.sound)).max(short) {
+                excused = savers;
+            }
+        } else if is_steady && self.ways.iter().all(|way| way.cut.is_none_or(|cut| cut == CutId::FIRST)) {
+            // In version 6, they may have given it up for a later cut without saying so.
+            excused.union_with(&self.sound);
+        }
         excused.toggle_range(..);
         let mut others = best.members.clone();
         others.toggle_range(..);
-        Some(Shortfall { lacking: excused, others, holders: [0, 1].map(|at| short(&self.members.sides[at])) })
+        Some(Shortfall { lacking: excused, others, holders })
+    }
+
+    /// The members that have what they may have saved. A refill may be in another code than was saved.
+    fn intact(&self) -> FixedBitSet {
+        let mut members = self.sole_first_cut().map_or(&self.ways[0].members, |way| &way.members).clone();
+        members.difference_with(&self.refilled);
+        &members | &self.ways[0].members
     }
 
     /// Whether these members cover it among those that stay. Nothing waits for one that has no room for it.
@@ -445,10 +538,10 @@ impl<'a> CoveredSpan<'a> {
         let bytes =
             |holders: &FixedBitSet, k: usize| (self.members.up.difference_count(&(holders | &exempt)) << 16) / k;
         // A cutter goes by the code that it finds, so the first cut can grow only while it is the only one.
-        let has_one_cut = self.ways.len() == 2;
+        let has_one_cut = self.ways.len() == 2 && self.sole_first_cut().is_some();
         let known = self.ways.iter().filter_map(|way| match way.cut {
             None => Some((Some(1), way)),
-            Some(CutId::FIRST) => (has_one_cut && way.is_sure).then_some((None, way)),
+            Some(CutId::FIRST) => has_one_cut.then_some((None, way)),
             Some(cut) => cut.k_by_slot().map(|k| (Some(k), way)),
         });
         let known = known.map(|(k, way)| (bytes(&way.members, way.k), k, &way.members));

@@ -76,6 +76,10 @@ impl Repairs {
         self.passes[0].failures >= 2
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.errands.is_empty()
+    }
+
     pub fn review(
         &mut self,
         cx: &mut Context,

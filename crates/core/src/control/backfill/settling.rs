@@ -39,6 +39,11 @@ impl Settling {
         self.told_through
     }
 
+    /// No refill is to blame while the leader has yet to take in what the members have told.
+    pub fn renew_patience(&mut self, cx: &Context) {
+        (self.advanced_us, self.hopeful_us) = (cx.mono_us(), cx.mono_us());
+    }
+
     /// Gives the wave up to which the state is safe, unless that takes a renewal.
     ///
     /// The refill shares the links with the awaited checkpoint. So its time counts only once that is saved, and goes by

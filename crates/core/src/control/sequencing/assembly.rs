@@ -68,8 +68,7 @@ impl Assemble {
         let fragments = saving.map(|(ballot, code)| {
             let whole = Fragment::with_batches(&block, &batches, ballot);
             block.batches = whole.batches();
-            let fragments =
-                code.map(|code| whole.cut(code, crate::types::Version::of(program.graph()))).unwrap_or_default();
+            let fragments = code.map(|code| whole.cut(code)).unwrap_or_default();
             (whole, fragments)
         });
         Box::new(Assembled { shares: shares::deal(&program, shards, &block, &[]), block, fragments })

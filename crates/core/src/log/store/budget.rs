@@ -68,6 +68,8 @@ pub(super) struct Budget {
     grant_heard_us: Option<Micros>,
     /// How much of what named sinks are owed was no whole copy at the last measure.
     coded_bytes: u64,
+    /// See [`HistoryRoom`](crate::protocol::repair::HistoryRoom).
+    pub recut_bytes: Option<[u64; 2]>,
     /// The last wave that was deleted, and the budget at that time.
     dropped: (Wave, u64),
     /// The last that was deleted for `history_disk_bytes`.
@@ -213,6 +215,8 @@ impl Store {
             let after = self.budget.grant.unowed_through;
             self.budget.coded_bytes =
                 if after < *floor { index.coded_bytes_after(after, blob_index.coded_states()) } else { 0 };
+            let is_draining = self.roster().is_some_and(|roster| roster.members.iter().any(|it| it.draining));
+            self.budget.recut_bytes = is_draining.then(|| self.recut_bytes(cx));
         }
         let pinned = self.state.index.bytes_after(self.state.floor);
         self.budget.state_bytes = pinned - self.state.index.bytes_after(self.checkpoint());
@@ -259,6 +263,16 @@ impl Store {
         self.budget.crowded_through = index.excess_through(usual / 4 * 3 + passing);
         (self.budget.tight_through, self.budget.full_through) =
             (excess_through(full.saturating_sub(self.budget.grant.state_bytes.unwrap_or(0))), excess_through(full));
+    }
+
+    fn recut_bytes(&self, cx: &Context) -> [u64; 2] {
+        let Stored { index, blob_index, floor, .. } = &self.state;
+        let unowed = index.bytes() - index.bytes_after(self.budget.grant.unowed_through.min(*floor));
+        let spare = super::replaced::crowded_by_narrowing(self.budget.limit(cx) / 2).saturating_sub(index.bytes());
+        // What named sinks are owed never gives way, and the leader checks its room apart.
+        let spare =
+            if unowed < self.budget.segment_bytes(cx).min(index.bytes() / SEGMENTS_MIN) { u64::MAX } else { spare };
+        [index.coded_bytes_after(0, blob_index.coded_states()), spare]
     }
 
     fn shortage(&self, cx: &Context, due_through: Wave) -> Shortage {
@@ -383,7 +397,9 @@ impl Store {
         self.state.index.forget(segment);
         self.state.blob_index.forget(segment);
         self.state.scrub.forget(segment);
+        self.state.ledger.forget(segment);
         self.outdated.remove(&segment);
+        self.surplus.remove(&segment);
         cx.debug("segment_deleted", String::new());
     }
 

@@ -8,8 +8,9 @@ use super::{Store, Stored};
 use crate::context::job::{JobId, Task};
 use crate::context::{Context, DiskFault, DiskOp, DiskRange, DiskRead, Output};
 use crate::log::anchor::Seal;
+use crate::log::ledger::Ledger;
 use crate::protocol::view::Marks;
-use crate::store::GIVEN_UP_US;
+use crate::store::{GIVEN_UP_US, record};
 use crate::types::timeout::{BEHIND, LASTING_US, REVIEW_US};
 use crate::types::{Micros, Progress, Wave};
 use bytes::Bytes;
@@ -58,15 +59,28 @@ enum ScrubStep {
     Checking(JobId),
 }
 
-/// A job: gives each segment with whether it is as it was sealed.
-pub struct CheckSegments(Vec<(u64, Seal, Bytes)>);
+/// A job: checks whether each segment is as it was sealed, and notes the codes in those that ask for it.
+pub struct CheckSegments(Vec<(u64, Seal, Bytes, bool)>);
+
+pub struct CheckedSegment {
+    id: u64,
+    is_intact: bool,
+    ledger: Ledger,
+}
 
 impl Task for CheckSegments {
-    type Outcome = Vec<(u64, bool)>;
+    type Outcome = Vec<CheckedSegment>;
 
     fn run(self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
-        *work_ns += self.0.iter().map(|(.., bytes)| bytes.len() as u64 / 4).sum::<u64>();
-        self.0.into_iter().map(|(id, seal, bytes)| (id, seal.is_of(&bytes))).collect()
+        *work_ns += self.0.iter().map(|(_, _, bytes, _)| bytes.len() as u64 / 4).sum::<u64>();
+        let check = |(id, seal, bytes, is_unnoted): (u64, Seal, Bytes, bool)| {
+            let (is_intact, mut ledger) = (seal.is_of(&bytes), Ledger::default());
+            if is_intact && is_unnoted {
+                record::intact(&bytes, seal.end, None).0.iter().for_each(|record| ledger.note(id, record));
+            }
+            CheckedSegment { id, is_intact, ledger }
+        };
+        self.0.into_iter().map(check).collect()
     }
 }
 
@@ -92,6 +106,11 @@ impl Scrub {
         self.suspects.remove(&segment);
         self.failing.remove(&segment);
         self.damaged.remove(&segment);
+    }
+
+    /// Whether it has read all that the start skipped.
+    pub(super) fn has_read_all(&self) -> bool {
+        self.skipped.is_empty()
     }
 
     pub(super) fn is_damaged(&self, segment: u64) -> bool {
@@ -210,8 +229,8 @@ impl Store {
         for (seal, DiskRead { at, bytes }) in seals.into_iter().zip(chunks) {
             match bytes {
                 _ if !self.state.scrub.seals.contains_key(&at.segment) => {}
-                Ok(bytes) => contents.push((at.segment, seal, bytes.clone())),
-                Err(DiskFault::Missing) => contents.push((at.segment, seal, Bytes::new())),
+                Ok(bytes) => contents.push((at.segment, seal, bytes.clone(), !self.state.ledger.has(at.segment))),
+                Err(DiskFault::Missing) => contents.push((at.segment, seal, Bytes::new(), false)),
                 Err(fault) => self.on_unreadable(cx, at.segment, *fault),
             }
         }
@@ -232,12 +251,15 @@ impl Store {
         }
     }
 
-    pub fn on_scrubbed(&mut self, cx: &mut Context, job: JobId, verdicts: Vec<(u64, bool)>) {
+    pub fn on_scrubbed(&mut self, cx: &mut Context, job: JobId, verdicts: Vec<CheckedSegment>) {
         if !matches!(self.state.scrub.step, ScrubStep::Checking(own) if own == job) {
             return;
         }
         self.state.scrub.step = ScrubStep::Idle;
-        for (id, is_intact) in verdicts {
+        for CheckedSegment { id, is_intact, ledger } in verdicts {
+            if self.state.scrub.seals.contains_key(&id) {
+                self.state.ledger.absorb(ledger);
+            }
             let scrub = &mut self.state.scrub;
             scrub.skipped.remove(&id);
             scrub.unaudited.remove(&id);
@@ -329,6 +351,7 @@ impl Stored {
         self.give_up_namers(id, seal.last_wave);
         if seal.last_wave > self.checkpoint {
             self.inventory.forget_blobs();
+            self.ledger.forget_blobs();
         }
         let newest = self.newest_wave();
         self.scrub.doubted_through = newest;

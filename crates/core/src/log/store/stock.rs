@@ -3,11 +3,12 @@
 use super::{Store, Stored};
 use crate::context::Context;
 use crate::protocol::backfill::Portion;
+use crate::protocol::codes::CodeBook;
 use crate::protocol::cuts::{self, CutId};
 use crate::protocol::message::Message;
-use crate::protocol::repair::{RepairMessage, Stock};
+use crate::protocol::repair::{HistoryRoom, RepairMessage, Stock};
 use crate::protocol::view::Footing;
-use crate::types::{NodeId, Term, Wave};
+use crate::types::{NodeId, Term, Version, Wave};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -34,6 +35,9 @@ struct StockBasis {
     audit: (Term, u64),
     revision: u64,
     incomplete: usize,
+    recounts: u64,
+    has_read_all: bool,
+    tells_codes: bool,
 }
 
 impl Store {
@@ -50,24 +54,68 @@ impl Store {
         self.stocktaking.listed_from = self.stocktaking.listed_from.or(me.map(|me| me.since));
         let since = self.stocktaking.listed_from.unwrap_or(Wave::MAX);
         let sound_from = since.max(self.doubted_through() + 1);
-        let (Stored { index, inventory, checkpoint, .. }, taking) = (&self.state, &mut self.stocktaking);
+        let (Stored { index, inventory, ledger, scrub, checkpoint, .. }, taking) =
+            (&mut self.state, &mut self.stocktaking);
         let (through, dropped_through, audit) = (*checkpoint, self.budget.dropped_through(), taking.audit);
         let (revision, incomplete) = (index.revision(), inventory.missing.len());
-        let basis = StockBasis { kept, footing, through, dropped_through, sound_from, audit, revision, incomplete };
-        if basis != taking.basis {
-            let (incarnation, serial, held) = (cx.incarnation, taking.stock.serial + 1, index.stock(kept + 1, through));
+        let (recounts, has_read_all, tells_codes) =
+            (index.recounts, scrub.has_read_all(), cx.bus.version() >= Version::SEVEN);
+        let basis = StockBasis {
+            kept,
+            footing,
+            through,
+            dropped_through,
+            sound_from,
+            audit,
+            revision,
+            incomplete,
+            recounts,
+            has_read_all,
+            tells_codes,
+        };
+        if recounts != taking.basis.recounts {
+            ledger.on_changed(0, Wave::MAX);
+        }
+        if basis != taking.basis || (tells_codes && ledger.has_changed(through)) {
+            let (incarnation, serial) = (cx.incarnation, taking.stock.serial + 1);
+            let held = index.stock(kept + 1, through, tells_codes);
             let mut stock = Stock { incarnation, serial, audit, footing, through, dropped_through, sound_from, ..held };
             for (&wave, _) in inventory.missing.iter().filter(|(_, keys)| !keys.is_empty()) {
                 let coded = stock.coded.values_mut().map(|(_, runs)| runs);
-                coded.chain([&mut stock.whole]).for_each(|runs| cuts::release(runs, wave));
+                coded.chain([&mut stock.whole]).for_each(|runs| cuts::release_run(runs, wave, wave));
             }
             for &wave in &inventory.recut {
                 let first = stock.coded.get_mut(&CutId::FIRST).map(|(_, runs)| runs);
-                first.into_iter().chain([&mut stock.whole]).for_each(|runs| cuts::release(runs, wave));
+                first.into_iter().chain([&mut stock.whole]).for_each(|runs| cuts::release_run(runs, wave, wave));
+            }
+            if tells_codes {
+                ledger.revise((kept + 1, through), index);
+            }
+            // Until it has read all it is no replica, so what it wrongly tells is among what a minority may lose.
+            if let Some((_, runs)) = stock.coded.get_mut(&CutId::FIRST).filter(|_| has_read_all) {
+                ledger.unknown.iter().for_each(|(&first, &last)| cuts::release_run(runs, first, last));
             }
             (taking.stock, taking.basis) = (stock.into(), basis);
         }
         taking.stock.clone()
+    }
+
+    /// What goes with the last stock, from version 7 on.
+    pub fn codes(&self) -> Option<(Arc<CodeBook>, HistoryRoom)> {
+        let ledger = &self.state.ledger;
+        let room =
+            || HistoryRoom { recut_bytes: self.budget.recut_bytes, has_recuts: ledger.recuts().next().is_some() };
+        self.stocktaking.basis.tells_codes.then(|| (ledger.book.clone(), room()))
+    }
+
+    /// The waves of the last stock's first cut.
+    pub(super) fn first_cut(&self) -> impl Iterator<Item = (Wave, Wave)> {
+        self.stocktaking
+            .stock
+            .coded
+            .get(&CutId::FIRST)
+            .into_iter()
+            .flat_map(|(_, runs)| runs.iter().map(|(&first, &last)| (first, last)))
     }
 
     /// Takes those of the portions that it lacks. So no repeat is stored twice, however late the leader's news is.

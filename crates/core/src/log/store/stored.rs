@@ -5,6 +5,7 @@ use super::scrub::Scrub;
 use crate::context::DiskRange;
 use crate::log::anchor::Anchors;
 use crate::log::index::{Index, IndexEntry};
+use crate::log::ledger::Ledger;
 use crate::protocol::erasure::are_rivals;
 use crate::protocol::fragment::Fragment;
 use crate::store::record::{self, Record, ScannedRecord, Secret};
@@ -36,6 +37,7 @@ pub struct Stored {
     pub(super) index: Index,
     pub(super) blob_index: BlobIndex,
     pub(super) inventory: Inventory,
+    pub(super) ledger: Ledger,
     /// The segment that the next record goes to.
     pub(super) segment: u64,
     /// That of the newest segment that has one.
@@ -118,6 +120,7 @@ impl Stored {
         for fragment in &record.fragments {
             self.inventory.on_fragment(fragment.wave, fragment.blobs.as_deref().unwrap_or_default());
         }
+        self.ledger.note(at.segment, record);
         let rosters = record.identity.iter().chain(&self.identity);
         let members =
             rosters.fold((1, 0), |(n, since), (_, it)| (it.members.len().max(n), it.positions_since.max(since)));

@@ -23,7 +23,7 @@ type SweptFragments = (Vec<Fragment>, Vec<BlobFragment>);
 #[derive(Default)]
 pub(super) struct Sweep {
     step: SweepStep,
-    segment: u64,
+    pub segment: u64,
     due_us: Micros,
     given_up: GivenUp,
 }

@@ -1,5 +1,6 @@
 //! A store on a disk in memory.
 
+mod codes;
 mod lives;
 mod owed;
 mod ties;

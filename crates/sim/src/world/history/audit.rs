@@ -34,6 +34,9 @@ impl Holders {
 impl World<'_> {
     /// Takes the status of a leader that is in touch.
     pub(in crate::world) fn audit_history(&mut self, leader: usize, status: &Status) {
+        if status.can_lose < std::mem::replace(&mut self.health.history.can_lose, status.can_lose) {
+            self.stage.counters.add("can_lose_fell");
+        }
         let (now, history) = (self.stage.now, &self.health.history);
         let replicas = status.nodes.iter().filter(|it| it.replica).filter_map(|it| node_named(&it.name));
         let claim = (Vec::from_iter(replicas), status.can_lose);

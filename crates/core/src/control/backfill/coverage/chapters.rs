@@ -4,12 +4,14 @@
 //! change, one is wanted in every tick.
 
 use super::{CoverageRoll, Due, Shortfall};
+use crate::protocol::codes::{PAGE_WAVES, differing_pages};
 use crate::protocol::cuts::{Runs, hold};
 use crate::types::Wave;
 use fixedbitset::FixedBitSet;
 use std::collections::{BTreeMap, BTreeSet};
 
-const CHAPTER_WAVES: Wave = 256;
+/// No chapter spans two pages of codes.
+const CHAPTER_WAVES: Wave = PAGE_WAVES / 4;
 
 /// By their first and last waves.
 pub(super) type Chapters = BTreeMap<(Wave, Wave), Chapter>;
@@ -20,6 +22,7 @@ pub(super) struct Chapter {
     /// The members that may have lost a wave that is short of holders.
     pub unexcused: FixedBitSet,
     pub uncovered: Runs,
+    pub needs_recuts: Runs,
     pub due: Vec<Due>,
     /// Each lies beyond all waves if it holds for the whole chapter.
     pub held_through: Wave,
@@ -42,7 +45,10 @@ pub(super) fn bounds(roll: &CoverageRoll) -> impl Iterator<Item = (Wave, Wave)> 
 
 /// Keeps those of the old roll's chapters that the new one says the same of, audits aside.
 pub(super) fn forget_changed(chapters: &mut Chapters, old: &CoverageRoll, new: &CoverageRoll) {
-    let terms = |roll: &CoverageRoll| (roll.k, roll.k_max, roll.has_leaver, roll.members());
+    let terms = |roll: &CoverageRoll| {
+        let ids = Vec::from_iter(roll.rows.iter().map(|row| row.id));
+        (roll.k, roll.k_max, roll.has_leaver, roll.knows_codes, roll.members(), ids)
+    };
     if terms(old) != terms(new) {
         return chapters.clear();
     }
@@ -50,6 +56,7 @@ pub(super) fn forget_changed(chapters: &mut Chapters, old: &CoverageRoll, new: &
     let mut between = |a: Wave, b: Wave| (a != b).then(|| hold(&mut changed, a.min(b), a.max(b) - 1));
     between(old.steady_from, new.steady_from);
     between(old.awaited_from, new.awaited_from);
+    differing_pages(&old.fits, &new.fits).for_each(|page| _ = between(page, page + PAGE_WAVES));
     for (was, is) in old.rows.iter().zip(&new.rows) {
         if (was.sound_from, &was.stock) != (is.sound_from, &is.stock) {
             let (was, is, none) = (old.words(was), new.words(is), Runs::new());

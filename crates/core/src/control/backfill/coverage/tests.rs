@@ -106,6 +106,57 @@ fn all_get_a_new_cut_only_if_the_old_one_is_unfit_or_costs_twice_as_much() {
     assert_eq!((due(&contested), Coverage::new(&contested).excused.len()), (vec![(Some(37), 150)], 149));
 }
 
+/// Of 15 members, each has the waves by position in a code with this `k`, or lacks them.
+fn roll_with_codes(ks: [Option<u16>; 15]) -> CoverageRoll {
+    use crate::protocol::codes::{CodeBook, CodePage, HeldCodes};
+    let (mut roll, mut books) = (CoverageRoll { knows_codes: true, ..roll(15, 0, 4) }, BTreeMap::new());
+    for ((index, row), k) in (0..).zip(&mut roll.rows).zip(ks) {
+        let mut page = CodePage::default();
+        match k.and_then(|k| HeldCodes::of([(crate::protocol::erasure::Code { k, n: 15 }, Some(index))])) {
+            Some(kind) => page[1].push(1, 8, &kind),
+            None => stock(row).coded.clear(),
+        }
+        books.insert(row.id, Arc::new(CodeBook::from([(0, page.into())])));
+    }
+    let mut fitter = super::super::fit::Fitter::default();
+    fitter.begin(books);
+    CoverageRoll { fits: fitter.advance().unwrap(), ..roll }
+}
+
+#[test]
+fn a_wave_is_covered_by_one_code_and_with_its_own_k() {
+    let replicas = |narrow, wide| {
+        let k = |at| if at < narrow { Some(2) } else { (at < narrow + wide).then_some(4) };
+        Coverage::new(&roll_with_codes(std::array::from_fn(k))).excused.len()
+    };
+    assert_eq!([replicas(0, 11), replicas(8, 3), replicas(3, 8), replicas(9, 0)], [15, 8, 8, 15]);
+}
+
+#[test]
+fn a_wave_in_two_codes_gets_a_cut_by_slot() {
+    assert_eq!(due(&roll_with_codes(std::array::from_fn(|at| Some(if at < 9 { 2 } else { 4 })))), [(Some(3), 15)]);
+}
+
+#[test]
+fn a_repair_under_way_takes_no_excuse_from_those_that_merely_missed_a_wave() {
+    let mut roll = CoverageRoll { steady_from: 1, ..roll_with_codes(std::array::from_fn(|at| (at < 9).then_some(4))) };
+    roll.rows.iter_mut().for_each(|row| row.sound_from = 1);
+    stock(&mut roll.rows[0]).coded.insert(CutId::by_slot(3), (3, [(1, 8)].into()));
+    assert_eq!(Coverage::new(&roll).excused.len(), 15);
+    roll.rows[14].sound_from = 9;
+    assert_eq!(Coverage::new(&roll).excused.len(), 14);
+}
+
+#[test]
+fn a_refilled_member_is_a_replica_if_all_that_are_up_hold_the_wave() {
+    let mut roll = CoverageRoll { steady_from: 1, ..roll_with_codes([Some(4); 15]) };
+    roll.rows[1..].iter_mut().for_each(|row| row.sound_from = 1);
+    roll.rows[8..].iter_mut().for_each(|row| (row.is_up, row.stock) = (false, None));
+    let refilled = [(NodeId(0), [(1, 8)].into())].into();
+    roll.fits = Arc::new([(0, Arc::new(PageFit { refilled, ..PageFit::default() }))].into());
+    assert_eq!(Coverage::new(&roll).excused.len(), 8);
+}
+
 /// Each member has missed one wave in twenty, as under load.
 fn long_roll(members: usize, last: Wave, k: u16) -> CoverageRoll {
     let member = |id: usize| {
