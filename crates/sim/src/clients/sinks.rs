@@ -326,8 +326,7 @@ impl Clients<'_> {
             (Habit::Named, _) if now < first + LAG_MAX => {}
             (habit, position) => {
                 (sink.habit, sink.pinned_since) = (Habit::Steady, None);
-                let call = Call::Command(Command::DropSink { sink: sink.name() });
-                self.call(env, VISITOR, node, call, Purpose::Visit(Visit::Drop));
+                self.drop_sink(env, index, node);
                 if habit == Habit::Named {
                     self.restart_sink(env, index, position);
                     self.poll_sink(env, index);
@@ -358,13 +357,23 @@ impl Clients<'_> {
         let Some(leader) = env.health.leader() else { return };
         for index in 0..self.sinks.len() {
             let sink = &self.sinks[index];
-            if let Some(wave) = sink.logic.position().filter(|_| sink.habit == Habit::Named)
-                && env.health.view.sinks_at_risk.contains(&sink.name())
-                && self.check_blame(env, Blame::Warning, &sink.name(), leader).is_ok()
+            if !env.health.view.sinks_at_risk.contains(&sink.name())
+                || self.check_blame(env, Blame::Warning, &sink.name(), leader).is_err()
             {
-                self.commit(env, index, wave, sink.node);
+                continue;
+            }
+            match (sink.habit, sink.logic.position()) {
+                (Habit::Named, Some(wave)) => self.commit(env, index, wave, sink.node),
+                // It has given up its name, but the drop was refused.
+                (Habit::Steady, _) if sink.pinned_since.is_none() => self.drop_sink(env, index, leader),
+                _ => {}
             }
         }
+    }
+
+    fn drop_sink(&mut self, env: &mut ClientEnv, index: usize, node: usize) {
+        let call = Call::Command(Command::DropSink { sink: self.sinks[index].name() });
+        self.call(env, VISITOR, node, call, Purpose::Visit(Visit::Drop));
     }
 
     pub(super) fn on_committed(&mut self, env: &ClientEnv, index: usize, wave: Wave) {

@@ -116,7 +116,8 @@ impl Leader {
     /// Whether the next checkpoint waits to hear what the last has taken and freed, or for that to be swept.
     pub(in crate::control) fn awaits_disks(&self, cx: &Context) -> bool {
         let space = self.space();
-        let is_outdated = space.state > space.usable / SMALL_PART && self.are_reports_outdated(cx);
+        let is_large = space.state > space.usable / SMALL_PART || !space.fits_tops(2);
+        let is_outdated = is_large && self.are_reports_outdated(cx);
         // Reports show what the last has left only a little later.
         let (since_us, drawn) = (cx.since(self.checkpoints.ended_us), self.checkpoints.allowance.drawn);
         let is_fresh = self.checkpoints.started() > self.checkpoints.latest.wave && since_us < cx.allow(RETRY);
@@ -125,14 +126,17 @@ impl Leader {
         let awaits_sweeps = left > 0
             && left > space.for_checkpoint().saturating_sub(space.state + space.state / 4)
             && since_us < cx.allow(PROMISE);
-        is_outdated || awaits_sweeps || (!self.has_saved_a_wave() && self.checkpoints.latest.blob_bytes() > 0)
+        let may_be_short = self.checkpoints.latest.blob_bytes() > 0 || !self.dedup_table.sinks.is_empty();
+        is_outdated || awaits_sweeps || (!self.has_saved_a_wave() && may_be_short)
     }
 
     /// Whether the next checkpoint has no room before a named sink commits, members return, or someone makes some.
     pub(in crate::control) fn awaits_room(&self) -> bool {
         let renewer = &self.checkpoints.renewer;
-        let would_waste_reserves = self.reserves.are_in_use() && self.sink_behind_floor().is_some();
-        would_waste_reserves || renewer.wants_whole && (renewer.is_in_vain || renewer.is_stuck(self.space()))
+        // It would free nothing, and take the room of the wave with that sink's commit.
+        let is_crowded = || self.retention.sink_backlog.has_any() && !self.space().fits_tops(1);
+        let is_wasted = self.sink_behind_floor().is_some() && (self.reserves.are_in_use() || is_crowded());
+        is_wasted || renewer.wants_whole && (renewer.is_in_vain || renewer.is_stuck(self.space()))
     }
 
     /// Why a change of the graph has no room.

@@ -56,6 +56,11 @@ impl Space {
         spare.min(self.free.saturating_sub(self.usable / LAST_PARTS[2])).saturating_sub(self.top)
     }
 
+    /// Whether so many checkpoints fit into the log beside what named sinks are owed. Each may be saved again by the next leader.
+    pub fn fits_tops(self, count: usize) -> bool {
+        self.spare.is_none_or(|spare| spare >= (count + 1) * self.top + self.usable / LAST_PARTS[0])
+    }
+
     /// Whether a checkpoint fits that asks for so much.
     pub fn fits(self, bytes: usize) -> bool {
         Allowance::new(self.for_checkpoint()).covers(bytes)

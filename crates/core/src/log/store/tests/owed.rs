@@ -218,3 +218,19 @@ fn a_refill_does_not_take_the_room_of_what_is_owed() {
     assert!(machine.bytes() > all && store.has_room(&cx));
     assert_eq!(store.disk_report(&cx).dropped_through, 0);
 }
+
+#[test]
+fn a_block_that_comes_again_is_stored_again_only_for_another_ballot() {
+    let mut machine = Machine { tail_waves: Some(10), ..Machine::default() };
+    let (mut cx, mut store) = machine.start(1);
+    let block = Fragment { bytes: vec![7; 1000].into(), ..fragment(1) };
+    let later = Fragment { ballot: crate::protocol::block::samples::block(1, 2, 1).origin, ..block.clone() };
+    store.promise(later.ballot);
+    let copies = [(block.clone(), 1), (block, 2), (later, 3)].map(|(fragment, attempt)| {
+        store.accept(fragment, attempt);
+        assert_eq!(store.queued_acks.len(), 1);
+        machine.serve(&mut cx, &mut store);
+        machine.bytes() / 1000
+    });
+    assert_eq!(copies, [1, 1, 2]);
+}
