@@ -7,7 +7,7 @@ Each entry records one design decision: the problem, every option that was tried
 |---|---|
 | Foundations | [Numbered waves from one log](waves-from-one-log.md) · [A core without I/O, rather than a simulated async runtime](core-without-io.md) · [Layers in the core](layers.md) · [Layers in the graph crate](layers-of-the-graph.md) · [The gain over the baseline](baseline.md) · [Weak points of 0.2.0, and what became of them](weak-points.md) · [Opening version 6](opening-version-6.md) |
 | The log, elections and restarts | [One coded log over all nodes](one-log-over-all-nodes.md) · [What saving on all nodes costs](the-cost-of-any-minority.md) · [Zeros ahead of the log](zeros-ahead-of-the-log.md) · [Anchors, and coming back without an operator](anchors-and-the-restart-rule.md) · [Electing a leader after every node has restarted](restarting-everything.md) · [Late volumes, foundings and containers, without an operator](late-volumes-and-foundings.md) · [Shorter elections](shorter-elections.md) · [What a change of the leader costs](a-change-of-the-leader.md) · [A warm heir](a-warm-heir.md) · [A long log in an election](a-long-log-in-an-election.md) · [Changing the roster without writing the state again](changes-without-a-renewal.md) · [A pulse](a-pulse.md) · [Budgets for recovery](budgets-for-recovery.md) |
-| Waves, time and overload | [A fixed tick, or waves clocked by load](clocking-waves.md) · [The pace of waves on large machines](pace-on-large-machines.md) · [Two times in each wave](two-times.md) · [What may move the median of the clocks](what-moves-the-median.md) · [Overload without elections](overload.md) · [Writers take turns](writers-take-turns.md) · [Admission by work](admission-by-work.md) · [Each source pays for itself](each-source-pays-for-itself.md) · [Fewer and longer steps](fewer-and-longer-steps.md) · [Parts of the graph advance apart](parts-advance-apart.md) · [Any number of writers' names](writers-names.md) · [Lateness never causes work](lateness-and-load.md) · [A sparse mesh](a-sparse-mesh.md) · [A crowd waits at the gateways](a-crowd-at-the-gateways.md) · [Telling all nodes of an overload](telling-all-nodes-of-an-overload.md) |
+| Waves, time and overload | [A fixed tick, or waves clocked by load](clocking-waves.md) · [The pace of waves on large machines](pace-on-large-machines.md) · [Two times in each wave](two-times.md) · [What may move the median of the clocks](what-moves-the-median.md) · [Overload without elections](overload.md) · [Writers take turns](writers-take-turns.md) · [Admission by work](admission-by-work.md) · [Each source pays for itself](each-source-pays-for-itself.md) · [Fewer and longer steps](fewer-and-longer-steps.md) · [Parts of the graph advance apart](parts-advance-apart.md) · [Any number of writers' names](writers-names.md) · [Lateness never causes work](lateness-and-load.md) · [A sparse mesh](a-sparse-mesh.md) · [A crowd waits at the gateways](a-crowd-at-the-gateways.md) · [One allowance for all gateways](one-allowance.md) · [Telling all nodes of an overload](telling-all-nodes-of-an-overload.md) |
 | The network | [One transport, one verdict on health, one rule for overload](one-transport.md) · [Routes, stuck connections and bad links](routes-and-bad-links.md) · [A cluster that stayed jammed](full-links.md) · [Bulk on slow links](bulk-on-slow-links.md) · [Direct delivery or relays](relays.md) · [Who cuts a wave: the leader, or the root of each zone](trees.md) · [Knowing which cluster, and which node, has answered](knowing-the-cluster.md) |
 | Cells and changes of the graph | [Cutting the graph](cutting-the-graph.md) · [Placement](placement.md) · [Nodes for the live path](live-nodes.md) · [One runner or two, and who listens to whom](one-runner-or-two.md) · [A graph on every node](a-graph-on-every-node.md) · [Changing the graph between two waves](changing-the-graph.md) · [Small edits, and state that stays where it is](edits-and-state-in-place.md) · [Edits and readings while the clocks are wrong](edits-under-set-back-clocks.md) |
 | Users' reactors | [What a hanging reactor may hold up](hanging-reactors.md) · [Quarantines and waves that were seen](quarantines-and-seen-waves.md) · [Twins that disagree](twins-that-disagree.md) · [Recorded outputs](recorded-outputs.md) · [Two of three](two-of-three.md) · [What no vote can mend](what-no-vote-can-mend.md) · [A second release](a-second-release.md) · [Prices inside bills](prices-inside-bills.md) · [Knowing the shape of saved state](the-shape-of-state.md) · [Values that read back](values-that-read-back.md) |

@@ -42,6 +42,14 @@ impl Symptoms {
         Self { lateness_us, poor_links_percent, ..Self::default() }
     }
 
+    pub fn with_sound_links(self) -> Self {
+        Self { poor_links_percent: 0, ..self }
+    }
+
+    pub fn with_punctual_timers(self) -> Self {
+        Self { lateness_us: 0, ..self }
+    }
+
     pub fn lateness_us(&self) -> Micros {
         self.lateness_us
     }

@@ -12,6 +12,7 @@ pub mod gateway;
 pub mod gauge;
 pub mod inflows;
 mod lane;
+mod loads;
 pub mod primary;
 mod refusals;
 pub mod unanswered;

@@ -7,11 +7,11 @@ use crate::types::timeout::{BEHIND, MEMORY_US, PROMISE, Timeout};
 
 /// What a stage takes with no queue in it. Distance and slow disks are no reason to send less.
 #[derive(Default)]
-struct Baseline(Option<Micros>);
+pub struct Baseline(Option<Micros>);
 
 impl Baseline {
     /// It rises only under the least load, or a lasting queue would be taken for distance.
-    fn after(&mut self, took_us: Micros, is_least_load: bool) -> Micros {
+    pub fn after(&mut self, took_us: Micros, is_least_load: bool) -> Micros {
         *self.0.insert(self.0.filter(|_| !is_least_load).map_or(took_us, |least_us| least_us.min(took_us)))
     }
 }
@@ -19,6 +19,35 @@ impl Baseline {
 /// How many bytes get through in `time_us`, if `load_bytes` took `took_us`.
 fn fitting(load_bytes: usize, took_us: Micros, time_us: Micros) -> usize {
     (load_bytes as u64 * time_us / took_us.max(1)) as usize
+}
+
+/// How many bytes of batches a node has shown that it can hand on to all members within some time.
+#[derive(Default)]
+pub struct Proven(usize);
+
+impl Proven {
+    /// Whole copies, fragments and shares come to about so many times a batch, and in a small cluster to one for each node.
+    const COPIES_MAX: usize = 12;
+    /// With all copies, any machine sends this between two heartbeats. And each member costs a packet anyway.
+    const FIRST_BYTES: usize = 256 << 10;
+    const FIRST_BYTES_PER_MEMBER: usize = 8 << 10;
+
+    pub fn first_bytes(cx: &Context) -> usize {
+        let members = cx.bus.net.members.len();
+        Self::FIRST_BYTES.max(Self::FIRST_BYTES_PER_MEMBER * members) / members.clamp(1, Self::COPIES_MAX)
+    }
+
+    pub fn bytes(&self, cx: &Context) -> usize {
+        self.0.max(Self::first_bytes(cx))
+    }
+
+    /// A light load says nothing against what a heavy one has shown.
+    pub fn on_passed(&mut self, load_bytes: usize, took_us: Micros, aim_us: Micros) {
+        let bytes = fitting(load_bytes, took_us, aim_us);
+        if bytes > self.0 || 4 * load_bytes >= self.0 {
+            self.0 = bytes;
+        }
+    }
 }
 
 /// How much a node may have on its links. It starts small, since one burst can fill slow links for seconds.
@@ -77,6 +106,8 @@ pub struct Scale {
     pub most: usize,
     /// If all units cost alike, what is allowed for the way to the cells and back.
     distance_us: Option<Micros>,
+    /// So much of a passage is no queue, even if some have been quicker.
+    way_us: Micros,
 }
 
 impl Scale {
@@ -94,7 +125,11 @@ impl Scale {
         let times = (1 + round_trip_us / Self::DISTANCE_US) as usize;
         let at_first = BySize::from_array([Self::SMALL_BYTES_AT_FIRST * times, Self::BYTES_MIN * times]);
         let (least, trickle) = (Self::BYTES_MIN, Self::BYTES_MIN);
-        Self { least, at_first, trickle, trickle_in_a_hang: 0, most: usize::MAX, distance_us: None }
+        Self { least, at_first, trickle, trickle_in_a_hang: 0, most: usize::MAX, distance_us: None, way_us: 0 }
+    }
+
+    pub fn with_way(self, way_us: Micros) -> Self {
+        Self { way_us, ..self }
     }
 
     /// For readings that land among others, if so many such limits share a core.
@@ -178,7 +213,7 @@ impl Pipeline {
     pub fn on_passed(&mut self, cx: &Context, scale: Scale, Passage { took_us, load, batches, worked_us }: Passage) {
         self.baseline.0 = self.baseline.0.or(scale.distance_us);
         let is_least_load = load <= scale.least || (batches == 1 && scale.distance_us.is_some());
-        let aim_us = self.baseline.after(took_us, is_least_load) + cx.allow(Self::QUEUE);
+        let aim_us = self.baseline.after(took_us, is_least_load).max(scale.way_us) + cx.allow(Self::QUEUE);
         let (limit, fitting) = (self.limit(cx, scale, Size::Large), fitting(load, worked_us, aim_us));
         if took_us > aim_us {
             (self.learnt, self.used_us, self.late_us) = (fitting, cx.mono_us(), Some(cx.mono_us()));
@@ -188,7 +223,7 @@ impl Pipeline {
     }
 }
 
-/// It is wide open until something is [`BEHIND`] for a queue, and again once its limit has not been reached for a while.
+/// It is wide open until something is refused or is [`BEHIND`] for a queue, and again once its limit has not been reached for a while.
 #[derive(Default)]
 pub struct Valve {
     limit_bytes: Option<usize>,
@@ -197,13 +232,20 @@ pub struct Valve {
 }
 
 impl Valve {
-    const BYTES_MIN: usize = 16 << 10;
+    /// Shorter than the queue from which a primary refuses.
+    const QUEUE: Timeout = Timeout::urgent(200_000);
+    /// All nodes' valves together let this much through to one place, however full that is.
+    const ALL_BYTES_MIN: usize = 64 << 10;
+
+    fn bytes_min(cx: &Context) -> usize {
+        Self::ALL_BYTES_MIN / cx.bus.net.members.len().max(4)
+    }
 
     /// While the way is jammed, it takes only the least.
     pub fn admits(&mut self, cx: &Context, load_bytes: usize, is_jammed: impl Fn() -> bool) -> bool {
         self.limit_bytes.take_if(|_| cx.since(self.reached_us) > MEMORY_US);
-        let admits =
-            load_bytes <= Self::BYTES_MIN || (self.limit_bytes.is_none_or(|limit| load_bytes <= limit) && !is_jammed());
+        let admits = load_bytes <= Self::bytes_min(cx)
+            || (self.limit_bytes.is_none_or(|limit| load_bytes <= limit) && !is_jammed());
         if !admits {
             self.reached_us = cx.mono_us();
         }
@@ -212,10 +254,10 @@ impl Valve {
 
     /// As [`Links::on_passed`].
     pub fn on_passed(&mut self, cx: &Context, load_bytes: usize, took_us: Micros) {
-        let is_shut = self.limit_bytes.is_some_and(|limit| limit.max(load_bytes / 2) <= Self::BYTES_MIN);
+        let is_shut = self.limit_bytes.is_some_and(|limit| limit.max(load_bytes / 2) <= Self::bytes_min(cx));
         let least_us = self.baseline.after(took_us, is_shut);
         let patience_us = self.patience_us(cx);
-        let bytes = fitting(load_bytes, took_us, least_us.midpoint(patience_us));
+        let bytes = fitting(load_bytes, took_us, least_us + least_us.max(cx.allow(Self::QUEUE)).min(patience_us / 4));
         if took_us > patience_us {
             (self.limit_bytes, self.reached_us) = (Some(bytes), cx.mono_us());
         } else if let Some(limit) = &mut self.limit_bytes {
@@ -223,11 +265,9 @@ impl Valve {
         }
     }
 
-    /// Something was refused or given up. That says nothing of what the stage can do, and a quick refusal is no jam.
-    pub fn on_failed(&mut self, cx: &Context, load_bytes: usize, took_us: Micros) {
-        if self.limit_bytes.is_some() || took_us > self.patience_us(cx) {
-            (self.limit_bytes, self.reached_us) = (Some(load_bytes / 2), cx.mono_us());
-        }
+    /// Something was refused or given up.
+    pub fn on_failed(&mut self, cx: &Context, load_bytes: usize) {
+        (self.limit_bytes, self.reached_us) = (Some(load_bytes / 2), cx.mono_us());
     }
 
     fn patience_us(&self, cx: &Context) -> Micros {

@@ -1,14 +1,16 @@
 //! The batches that wait at a primary for a blob. While all fit, they go in as they came. Otherwise writers take turns.
 
-use super::admission::{BySize, Gate};
+use super::admission::{BySize, Gate, Size};
 use super::gauge::Turn;
 use super::inflows::Inflows;
 use super::lane::Lane;
+use super::loads::RegionLoads;
 use super::refusals::Refusals;
 use super::unanswered::Unanswered;
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::program::inflows::Demand;
+use crate::program::regions::Regions;
 use crate::program::{Program, batch};
 use crate::protocol::message::{Answer, Message};
 use crate::protocol::sharding::Stamp;
@@ -30,8 +32,9 @@ pub struct Waiting {
     pub open: Vec<Asked>,
     pub refusals: Refusals,
     pub inflows: Inflows,
-    /// Since the last blob.
-    pub has_refused: bool,
+    pub loads: RegionLoads,
+    /// Whether it has refused batches since the last blob, or had more small ones than a blob takes.
+    pub is_pressed: bool,
     unanswered: Unanswered<Whole>,
 }
 
@@ -57,17 +60,43 @@ pub struct Asked {
     demand: Demand,
 }
 
+/// What the next blob may take.
+pub struct BlobRoom {
+    /// What is on the links, and how much may be.
+    pub bytes: BySize<usize>,
+    pub bytes_max: usize,
+    /// What is left for small batches in this blob.
+    pub small_bytes: usize,
+}
+
+impl BlobRoom {
+    fn has_room(&self, size: Size) -> bool {
+        (self.bytes.values().sum::<usize>() <= self.bytes_max || self.bytes[size] < self.bytes_max / OWN_PART)
+            && (size == Size::Large || self.small_bytes > 0)
+    }
+
+    fn take(&mut self, size: Size, bytes: usize) {
+        self.bytes[size] += bytes;
+        self.small_bytes = self.small_bytes.saturating_sub(if size == Size::Small { bytes } else { 0 });
+    }
+}
+
 impl Asked {
     pub fn new(cx: &Context, asker: WaitingAsker, stamp: Stamp, epoch: u64, entries: Bytes, lane: Lane) -> Self {
         let turn = Turn { place: cx.mono_us(), since_us: cx.mono_us() };
         Self { asker, stamp, epoch, entries, lane, turn, writer: 0, demand: vec![] }
+    }
+
+    fn reach(&self, program: &Program) -> Regions {
+        batch::entries(&self.entries).map(|entry| program.regions_reached(self.epoch, &entry)).collect()
     }
 }
 
 impl Waiting {
     /// For a new program. The deduplicator refuses what was packed for the last.
     pub fn restart(&mut self) {
-        self.inflows = Inflows::default();
+        self.inflows.restart();
+        self.loads = RegionLoads::default();
         self.open.iter_mut().for_each(|asked| asked.demand.clear());
     }
 
@@ -83,16 +112,27 @@ impl Waiting {
         &mut self,
         cx: &mut Context,
         (program, stamp): (&Program, Stamp),
-        unsaved: BySize<usize>,
-        bytes_max: usize,
+        room: BlobRoom,
     ) -> Vec<Asked> {
         let mut taken = Vec::from_iter(self.open.extract_if(.., |asked| asked.stamp == stamp));
-        let bytes: usize = taken.iter().map(|asked| asked.entries.len()).chain(unsaved.into_values()).sum();
+        let bytes: usize = taken.iter().map(|asked| asked.entries.len()).chain(room.bytes.into_values()).sum();
         let is_costly = |it: &Asked| batch::entries(&it.entries).any(|entry| program.may_have_demand(it.epoch, &entry));
-        if bytes > bytes_max || (!program.inflows().all.is_empty() && taken.iter().any(is_costly)) {
-            let line = self.line_up(cx, program, take(&mut taken));
-            taken = self.serve(cx, line, unsaved, bytes_max);
+        let mut all = BySize::<(Regions, usize)>::default();
+        for asked in &taken {
+            let (reach, bytes) = &mut all[asked.lane.size];
+            (*reach, *bytes) = (*reach | asked.reach(program), *bytes + asked.entries.len());
         }
+        if bytes > room.bytes_max
+            || all[Size::Small].1 > room.small_bytes
+            || !self.loads.have_room_for(cx, all)
+            || (!program.inflows().all.is_empty() && taken.iter().any(is_costly))
+        {
+            let line = self.line_up(cx, program, take(&mut taken));
+            taken = self.serve(cx, program, line, room);
+        } else {
+            all.into_iter().for_each(|(size, (reach, bytes))| self.loads.feed(cx, (reach, size), bytes, 0));
+        }
+        self.loads.close(cx);
         self.refusals.on_served(taken.iter().flat_map(|asked| writers(&asked.entries)));
         taken
     }
@@ -127,17 +167,21 @@ impl Waiting {
         ranked.into_iter().map(|(_, asked)| asked).collect()
     }
 
-    fn serve(&mut self, cx: &mut Context, line: Vec<Asked>, mut bytes: BySize<usize>, bytes_max: usize) -> Vec<Asked> {
+    fn serve(&mut self, cx: &mut Context, program: &Program, line: Vec<Asked>, mut room: BlobRoom) -> Vec<Asked> {
         // A writer's batches keep their order, also to be refused.
         let (mut taken, mut held, mut refused) = (vec![], FxHashSet::default(), FxHashSet::default());
         for asked in line {
             let size = asked.lane.size;
-            let has_room = bytes.values().sum::<usize>() <= bytes_max || bytes[size] < bytes_max / OWN_PART;
-            let is_passed_over = || self.inflows.have_passed_over(size, &asked.demand, asked.turn);
-            let is_admitted = || self.inflows.admit(size, &asked.demand, is_passed_over());
-            if has_room && !held.contains(&asked.writer) && is_admitted() {
+            let reach = (asked.reach(program), size);
+            let is_admitted = || {
+                let is_passed_over = self.inflows.have_passed_over(size, &asked.demand, asked.turn)
+                    || self.loads.have_passed_over(cx, reach, asked.turn);
+                self.inflows.admit(size, &asked.demand, is_passed_over) && self.loads.admit(cx, reach, is_passed_over)
+            };
+            if room.has_room(size) && !held.contains(&asked.writer) && is_admitted() {
                 self.inflows.feed(cx, size, &asked.demand, asked.turn.place);
-                bytes[size] += asked.entries.len();
+                self.loads.feed(cx, reach, asked.entries.len(), asked.turn.place);
+                room.take(size, asked.entries.len());
                 taken.push(asked);
                 continue;
             }
@@ -150,12 +194,13 @@ impl Waiting {
                 self.open.push(asked);
             }
         }
+        self.is_pressed |= room.small_bytes == 0;
         self.inflows.close(cx, None);
         taken
     }
 
     pub fn refuse(&mut self, cx: &mut Context, asker: WaitingAsker, entries: &[u8]) {
-        self.has_refused = true;
+        self.is_pressed = true;
         writers(entries).for_each(|writer| self.refusals.on_refused(cx, writer));
         self.answer(cx, asker, batch::entries(entries).map(|_| Answer::Refused(Refusal::Overloaded)).collect());
     }

@@ -18,9 +18,9 @@ impl Node {
         self.election.has_leader()
     }
 
-    /// Whether a new leader is taking over, so that clients gain nothing by turning to another node.
+    /// Whether clients gain nothing by turning to another node, since a new leader is taking over or all nodes are crowded.
     pub fn is_holding(&self) -> bool {
-        self.cx.is_holding()
+        self.cx.is_holding() || self.gateway.is_crowded(&self.cx)
     }
 
     fn is_flowing(&self, now: Now) -> bool {

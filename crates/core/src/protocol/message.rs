@@ -388,7 +388,7 @@ pub struct Offer {
 pub struct Label {
     /// Those that the blob feeds.
     pub cells: CellSet,
-    /// Whether the primary has refused batches since its last offer.
+    /// Whether the primary has had more batches than it could send, since its last offer.
     pub is_pressed: bool,
 }
 
@@ -732,23 +732,27 @@ pub enum Question {
     /// taken, and the answer is `Fresh`, with the wave to ask for again.
     Seal(Option<Wave>),
     /// A writer has a batch of so many bytes. The answer is `Moved`, with its owner once the leader has weighed that.
+    /// Only 0.6.0 asks it.
     Owner(Bytes, usize),
     /// With the holder of the token that asked for it. Since version 6.
     ApplyBy(Apply, String),
     /// Since version 6.
     ChangeLog,
-    /// As `Owner`, from a gateway that has its share of the leader's lane under way, and is offered so much for that lane.
-    OwnerInCrowd {
-        writer: Bytes,
-        batch_bytes: usize,
-        offered_bytes_per_s: u64,
+    /// A gateway is past its share of the leader's lane, and holds these writers, each with a batch of so many bytes. The
+    /// answers are as to `Owner` for each, and then `Share`. Since version 7.
+    Crowd {
+        writers: Vec<(Bytes, usize)>,
+        /// All that it holds for that lane in small batches.
+        held_bytes: usize,
     },
 }
 
 impl Question {
-    /// The writer whose owner it asks for.
-    pub fn writer(&self) -> Option<&Bytes> {
-        if let Self::Owner(writer, _) | Self::OwnerInCrowd { writer, .. } = self { Some(writer) } else { None }
+    /// Those whose owners it asks for.
+    pub fn writers(&self) -> impl Iterator<Item = &Bytes> {
+        let one = if let Self::Owner(writer, _) = self { Some(writer) } else { None };
+        let many = if let Self::Crowd { writers, .. } = self { &writers[..] } else { &[] };
+        one.into_iter().chain(many.iter().map(|(writer, _)| writer))
     }
 
     /// Its batches, if it has any.
@@ -798,6 +802,8 @@ pub enum Answer {
     /// The batch has changed nothing, as its writer belongs elsewhere. Since version 6.
     Moved(Owner),
     ChangeLog(ChangeLog),
+    /// The gateway may have so many bytes on their way to the leader. Since version 7.
+    Share(usize),
 }
 
 /// A wave on its way through a group's root, with a list of who is owed what.

@@ -9,9 +9,12 @@ use wavefront_workload::{Size, Workload, halvard};
 /// Every seed from here on lends writers.
 pub const WITH_LOANS: u64 = 600_000_000;
 
+fn scenario(name: &str) -> Scenario {
+    Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/lanes").join(name)).unwrap()
+}
+
 fn simulation(name: &str) -> Simulation {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/lanes").join(name);
-    Simulation::new(Kinds::standard()).scenario(Scenario::load(&path).unwrap())
+    Simulation::new(Kinds::standard()).scenario(scenario(name))
 }
 
 fn play(name: &str) -> Sweep {
@@ -75,8 +78,33 @@ fn a_shard_with_too_much_hands_writers_to_another() {
 
 #[test]
 fn a_leader_on_a_slow_link_lends_small_writers_too() {
-    let sweep = play("the-leaders-link-is-full.toml");
-    assert!(times(&sweep, "writer_lent") > 0 && times(&sweep, "batch_shed_by_full_writer") == 0, "{:?}", sweep.reached);
+    let report = simulation("the-leaders-link-is-full.toml").run(0, Watch::default()).unwrap();
+    assert_eq!(report.violations, []);
+    assert!(report.counters.get("writer_lent") > 0 && report.counters.get("batch_shed_by_full_writer") == 0);
+    assert!(report.speed.latency_ms[2] < 1000.0, "{:?}", report.speed);
+}
+
+#[test]
+fn a_sudden_storm_costs_no_election_and_no_write_waits_for_long() {
+    for seed in 0..3 {
+        let report = simulation("sudden-storm.toml").run(seed, Watch::default()).unwrap();
+        assert_eq!((&report.violations[..], report.counters.get("elected")), (&[][..], 0), "seed {seed}");
+        assert!(report.speed.latency_ms[2] < 2000.0, "seed {seed}: {:?}", report.speed);
+    }
+}
+
+#[test]
+fn four_times_that_storm_is_refused_and_three_quarters_of_its_rate_are_served() {
+    let run = |seed, until| {
+        let report = simulation("sudden-overload.toml").run(seed, Watch { until, ..Watch::default() }).unwrap();
+        assert_eq!((&report.violations[..], report.counters.get("elected")), (&[][..], 0), "seed {seed}");
+        assert!(report.counters.get("write_refused_as_overload") > 0);
+        report.updates_saved
+    };
+    let served = run(0, Some(7.0)) - run(0, Some(5.0));
+    assert!(served >= 2 * 90_000, "{served}");
+    // Its writers must also come back.
+    run(1, None);
 }
 
 #[test]

@@ -62,6 +62,7 @@ impl Resignation {
 
     /// It hands over once waves have been late for a while, though it had little to do, and a majority is far better off.
     pub fn review_own_health(&mut self, cx: &Context, overview: &Overview, own: Symptoms) {
+        let own = overview.peers.crowding.excuse(cx.me, own);
         let is_outrun = overview.peers.get(cx.me).is_some_and(|me| overview.is_outrun(cx, me));
         let mut members = overview.membership.roster.members.iter();
         let reaches_nobody = members.all(|member| member.id == cx.me || cx.bus.net.is_stalled(member.id));

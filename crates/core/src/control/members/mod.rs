@@ -1,5 +1,6 @@
 //! Who belongs to the cluster, and how each member is doing.
 
+pub mod crowding;
 mod evidence;
 mod fitness;
 pub mod membership;

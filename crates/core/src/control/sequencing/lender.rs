@@ -3,6 +3,7 @@
 //! Writers of large batches go as soon as those keep coming, since live writes would wait behind them. Others go only
 //! when the leader has more than a lane's worth. `journal/express-lane.md` has the reasons.
 
+use super::allowance::Allowance;
 use crate::context::Context;
 use crate::ingest::admission::{BySize, Size};
 use crate::program::batch;
@@ -24,16 +25,19 @@ const BULK_PARTS: (u64, u64) = (16, 64);
 const BULK_BATCHES_MIN: usize = 3;
 /// A load has only just begun when its writers are lent, so each is taken to send at least so many.
 const BULK_BATCHES_PER_S: u64 = 4;
-/// A wave lends writers with so many receipts at most, of about 20 bytes each.
+/// A wave lends writers with so many receipts at most, and only as far as the allowance has their bytes.
 const RECEIPTS_MAX: usize = 24_000;
-/// In one wave. Each of those stands still until its row is back.
+const RECEIPT_BYTES: usize = 20;
+/// In one wave, as far as the allowance has room for their rows. Each of those stands still until its row is back.
 const RECALLS_MAX: usize = 256;
+const ROW_BYTES_MAX: usize = 64 * RECEIPT_BYTES;
 /// More come back only while the leader's table is small, since each checkpoint has all of that, with their receipts.
 const FEW_WRITERS: usize = 1024;
-/// A leader that is full for this long has more than a backlog.
-const CROWDED_US: Micros = 3 * REVIEW_US / 4;
-/// Such a leader keeps this part of what it was asked for. It cannot tell how much of that it could have carried.
+/// Gateways that hold this part of a lane's second have more than a backlog.
+const FLOOD_PART: u64 = 4;
+/// For so long, an overloaded leader keeps only this part of what it has carried. The shards' waves are work for it too.
 const CROWDED_PART: u64 = 8;
+const UNLOADING_US: Micros = 2 * REVIEW_US;
 /// A shard's writers have by then told their new rates.
 const SETTLING_US: Micros = 3 * REVIEW_US / 2;
 
@@ -48,6 +52,7 @@ pub struct WriterLanes {
 
 #[derive(Default)]
 pub struct Lender {
+    pub allowance: Allowance,
     /// After a restart, the backlog of alarms looks like a load. In a shard it would wait for the replay of all bulk.
     pub keeps_small_writers: bool,
     span: LendingSpan,
@@ -55,20 +60,17 @@ pub struct Lender {
     own: BySize<u64>,
     /// Whether that was more than its lane.
     was_over: bool,
-    /// Since when the leader has been full. And the bytes a second at which that last went on for long, with when.
-    crowded_us: Option<Micros>,
+    /// The bytes a second that the leader carried when it was last overloaded, with when.
     capacity: Option<(u64, Micros)>,
     lent: ByWriter<Lent>,
     /// The writers that are to be lent, each with its shard if that is chosen.
     leaving: ByWriter<(Traffic, Option<Shard>)>,
     returning: ByWriter<Handover>,
-    /// What the gateways that are past their shares are offered in a second, each with when it said so.
-    offered: BTreeMap<NodeId, (u64, Micros)>,
-    /// The writers that those have asked about since the last wave, each with the size of a batch.
+    /// The small writers that gateways have asked about since the last wave, each with the size of a batch.
     crowd: ByWriter<usize>,
-    /// When that was last more than the lane.
+    /// When the gateways last held more than the lane can work off.
     flooded_us: Option<Micros>,
-    /// When each shard's primary last refused batches, and when it last got or lost a writer.
+    /// When each shard's primary last had more batches than it could send, and when it last got or lost a writer.
     pressed_us: BTreeMap<Shard, Micros>,
     changed_us: BTreeMap<Shard, Micros>,
     /// A gateway may use a shard for a while after its last loan.
@@ -172,14 +174,16 @@ impl Lender {
         }
     }
 
-    /// Adds a wave's hand-overs. `is_link_full` says whether the leader cannot send all that it is asked to.
-    pub fn on_closing(&mut self, cx: &mut Context, is_link_full: bool, mut books: Books) {
-        self.crowded_us = is_link_full.then(|| self.crowded_us.unwrap_or(cx.mono_us()));
-        let is_crowded = self.crowded_us.take_if(|since_us| cx.since(*since_us) >= CROWDED_US).is_some();
-        if is_crowded || self.span.bytes > cx.settings.lane_bytes_per_s || cx.since(self.span.since_us) >= REVIEW_US {
-            self.end_span(cx, is_crowded);
+    /// Adds a wave's hand-overs.
+    pub fn on_closing(&mut self, cx: &mut Context, mut books: Books) {
+        let carried = self.allowance.carried.take();
+        // The span is to show who fills the leader. Once that is known to be too many, most have yet to send again.
+        let span_us = if self.is_unloading(cx) { TICK_US } else { REVIEW_US };
+        let is_over = cx.since(self.span.since_us) >= span_us && (self.is_unloading(cx) || !self.allowance.is_full());
+        if carried.is_some() || is_over || self.span.bytes > cx.settings.lane_bytes_per_s {
+            self.end_span(cx, carried);
         }
-        for (writer, handover) in self.returning.drain(..self.returning.len().min(RECALLS_MAX)) {
+        for (writer, handover) in self.returning.drain(..self.returning.len().min(self.recalls_max())) {
             cx.debug("writer_returned", format!("{} from shard {}", name(&writer), handover.shard));
             self.changed_us.insert(handover.shard, cx.mono_us());
             self.awake_until_us = cx.mono_us() + MEMORY_US;
@@ -199,13 +203,31 @@ impl Lender {
         }
     }
 
+    fn recalls_max(&self) -> usize {
+        (self.allowance.limit_bytes() / ROW_BYTES_MAX).clamp(1, RECALLS_MAX)
+    }
+
+    /// Whether the leader has just been overloaded, and lends all but a little.
+    pub fn is_unloading(&self, cx: &Context) -> bool {
+        self.capacity.is_some_and(|(_, at_us)| cx.since(at_us) < UNLOADING_US)
+    }
+
+    fn is_flooded(&self, cx: &Context) -> bool {
+        self.flooded_us.is_some_and(|at_us| cx.since(at_us) < UNLOADING_US)
+    }
+
+    /// What each gateway that asks may send. While their writers are being lent, batches would only be sent back.
+    pub fn share_bytes(&self, cx: &Context) -> usize {
+        if self.is_flooded(cx) || self.is_unloading(cx) { 0 } else { self.allowance.share_bytes() }
+    }
+
     /// Their batches wait at the gateways, so the leader need not have seen the load to hand it on.
     fn weigh_crowd(&mut self, cx: &Context) {
-        self.offered.retain(|_, (_, told_us)| cx.since(*told_us) < REVIEW_US);
-        let offered = self.offered.values().map(|&(bytes, _)| bytes).fold(0, u64::saturating_add);
         let crowd = take(&mut self.crowd);
-        if offered > self.lane_bytes(cx) {
+        if self.allowance.held_bytes(cx) as u64 > self.lane_bytes(cx) / FLOOD_PART {
             self.flooded_us = Some(cx.mono_us());
+        }
+        if self.is_flooded(cx) || self.is_unloading(cx) {
             for (writer, batch_bytes) in crowd {
                 let traffic = Traffic { bytes: BULK_BATCHES_PER_S * batch_bytes as u64, batch_bytes };
                 self.leaving.entry(writer).or_insert((traffic, None));
@@ -225,9 +247,14 @@ impl Lender {
             Question::Owner(ref writer, bytes) if is_own(writer) => {
                 self.on_large(cx, writer, bytes.min(u32::MAX as usize))
             }
-            Question::OwnerInCrowd { ref writer, batch_bytes, offered_bytes_per_s } if is_own(writer) => {
-                self.offered.insert(from, (offered_bytes_per_s, cx.mono_us()));
-                self.crowd.insert(Bytes::copy_from_slice(writer), batch_bytes.min(u32::MAX as usize));
+            Question::Crowd { ref writers, held_bytes } => {
+                self.allowance.on_gateway_full(cx, from, held_bytes);
+                for &(ref writer, batch_bytes) in writers.iter().filter(|(writer, _)| is_own(writer)) {
+                    match Size::of(batch_bytes) {
+                        Size::Small => _ = self.crowd.insert(Bytes::copy_from_slice(writer), batch_bytes),
+                        Size::Large => self.on_large(cx, writer, batch_bytes.min(u32::MAX as usize)),
+                    }
+                }
             }
             _ => {}
         }
@@ -254,22 +281,19 @@ impl Lender {
         measured.map_or(u64::MAX, |(bytes, _)| bytes).min(cx.settings.lane_bytes_per_s)
     }
 
-    fn end_span(&mut self, cx: &Context, is_crowded: bool) {
+    fn end_span(&mut self, cx: &Context, carried: Option<u64>) {
         let mut span = replace(&mut self.span, LendingSpan { since_us: cx.mono_us(), ..LendingSpan::default() });
         let mut all = Vec::from_iter(span.tally.take(span.ms(cx)));
         all.retain(|(writer, _)| !self.lent.contains_key(writer) && !self.leaving.contains_key(writer));
         all.sort_by_key(|(_, traffic)| Reverse(traffic.bytes));
         let mut left: u64 = all.iter().map(|(_, traffic)| traffic.bytes).sum();
-        // So little is not what fills the leader. And small writers would fare worse behind bulk than they do here.
-        let has_bulk = || self.lent.values().any(|it| it.size() == Size::Large);
-        let is_crowded = is_crowded && left > cx.settings.lane_bytes_per_s / BULK_PARTS.1 && !has_bulk();
-        if is_crowded {
-            self.capacity = Some((left, cx.mono_us()));
-        }
+        // Small writers would fare worse behind bulk than they do here.
+        let carried = carried.filter(|_| !self.lent.values().any(|it| it.size() == Size::Large));
+        self.capacity = carried.map(|bytes| (bytes, cx.mono_us())).or(self.capacity);
         let lane_bytes = self.lane_bytes(cx);
         // A load may begin late in a span, which would understate each writer. And one burst is no reason to move.
         let was_over = replace(&mut self.was_over, left > lane_bytes);
-        let kept_bytes = match is_crowded {
+        let kept_bytes = match self.is_unloading(cx) {
             true => lane_bytes / CROWDED_PART,
             false if was_over && self.was_over => lane_bytes / 2,
             false => left,
@@ -299,6 +323,10 @@ impl Lender {
         self.pressed_us.get(&(shard as Shard)).is_some_and(|&at_us| cx.since(at_us) < REVIEW_US)
     }
 
+    pub fn pressed_shards(&self, cx: &Context) -> usize {
+        self.pressed_us.values().filter(|&&at_us| cx.since(at_us) < REVIEW_US).count()
+    }
+
     /// Whether writers have lately sent less than they would like to, so that their rates say little.
     fn is_throttling(&self, cx: &Context) -> bool {
         let full_us = self.capacity.iter().map(|(_, at_us)| at_us).chain(&self.flooded_us);
@@ -315,7 +343,8 @@ impl Lender {
         let (mut loads, mut receipts) = (self.loads(cx, books), 0);
         let (mut leaving, is_throttling) = (take(&mut self.leaving).into_iter(), self.is_throttling(cx));
         let is_flood = self.flooded_us.is_some_and(|at_us| cx.since(at_us) < MEMORY_US);
-        while receipts < RECEIPTS_MAX
+        let receipts_max = RECEIPTS_MAX.min(self.allowance.limit_bytes() / RECEIPT_BYTES);
+        while receipts <= receipts_max
             && let Some((writer, (traffic, chosen))) = leaving.next()
         {
             let is_kept = self.keeps_small_writers && Size::of(traffic.batch_bytes) == Size::Small;
@@ -384,6 +413,7 @@ impl Lender {
         // Each recall stops its writer for a round trip, and among very many the leader has enough to do without a storm.
         let is_storm = cx.bus.net.slack.is_large_cluster() && small > lane_bytes;
         let own_max = lane_bytes / if is_storm { BULK_PARTS.1 } else { 2 };
+        let room = room.min(self.recalls_max());
         let fits = |&place: &usize| {
             let (rate, size) = (self.lent[place].rate(cx), self.lent[place].size());
             let has_room = self.own.values().sum::<u64>() + rate <= own_max
@@ -391,12 +421,12 @@ impl Lender {
             self.own[size] += if has_room { rate } else { 0 };
             has_room || rate == 0 || fixed_us.is_some()
         };
-        places.into_iter().filter(fits).take(room.min(RECALLS_MAX)).collect()
+        places.into_iter().filter(fits).take(room).collect()
     }
 
     /// The places of the writers that are to go from each shard that has too much to the lightest.
     fn rebalance(&mut self, cx: &Context, books: &Books) -> Vec<usize> {
-        let (mut loads, mut places) = (self.loads(cx, books), vec![]);
+        let (mut loads, mut places, recalls_max) = (self.loads(cx, books), vec![], self.recalls_max());
         for shard in 0..books.shards {
             let (to, load) = (self.lightest(cx, &loads), loads[shard]);
             let is_settled = self.changed_us.get(&(shard as Shard)).is_none_or(|&at_us| cx.since(at_us) > SETTLING_US);
@@ -408,7 +438,7 @@ impl Lender {
             }
             for (place, (writer, lent)) in self.lent.iter_mut().enumerate() {
                 let (rate, is_own) = (lent.rate(cx), books.shard_of(writer) == Some(shard as Shard));
-                let may_go = is_own && lent.recalled_us.is_none() && places.len() < RECALLS_MAX;
+                let may_go = is_own && lent.recalled_us.is_none() && places.len() < recalls_max;
                 if may_go && rate > 0 && loads[to] + 2 * rate <= loads[shard] {
                     (loads[shard], loads[to], lent.next) = (loads[shard] - rate, loads[to] + rate, Some(to as Shard));
                     self.changed_us.extend([shard, to].map(|shard| (shard as Shard, cx.mono_us())));
@@ -429,7 +459,7 @@ mod tests {
     use super::*;
     use crate::protocol::sharding::Sharding;
 
-    /// How many of 100 small writers are lent, once the leader's link has been full for two seconds.
+    /// How many of 100 small writers are lent, once the leader has proved to be overloaded.
     fn lent_by_a_full_leader(loaders: usize) -> usize {
         let (cx, mut lender, mut dedup_table) = (&mut Context::for_tests(), Lender::default(), DedupTable::new(1000));
         dedup_table.share_out(Sharding { shards: 4, lends: true });
@@ -442,11 +472,9 @@ mod tests {
             for name in (0..100).map(|it| format!("small {it}")).filter(|it| !loans.contains_key(it.as_bytes())) {
                 lender.span.tally.count(name.as_bytes(), 300);
             }
-            lender.on_closing(
-                cx,
-                true,
-                Books { wave, shards: 4, dedup_table: &mut dedup_table, log_commands: &mut vec![] },
-            );
+            lender.allowance.review(cx, 0);
+            lender.allowance.carried = (wave == 40).then_some(500_000);
+            lender.on_closing(cx, Books { wave, shards: 4, dedup_table: &mut dedup_table, log_commands: &mut vec![] });
         }
         dedup_table.loans().unwrap().keys().filter(|name| name.starts_with(b"small")).count()
     }
@@ -459,7 +487,8 @@ mod tests {
         for (writer, batch_bytes) in [("alarms", 300), ("bulk", 300_000)] {
             lender.leaving.insert(writer.into(), (Traffic { bytes: 1 << 20, batch_bytes }, None));
         }
-        lender.on_closing(cx, false, Books { wave: 1, shards: 4, dedup_table: &mut table, log_commands: &mut vec![] });
+        lender.allowance.review(cx, 0);
+        lender.on_closing(cx, Books { wave: 1, shards: 4, dedup_table: &mut table, log_commands: &mut vec![] });
         assert_eq!(Vec::from_iter(table.loans().unwrap().keys().map(|it| &it[..])), [b"bulk"]);
     }
 
@@ -471,11 +500,8 @@ mod tests {
             lender.leaving.extend((0..lent).map(|it| (it.to_string().into(), Default::default())));
             for wave in 1..100 {
                 cx.now.mono_us = wave * 200_000;
-                lender.on_closing(
-                    cx,
-                    false,
-                    Books { wave, shards: 4, dedup_table: &mut table, log_commands: &mut vec![] },
-                );
+                lender.allowance.review(cx, 0);
+                lender.on_closing(cx, Books { wave, shards: 4, dedup_table: &mut table, log_commands: &mut vec![] });
             }
             assert_eq!(table.loans().unwrap().values().filter(|it| it.recalled.is_some()).count(), recalled);
         }

@@ -1,5 +1,6 @@
 //! The way from the nodes' questions to a saved wave. Start at `waves`.
 
+mod allowance;
 pub mod assembly;
 pub mod backlogs;
 pub mod clock;

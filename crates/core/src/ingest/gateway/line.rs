@@ -57,10 +57,6 @@ impl<T: Copy + PartialEq> Line<T> {
         }
     }
 
-    pub fn bytes(&self) -> usize {
-        self.queue.bytes.values().sum::<usize>() + self.entries.len()
-    }
-
     pub fn bytes_of(&self, lane: Lane) -> usize {
         self.queue.bytes[lane] + if self.sort.1 == lane { self.entries.len() } else { 0 }
     }

@@ -29,7 +29,7 @@ pub struct Pending {
     /// One for each time that it was sent.
     tickets: Vec<u64>,
     pub since_us: Micros,
-    /// The queue's bytes once this was in it.
+    /// Its lane's bytes once this was in it.
     pub load_bytes: usize,
     sent_us: Micros,
 }
@@ -64,7 +64,7 @@ impl<T> Default for Queue<T> {
 impl<T: Copy + PartialEq> Queue<T> {
     pub fn push(&mut self, cx: &Context, asker: Askers, lane: Lane, question: Question) {
         self.bytes[lane] += question.entries().len();
-        let (since_us, load_bytes) = (cx.mono_us(), self.bytes.values().sum());
+        let (since_us, load_bytes) = (cx.mono_us(), self.bytes[lane]);
         self.unsent.push_back(Pending { question, asker, lane, tickets: vec![], since_us, load_bytes, sent_us: 0 });
     }
 

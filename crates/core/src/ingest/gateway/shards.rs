@@ -28,7 +28,7 @@ pub struct ShardLines {
     /// For each line, the batches since its queue was last seen to move.
     bytes_behind: Vec<EnumMap<Lane, usize>>,
     /// A batch that a primary refuses has filled its link already, and one that waits long is sent again.
-    valves: Vec<Valve>,
+    valves: Vec<EnumMap<Lane, Valve>>,
     /// When each line last got a large batch.
     large_us: BTreeMap<Shard, Micros>,
     stamp: Option<Stamp>,
@@ -53,7 +53,7 @@ impl ShardLines {
         }
         self.lines.iter_mut().for_each(|line| line.close(cx));
         (self.bytes_behind, self.valves) =
-            (vec![EnumMap::default(); count], (0..count).map(|_| Valve::default()).collect());
+            (vec![EnumMap::default(); count], (0..count).map(|_| EnumMap::default()).collect());
         let old = std::mem::replace(&mut self.lines, (0..count).map(|_| Line::default()).collect());
         old.into_iter().flat_map(|line| line.queue.abandon()).collect()
     }
@@ -67,14 +67,15 @@ impl ShardLines {
     ) -> bool {
         let (line, bytes_behind) = (&self.lines[shard as usize], &mut self.bytes_behind[shard as usize][lane]);
         let waited_us = line.queue.waiting_us(cx);
-        let is_queued = Gate::LINE.is_queued(cx, waited_us);
-        *bytes_behind = if is_queued { *bytes_behind + entry.whole.len() } else { 0 };
+        let with_it = if Gate::LINE.is_queued(cx, waited_us) { *bytes_behind + entry.whole.len() } else { 0 };
         let [behind, load] =
-            [*bytes_behind, line.bytes_of(lane)].map(|bytes| refusals.counted(cx, [entry.writer].into_iter(), bytes));
+            [with_it, line.bytes_of(lane)].map(|bytes| refusals.counted(cx, [entry.writer].into_iter(), bytes));
         let full = cx.tempo.full[lane.size as usize];
-        (full.is_empty() || program.is_none_or(|program| !program.regions_reached(epoch, entry).meets(full)))
+        let admits = (full.is_empty() || program.is_none_or(|it| !it.regions_reached(epoch, entry).meets(full)))
             && Gate::LINE.admits(cx, behind, waited_us)
-            && self.valves[shard as usize].admits(cx, load, || is_jammed(cx, &line.queue))
+            && self.valves[shard as usize][lane].admits(cx, load, || is_jammed(cx, &line.queue));
+        *bytes_behind = if admits { with_it } else { with_it.min(*bytes_behind) };
+        admits
     }
 
     pub fn add(&mut self, cx: &Context, shard: Shard, place: BatchPlace, sort: Sort, entry: &[u8]) {
@@ -97,16 +98,15 @@ impl ShardLines {
         copies: Copies,
         answers: &[Answer],
     ) -> Option<(Shard, Pending)> {
-        (0..).zip(&mut self.lines).zip(&mut self.valves).find_map(|((shard, line), valve)| {
+        (0..).zip(&mut self.lines).zip(&mut self.valves).find_map(|((shard, line), valves)| {
             let pending = line.queue.remove(ticket, copies)?;
             // A batch that was packed for the last program is refused, and its writer has yet to get through.
             self.is_set_back &= matches!(answers.first(), Some(Answer::Refused(Refusal::Unavailable(_))));
-            match answers.first() {
+            let valve = &mut valves[pending.lane];
+            match answers.iter().any(|answer| matches!(answer, Answer::Refused(Refusal::Overloaded))) {
                 _ if pending.since_us < cx.holds_until_us => {}
-                Some(Answer::Refused(Refusal::Overloaded)) => {
-                    valve.on_failed(cx, pending.load_bytes, cx.since(pending.since_us))
-                }
-                _ => valve.on_passed(cx, pending.load_bytes, cx.since(pending.since_us)),
+                true => valve.on_failed(cx, pending.load_bytes),
+                false => valve.on_passed(cx, pending.load_bytes, cx.since(pending.since_us)),
             }
             Some((shard, pending))
         })
@@ -114,9 +114,9 @@ impl ShardLines {
 
     pub fn tick(&mut self, cx: &mut Context) -> Vec<Pending> {
         let mut late = vec![];
-        for (line, valve) in self.lines.iter_mut().zip(&mut self.valves) {
+        for (line, valves) in self.lines.iter_mut().zip(&mut self.valves) {
             for pending in line.queue.tick(cx, next_hop(&line.queue)) {
-                valve.on_failed(cx, pending.load_bytes, cx.since(pending.since_us));
+                valves[pending.lane].on_failed(cx, pending.load_bytes);
                 late.push(pending);
             }
         }
@@ -197,7 +197,7 @@ mod tests {
     /// Gives the ticket of the last question.
     fn ask_leader(cx: &mut Context, gateway: &mut Gateway, leader: u32) -> u64 {
         let (term, mut last_ticket) = (crate::types::Term::default().next(leader), 0);
-        gateway.leader.close(cx);
+        gateway.flush(cx, None, None);
         gateway.leader.queue.flush(cx, (term, None), |_, ticket, _| last_ticket = ticket);
         last_ticket
     }
@@ -233,7 +233,7 @@ mod tests {
     #[test]
     fn a_bulky_batch_and_those_behind_it_wait_for_the_leaders_word() {
         let cx = &mut Context::for_tests();
-        cx.settings.live_path_from_nodes = 0;
+        be_one_of(cx, 32);
         let mut gateway = lending_gateway(cx);
         [(1, 40_000), (2, 10)]
             .into_iter()
@@ -246,11 +246,14 @@ mod tests {
         assert!(lengths.len() == 2 && lengths[0] > lengths[1], "{lengths:?}");
     }
 
-    /// One of 1,000, which has been given so many batches of 1,000 bytes. With the ticket of its last question.
-    fn gateway_past_its_share(cx: &mut Context, batches: u64) -> (Gateway, u64) {
+    fn be_one_of(cx: &mut Context, members: u64) {
         cx.bus.set_version(crate::types::Version::SEVEN);
-        cx.bus.net.members = (0..1000).map(NodeId).collect();
-        cx.bus.net.slack.resize(1000, cx.settings.patient_from_nodes);
+        cx.bus.net.members = (0..members).map(NodeId).collect();
+    }
+
+    /// One of 32, which has been given so many batches of 1,000 bytes. With the ticket of its question for the owner.
+    fn gateway_past_its_share(cx: &mut Context, batches: u64) -> (Gateway, u64) {
+        be_one_of(cx, 32);
         let mut gateway = lending_gateway(cx);
         (0..batches).for_each(|id| gateway.write(cx, (id, None), 0, crate::ingest::entry_of(1000)));
         let ticket = ask_leader(cx, &mut gateway, 0);
@@ -258,13 +261,42 @@ mod tests {
     }
 
     #[test]
-    fn a_load_that_has_grown_since_the_question_is_not_let_loose_on_the_leader() {
-        for (batches, is_asked_again) in [(20, false), (2000, true)] {
+    fn the_leader_gets_no_more_than_it_has_granted() {
+        let cx = &mut Context::for_tests();
+        let (mut gateway, ticket) = gateway_past_its_share(cx, 2000);
+        let sent_kib = |gateway: &Gateway| gateway.leader.bytes_of(Lane::PROMPT).div_ceil(1 << 10);
+        assert_eq!(sent_kib(&gateway), 4);
+        gateway.on_answers(cx, ticket, vec![Answer::Moved(Owner::Leader), Answer::Share(100 << 10)]);
+        ask_leader(cx, &mut gateway, 0);
+        assert_eq!(sent_kib(&gateway), 100);
+    }
+
+    #[test]
+    fn a_redirected_batch_waits_for_room_at_its_shard_and_is_refused_if_none_comes() {
+        for has_room_later in [true, false] {
             let cx = &mut Context::for_tests();
-            let (mut gateway, ticket) = gateway_past_its_share(cx, batches);
-            assert!(gateway.leader.bytes() < 17 << 10);
-            gateway.on_answers(cx, ticket, vec![Answer::Moved(Owner::Leader)]);
-            assert_eq!(ask_leader(cx, &mut gateway, 0) > ticket, is_asked_again);
+            let mut gateway = lending_gateway(cx);
+            // It is packed for another program, and so counts as reaching all regions.
+            gateway.write(cx, (7, None), 1, crate::ingest::entry_of(40_000));
+            let ticket = ask_leader(cx, &mut gateway, 0);
+            let spec = serde_json::from_str(r#"{"sources": [{"name": "a"}]}"#).unwrap();
+            let graph = wavefront_graph::Graph::new(&spec, &cx.kinds).unwrap();
+            gateway.program = Some(crate::program::Genesis::new(graph, 1).unwrap().program);
+            cx.tempo.full[Size::Large as usize] = crate::program::regions::Regions::ALL;
+            gateway.on_answers(cx, ticket, vec![Answer::Moved(Owner::Shard(0))]);
+            assert!(ask_shard(cx, &mut gateway).1.is_empty());
+            if has_room_later {
+                cx.tempo = Default::default();
+            }
+            cx.now.mono_us += 400_000;
+            gateway.tick(cx);
+            let sent = ask_shard(cx, &mut gateway).1.len();
+            let is_refusal =
+                |it: &&Output| matches!(it, Output::Reply { reply: Reply::Refused(Refusal::Overloaded), .. });
+            assert_eq!(
+                (sent, cx.outputs.iter().filter(is_refusal).count()),
+                if has_room_later { (1, 0) } else { (0, 1) }
+            );
         }
     }
 
