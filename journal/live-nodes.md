@@ -69,6 +69,7 @@ From 64 to 127 nodes, live cells are placed in the same way, but other cells sha
 
 From 64 nodes up, bulk also keeps out of the way of each save. A primary closes a small blob of keyed or large batches only every 100 ms, and a blob's fragments wait for the sync of the next block.
 Bulk's relays are the nodes of keyed cells, and each sender uses another. Where many cells that rest on keys feed many others, they send the frames of 100 ms together (`dataflow/fan.rs`, [why](bulk-at-scale.md)).
+In 0.7.0 [the senders of a site share their relays](packets-of-bulk.md).
 
 ## Limits
 

@@ -1,7 +1,7 @@
 //! In a large cluster the members form groups, each within a zone if that is not too small. A node that talks to all
 //! others then talks to one *relay* in each group, so what it sends crosses each slow link once.
 
-use super::haulage::{Cargo, Lines, rank};
+use super::haulage::{Cargo, HaulLines, rank};
 use crate::types::NodeId;
 use rustc_hash::FxHashMap;
 
@@ -41,7 +41,7 @@ struct RelayGroup {
     root: usize,
     /// Those that relay bulk.
     carriers: Vec<NodeId>,
-    lines: Lines,
+    lines: HaulLines,
     /// Those that do no bulk work, if there is one for each duty. Alarms then pass through no node that bulk keeps busy.
     couriers: Vec<NodeId>,
 }
@@ -71,7 +71,13 @@ impl Groups {
                 }
                 let root = members.iter().position(|(id, may_relay)| *may_relay && roots.contains(id)).unwrap_or(0);
                 let carriers = members.iter().filter(|(_, may_relay)| *may_relay).map(|&(id, _)| id).collect();
-                groups.groups.push(RelayGroup { members, root, carriers, lines: Lines::default(), couriers: vec![] });
+                groups.groups.push(RelayGroup {
+                    members,
+                    root,
+                    carriers,
+                    lines: HaulLines::default(),
+                    couriers: vec![],
+                });
             }
         }
         groups
@@ -98,12 +104,12 @@ impl Groups {
         for group in &mut self.groups {
             let root = group.members[group.root].0;
             let others = Vec::from_iter(group.carriers.iter().copied().filter(|&id| id != root));
-            group.lines = Lines::new(&others, group.members.len(), count);
+            group.lines = HaulLines::new(&others, group.members.len(), count);
         }
         self
     }
 
-    /// The relay of a sender's bulk for this member's group, and its stand-ins. Senders spread evenly over the carriers of
+    /// The relay of what a sender scatters over this member's group, and its stand-ins. Senders spread evenly over the carriers of
     /// the group, or else of their own. A sender changes its relay only if that one goes, or a better one comes.
     pub fn carriers(&self, member: NodeId, sender: NodeId) -> Option<impl Iterator<Item = NodeId>> {
         let &(place, _) = self.group_of.get(&member)?;

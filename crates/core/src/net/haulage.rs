@@ -25,7 +25,7 @@ const LINES_OF_FRAMES: usize = 2;
 
 /// The relays of one group.
 #[derive(Default)]
-pub struct Lines {
+pub struct HaulLines {
     relays: Vec<NodeId>,
     groups: usize,
     /// For fragments and their receipts, the members are divided into so many parts.
@@ -36,7 +36,7 @@ pub fn rank(carrier: NodeId, seed: u64) -> (u64, NodeId) {
     (xxh3_64_with_seed(&carrier.0.to_le_bytes(), seed), carrier)
 }
 
-impl Lines {
+impl HaulLines {
     /// Each line takes its favourite among the carriers with the fewest. So a lost carrier changes few lines.
     pub fn new(carriers: &[NodeId], members: usize, groups: usize) -> Self {
         let parts = (members / (groups * (1 + LINES_OF_FRAMES))).max(1);
