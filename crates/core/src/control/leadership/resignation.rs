@@ -6,11 +6,13 @@ use crate::control::overview::Overview;
 use crate::health::{Symptoms, Verdict};
 use crate::protocol::message::{LeaderMessage, Message};
 use crate::types::roster::{Member, Role};
-use crate::types::timeout::{LAG, Timeout};
+use crate::types::timeout::{BEHIND, LAG, Timeout};
 use crate::types::{Micros, NodeId};
 
 /// If its heir has not taken over by then, a leader resigns.
 const HANDOVER: Timeout = Timeout::round_trip(600_000);
+/// If so many nodes were slow only until their work moved, slowness goes with the work, and would go to an heir.
+const RELIEVED_MIN: usize = 3;
 
 #[derive(Default)]
 pub struct Resignation {
@@ -85,7 +87,9 @@ impl Resignation {
         let ailing_us = *self.ailing_us.get_or_insert(cx.mono_us());
         let is_late = overview.replicator.waiting_us(cx) > LAG.base_us
             || overview.peers.up().any(|(_, peer)| overview.lags(cx, peer));
-        if is_late && cx.is_past(ailing_us, LAG) && !overview.peers.are_loading(cx) {
+        let relieved = overview.peers.up().filter(|(_, peer)| peer.health.is_slow() && !peer.symptoms.is_any());
+        let patience = if relieved.count() >= RELIEVED_MIN { BEHIND } else { LAG };
+        if is_late && cx.is_past(ailing_us, patience) && !overview.peers.are_loading(cx) {
             self.reason_to_resign = Some("its processor or its links are far slower than the others'");
         }
     }
