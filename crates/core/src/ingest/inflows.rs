@@ -9,7 +9,7 @@ use super::valve::{Pipeline, Scale};
 use crate::context::Context;
 use crate::program::Program;
 use crate::program::batch::{self, Entry, MannerClass};
-use crate::program::inflows::{Claim, Demand, Inflow, Measure};
+use crate::program::inflows::{Demand, Inflow, InflowClaim, InflowMeasure};
 use crate::program::regions::Regions;
 use crate::protocol::block::Block;
 use crate::types::timeout::{LAG, MEMORY_US};
@@ -61,7 +61,7 @@ impl ClaimTally {
     #[inline]
     pub fn add(&mut self, cx: &Context, program: &Program, entry: &Entry) -> bool {
         let size = Size::of(entry.whole.len());
-        program.claims_at_a_glance(entry, |Claim { inflow, manner, units, .. }| {
+        program.claims_at_a_glance(entry, |InflowClaim { inflow, manner, units, .. }| {
             *self.0.entry((inflow, manner.class(cx.now.wall_ms), size)).or_default() += units;
         })
     }
@@ -72,20 +72,22 @@ impl ClaimTally {
 }
 
 impl FlowSetting {
-    fn key(&self, claim: &Claim) -> FlowKey {
+    fn key(&self, claim: &InflowClaim) -> FlowKey {
         (self.inflows[claim.inflow].id, claim.manner.class(self.now_ms))
     }
 
-    fn scale(&self, measure: Measure, class: MannerClass) -> Scale {
+    fn scale(&self, measure: InflowMeasure, class: MannerClass) -> Scale {
         let Self { places, round_trip_us, .. } = *self;
         match measure {
-            Measure::Readings { crowd } if class.may_amend() => Scale::of_amendments(crowd * places),
-            Measure::Readings { .. } => Scale::of_bytes(round_trip_us),
-            Measure::Keys(price) if price.visiting_ns > 0 && (price.always_visits || class.is_dated_back()) => {
+            InflowMeasure::Readings { crowd } if class.may_amend() => Scale::of_amendments(crowd * places),
+            InflowMeasure::Readings { .. } => Scale::of_bytes(round_trip_us),
+            InflowMeasure::Keys(price) if price.visiting_ns > 0 && (price.always_visits || class.is_dated_back()) => {
                 Scale::of_visits(price.visiting_ns.saturating_mul(places), price.is_plain, round_trip_us)
             }
-            Measure::Keys(price) => Scale::of_keys(price.declared_ns.max(1).saturating_mul(places), round_trip_us),
-            Measure::Runs { wave_ns } => Scale::of_runs(wave_ns, round_trip_us),
+            InflowMeasure::Keys(price) => {
+                Scale::of_keys(price.declared_ns.max(1).saturating_mul(places), round_trip_us)
+            }
+            InflowMeasure::Runs { wave_ns } => Scale::of_runs(wave_ns, round_trip_us),
         }
     }
 }
@@ -260,14 +262,14 @@ mod tests {
         Genesis::new(graph, 5).unwrap().program
     }
 
-    struct Bench {
+    struct GateRig {
         cx: Context,
         program: Arc<Program>,
         inflows: Inflows,
         wave: Wave,
     }
 
-    impl Bench {
+    impl GateRig {
         fn new() -> Self {
             let mut cx = Context::for_tests();
             cx.now.wall_ms = NOW_MS;
@@ -303,42 +305,42 @@ mod tests {
 
     #[test]
     fn a_price_earns_no_credit_for_a_rating_nor_for_a_late_price_and_a_rating_none_for_the_next() {
-        let mut bench = Bench::new();
+        let mut rig = GateRig::new();
         let [price, late, rating] =
-            [("price", 0), ("price", DAY_MS), ("rating", 0)].map(|(source, age_ms)| bench.entry(source, age_ms, 0));
-        assert!(bench.warm(&price) > 1000);
-        assert_eq!([bench.round(&late), bench.round(&rating), bench.warm(&rating)], [1, 1, 1]);
+            [("price", 0), ("price", DAY_MS), ("rating", 0)].map(|(source, age_ms)| rig.entry(source, age_ms, 0));
+        assert!(rig.warm(&price) > 1000);
+        assert_eq!([rig.round(&late), rig.round(&rating), rig.warm(&rating)], [1, 1, 1]);
     }
 
     #[test]
     fn readings_earn_no_credit_for_corrections() {
-        let mut bench = Bench::new();
-        let [readings, corrections] = [0, 1].map(|revision| bench.entry("wh", 0, revision));
-        assert_eq!(bench.warm(&readings), 5000);
-        assert!(bench.round(&corrections) < 100);
-        assert_eq!(bench.warm(&corrections), 5000);
+        let mut rig = GateRig::new();
+        let [readings, corrections] = [0, 1].map(|revision| rig.entry("wh", 0, revision));
+        assert_eq!(rig.warm(&readings), 5000);
+        assert!(rig.round(&corrections) < 100);
+        assert_eq!(rig.warm(&corrections), 5000);
     }
 
     #[test]
     fn what_was_learnt_outlasts_an_edit_unless_that_changes_what_the_source_runs() {
-        let mut bench = Bench::new();
-        let at_first = bench.round(&bench.entry("kw", 0, 1));
-        assert_eq!(bench.warm(&bench.entry("kw", 0, 1)), 5000);
+        let mut rig = GateRig::new();
+        let at_first = rig.round(&rig.entry("kw", 0, 1));
+        assert_eq!(rig.warm(&rig.entry("kw", 0, 1)), 5000);
         let after_edits = [program(-1, "z"), program(-2, "z")].map(|program| {
-            bench.inflows.restart();
-            bench.program = program;
-            bench.round(&bench.entry("kw", 0, 1))
+            rig.inflows.restart();
+            rig.program = program;
+            rig.round(&rig.entry("kw", 0, 1))
         });
         assert_eq!(after_edits, [5000, at_first]);
     }
 
     #[test]
     fn a_new_leader_begins_with_what_the_last_let_in() {
-        let mut bench = Bench::new();
-        let entry = bench.entry("kw", 0, 1);
+        let mut rig = GateRig::new();
+        let entry = rig.entry("kw", 0, 1);
         let block =
             |wave| Block { time_ms: wave * 100, batches: entry.repeat(200).into(), ..samples::block(wave, 1, 1) };
-        bench.inflows = Inflows::inherited(&bench.cx, &bench.program, &Vec::from_iter((1..=10).map(block)));
-        assert_eq!(bench.round(&entry), 600);
+        rig.inflows = Inflows::inherited(&rig.cx, &rig.program, &Vec::from_iter((1..=10).map(block)));
+        assert_eq!(rig.round(&entry), 600);
     }
 }

@@ -23,11 +23,11 @@ pub struct Inflow {
     pub id: u64,
     /// Those that do its work.
     pub regions: Regions,
-    pub measure: Measure,
+    pub measure: InflowMeasure,
 }
 
 #[derive(Clone, Copy)]
-pub enum Measure {
+pub enum InflowMeasure {
     /// The bytes of a keyed source, of whose runners so many may share a core.
     Readings { crowd: u64 },
     /// The keys of a source that runs a costly keyed reactor, or any for very many keys. A wave runs that once for each.
@@ -65,7 +65,7 @@ struct RouteInflows {
 
 /// What a batch brings of one inflow.
 #[derive(Clone, Default)]
-pub struct Claim {
+pub struct InflowClaim {
     /// Its place in [`InflowMap::all`].
     pub inflow: usize,
     pub manner: Manner,
@@ -74,7 +74,7 @@ pub struct Claim {
     pub keys: Vec<u64>,
 }
 
-pub type Demand = Vec<Claim>;
+pub type Demand = Vec<InflowClaim>;
 
 impl InflowMap {
     fn new(program: &Program) -> Self {
@@ -92,9 +92,9 @@ impl InflowMap {
             for &source in if reach.meets(regions.keyed) { route.sources() } else { &[] } {
                 let (is_keyed, behind) = (graph.space(source).is_some(), costs.fingerprint(source));
                 let name = |of_keys: bool| xxh3_64(&encode(&(is_keyed.then(|| graph.name(source)), behind, of_keys)));
-                let readings = || Measure::Readings { crowd: crowd(program, source) };
+                let readings = || InflowMeasure::Readings { crowd: crowd(program, source) };
                 own.readings.push(is_keyed.then(|| add(name(false), readings())));
-                own.keys.push(costs.key_price(source).map(|it| (add(name(true), Measure::Keys(it)), is_keyed)));
+                own.keys.push(costs.key_price(source).map(|it| (add(name(true), InflowMeasure::Keys(it)), is_keyed)));
             }
             own.readings.truncate(own.readings.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
             own.keys.truncate(own.keys.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
@@ -111,7 +111,7 @@ impl InflowMap {
         let region = |cell| Regions::one(program.regions().of_cell(cell));
         let own = Vec::from_iter(program.own_cells.iter().copied().filter(|&cell| reach.meets(region(cell))));
         let estimates_ns = Vec::from_iter(own.iter().map(|&cell| program.cells[cell as usize].estimate_ns));
-        let measure = Measure::Runs { wave_ns: *estimates_ns.iter().max()? };
+        let measure = InflowMeasure::Runs { wave_ns: *estimates_ns.iter().max()? };
         let (id, regions) = (xxh3_64(&encode(&(cells, estimates_ns))), own.into_iter().map(region).collect());
         self.all.push(Inflow { id, regions, measure });
         Some(self.all.len() - 1)
@@ -146,17 +146,17 @@ impl Program {
 
     /// The claims that the heads of its runs tell. Says whether those are all.
     #[inline]
-    pub(crate) fn claims_at_a_glance(&self, entry: &Entry, mut each: impl FnMut(Claim)) -> bool {
+    pub(crate) fn claims_at_a_glance(&self, entry: &Entry, mut each: impl FnMut(InflowClaim)) -> bool {
         let mut are_all = true;
         for (own, run) in self.inflows_of(entry) {
             if let Some(inflow) = own.runs {
-                each(Claim { inflow, units: 1 + run.len() / BYTES_PER_RUN, ..Claim::default() });
+                each(InflowClaim { inflow, units: 1 + run.len() / BYTES_PER_RUN, ..InflowClaim::default() });
             }
             if !own.readings.is_empty() {
                 let (places, manner) = batch::glance(run);
                 // Each source that it may have is charged for all of it.
                 let inflows = own.readings.iter().take(places.end).skip(places.start).flatten();
-                inflows.for_each(|&inflow| each(Claim { inflow, manner, units: run.len(), keys: vec![] }));
+                inflows.for_each(|&inflow| each(InflowClaim { inflow, manner, units: run.len(), keys: vec![] }));
             }
             are_all &= own.keys.is_empty();
         }
@@ -186,7 +186,7 @@ impl Program {
             let mut keys = Vec::from_iter(own.iter().map(|it| it.1));
             keys.dedup();
             let manner = own.iter().map(|it| it.2).fold(Manner::default(), Manner::with);
-            Claim { inflow: own[0].0, manner, units: 0, keys }
+            InflowClaim { inflow: own[0].0, manner, units: 0, keys }
         }));
         demand
     }
