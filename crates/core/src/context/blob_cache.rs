@@ -2,10 +2,12 @@
 
 use super::bus::MessageBus;
 use super::job::Task;
+use crate::net::LINKS_MAX;
 use crate::protocol::blob::{BlobFragment, BlobMessage, BlobRef, Key};
 use crate::protocol::erasure::{self, Code, Shards};
 use crate::protocol::message::Message;
 use crate::protocol::view::View;
+use crate::types::roster::k_for;
 use crate::types::timeout::{ANSWER, BEHIND, GIVE_UP_US, RETRY, Timeout};
 use crate::types::{Micros, NodeId, Progress};
 use bytes::Bytes;
@@ -28,6 +30,8 @@ const JOINED_BYTES_MAX: usize = 64 << 10;
 const ANSWER_BYTES_MIN: usize = 96;
 /// So few members each store all of a blob.
 const WHOLE_MEMBERS_MAX: usize = 3;
+/// In a large cluster, this part more nodes are asked than fragments are lacking, and two more.
+const MARGIN_PART: usize = 8;
 /// Answers are waited for as long as they take on a busy link. Each repeated request brings several more copies.
 const BYTES_PER_US_MIN: usize = 4;
 
@@ -71,9 +75,22 @@ enum BlobStep {
     New,
     /// Every fragment is a whole copy, so this node's own spares the links.
     Own,
+    /// In a large cluster, it asks about as many nodes as it lacks fragments, and none twice. All would send it many times over.
+    Enough,
     Keepers,
     Everyone,
     Joining,
+}
+
+impl BlobSearch {
+    /// Gives those to ask next, from `nodes` in their order. After a round with no fragment, as many again are asked.
+    fn ask_further(&mut self, nodes: impl Iterator<Item = NodeId>, usual_k: usize) -> Vec<NodeId> {
+        let lacking = self.shards.lacking().unwrap_or(usual_k.max(self.answered.len()));
+        let unasked = nodes.filter(|node| !self.awaited.contains(node) && !self.answered.contains(node));
+        let next = Vec::from_iter(unasked.take(lacking + lacking / MARGIN_PART + 2));
+        self.awaited.extend(&next);
+        next
+    }
 }
 
 /// A job: puts a blob together.
@@ -169,7 +186,8 @@ impl BlobCache {
         self.blobs.insert(key, CachedBlob { content, code, wanted_us: now_us });
     }
 
-    fn seek(&mut self, blob_ref: &BlobRef, now_us: Micros) {
+    /// Looks for a blob, and keeps it for a [`BlobFetch`] that comes soon.
+    pub fn seek(&mut self, blob_ref: &BlobRef, now_us: Micros) {
         if let Some(blob) = self.blobs.get_mut(&blob_ref.key) {
             return blob.wanted_us = now_us;
         }
@@ -268,16 +286,18 @@ impl BlobCache {
         let sending_us = (sought_bytes.min(SOUGHT_BYTES_MAX) / BYTES_PER_US_MIN) as Micros;
         // Where there are no keepers, half of the nodes mostly have enough. Each asker begins with itself.
         let from_me = view.up.iter().cycle().skip(view.up.partition_point(|&node| node < bus.me));
-        let half: Vec<NodeId> = from_me.take(view.up.len() / 2 + 1).copied().collect();
+        let from_me = from_me.take(view.up.len()).copied();
+        let half: Vec<NodeId> = from_me.clone().take(view.up.len() / 2 + 1).collect();
+        let members = bus.net.members.len();
         for (&key, search) in &mut self.searches {
             // Nodes that keep answering for other blobs of a state have yet to come to this one.
             let heard_us = search.awaited.iter().map(|node| self.heard_us.get(node).copied().unwrap_or(0));
-            let busy_us =
-                if key.is_of_state() && search.step == BlobStep::Keepers { heard_us.min().unwrap_or(0) } else { 0 };
+            let has_more_to_ask = matches!(search.step, BlobStep::Keepers | BlobStep::Enough);
+            let busy_us = if key.is_of_state() && has_more_to_ask { heard_us.min().unwrap_or(0) } else { 0 };
             let awaited_us = |node: &NodeId| bus.net.awaited_since(*node, search.asked_us);
             // One silent keeper is reason to ask the others, but nothing is lost while any answer may be coming.
             let since_us = match search.awaited.iter().map(awaited_us) {
-                all if search.step == BlobStep::Keepers => all.min(),
+                all if has_more_to_ask => all.min(),
                 all => all.max(),
             };
             let waited_us = now_us - since_us.unwrap_or(search.asked_us).max(busy_us);
@@ -285,6 +305,21 @@ impl BlobCache {
             // All that are up have lacked it twice. Whoever waits may give up before a second is over, and begin anew elsewhere.
             if all_answered && view.awaits_absent && search.was_asked_again {
                 search.failure.get_or_insert(Lost { for_good: false });
+            }
+            let is_round_over = all_answered || waited_us > bus.net.slack.allow(ANSWER) + sending_us;
+            let has_keeper = || search.blob_ref.keepers.iter().any(|&node| view.is_up(node));
+            if (search.step == BlobStep::New && members > LINKS_MAX && !has_keeper())
+                || (search.step == BlobStep::Enough && is_round_over)
+            {
+                let next = search.ask_further(from_me.clone(), k_for(members, members));
+                next.iter().for_each(|&node| requests.entry(node).or_default().push(key));
+                (search.step, search.asked_us) = (BlobStep::Enough, now_us);
+                if next.is_empty() {
+                    // All have been asked. They are again, once the late ones have had their time.
+                    (search.step, search.answered) = (BlobStep::Everyone, BTreeSet::new());
+                    search.again_us = if all_answered { 0 } else { bus.net.slack.allow(RETRY) + 2 * sending_us };
+                }
+                continue;
             }
             let nodes = match search.step {
                 BlobStep::New
@@ -303,7 +338,7 @@ impl BlobCache {
                 }
                 BlobStep::New if search.blob_ref.keepers.is_empty() => &half,
                 BlobStep::New => &search.blob_ref.keepers,
-                BlobStep::Keepers if all_answered || waited_us > bus.net.slack.allow(ANSWER) + sending_us => &view.up,
+                BlobStep::Keepers if is_round_over => &view.up,
                 BlobStep::Everyone if waited_us > BEHIND.base_us + 4 * sending_us => {
                     // One that has only just come up was never awaited.
                     let none_is_left = !view.awaits_absent && view.up.iter().all(|node| search.answered.contains(node));
@@ -353,6 +388,30 @@ mod tests {
         let mut blob_cache = BlobCache::default();
         assert!(matches!(BlobFetch::new(blob_refs.collect()).poll(&mut blob_cache, 0), Ok(None)));
         assert_eq!(blob_cache.searches.len(), 1000);
+    }
+
+    #[test]
+    fn a_large_cluster_sends_a_blob_little_more_than_once() {
+        let (code, key) = (Code { k: 38, n: 150 }, Key::for_state(1, 0));
+        let fragments = code.cut(&vec![7; 10_000].into());
+        // Each so many nodes lack their fragment.
+        for gap in [1000, 10, 2] {
+            let mut blob_cache = BlobCache::default();
+            blob_cache.seek(&BlobRef { key, len: 10_000, keepers: vec![] }, 0);
+            let mut sent = vec![];
+            while let Some(search) = blob_cache.searches.get_mut(&key) {
+                let asked = search.ask_further((0..150).map(NodeId), k_for(150, 150));
+                assert!(!asked.is_empty());
+                for node @ NodeId(index) in asked {
+                    let own =
+                        BlobFragment { key, code, index: Some(index as u16), bytes: fragments[index as usize].clone() };
+                    let found = Vec::from_iter((index % gap != 1).then_some(own));
+                    sent.extend(found.iter().map(|_| node));
+                    blob_cache.on_fetched(node, &[key], found, 0);
+                }
+            }
+            assert!(sent.len() <= 44 && sent.is_sorted_by(|a, b| a < b), "{gap}: {}", sent.len());
+        }
     }
 
     #[test]

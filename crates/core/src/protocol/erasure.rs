@@ -131,6 +131,11 @@ impl Shards {
         }
     }
 
+    /// How many more it takes at least. `None` until the first has told the code.
+    pub fn lacking(&self) -> Option<usize> {
+        self.by_code.iter().map(|(code, shards)| usize::from(code.k).saturating_sub(shards.len())).min()
+    }
+
     /// The code in which they can be joined, if there are enough.
     pub fn code(&self) -> Option<Code> {
         let enough = self.by_code.iter().find(|(code, shards)| shards.len() >= usize::from(code.k));

@@ -105,7 +105,7 @@ pub fn free_slot(members: &[Member]) -> Slot {
     (0..Slot::MAX).find(|slot| !taken.contains(slot)).expect("a roster has far fewer members")
 }
 
-fn k_for(n: usize, prompt: usize) -> usize {
+pub fn k_for(n: usize, prompt: usize) -> usize {
     (prompt.saturating_sub(minority(n)) / 2).max(n - 2 * minority(n))
 }
 
