@@ -28,7 +28,7 @@ pub struct Stalls {
     quiet_until_us: Micros,
 }
 
-fn thread_processor_us() -> Micros {
+pub fn thread_processor_us() -> Micros {
     let time = clock_gettime(ClockId::ThreadCPUTime);
     time.tv_sec as Micros * 1_000_000 + time.tv_nsec as Micros / 1_000
 }

@@ -125,6 +125,8 @@ pub struct Done {
     pub new_pages: Vec<NewPage>,
     /// How long [`Job::run`] took. The driver sets it.
     pub took_us: Micros,
+    /// For a job that gives way to others, the part of that in which it had a processor.
+    pub processor_us: Option<Micros>,
 }
 
 impl Job {
@@ -200,7 +202,7 @@ impl Job {
                 Ok(Err(cause)) => (Box::new(UnreadPage(cause)), vec![]),
                 Err(cause) => (Box::new(Misread(cause)), vec![]),
             };
-        Done { id, outcome: Some(outcome), work_ns, new_pages, took_us: 0 }
+        Done { id, outcome: Some(outcome), work_ns, new_pages, took_us: 0, processor_us: None }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The runners on this node. Failover, migration, rollback and catching up are all one step: start a runner from the
 //! latest checkpoint and let it pull the waves since.
 
+mod arrears;
 pub mod cell;
 mod checkpoint_writer;
 mod clerk;
@@ -71,6 +72,8 @@ pub struct Cells {
     runners: BTreeMap<CellId, CellRunner>,
     /// Cells whose state was asked for, and when.
     seeding: BTreeMap<CellId, Micros>,
+    /// For those of them that came to this node while the cell had runners, those runners.
+    seniors: BTreeMap<CellId, Vec<NodeId>>,
     parked: VecDeque<(Micros, NodeId, Stream, Pull)>,
     /// By epoch and cell, the last wave that an earlier runner in this process has run.
     computed: BTreeMap<(u64, CellId), Wave>,
@@ -121,6 +124,7 @@ impl Cells {
             }
         }
         self.seeding.retain(|cell, _| is_same_course && assigned.contains(cell));
+        self.seniors.retain(|cell, _| self.seeding.contains_key(cell));
         dropped.extend(self.runners.extract_if(.., |cell, runner| {
             let is_on_course = old.is_some_and(|old| old.view.lineage.agrees(&new.view.lineage, runner.taken));
             if !is_on_course {
@@ -147,7 +151,11 @@ impl Cells {
             match self.runners.get_mut(&cell) {
                 Some(runner) => runner.follow(cx, new),
                 None if self.seeding.contains_key(&cell) => {}
-                None => self.ask_for_seed(cx, new, cell),
+                None => {
+                    let before = old.filter(|_| !is_new_program).map(|old| &old.view.assignments[cell as usize]);
+                    self.seniors.extend(before.filter(|it| !it.contains(&cx.me)).map(|it| (cell, it.clone())));
+                    self.ask_for_seed(cx, new, cell)
+                }
             }
         }
         self.unpark(cx, new);
@@ -226,7 +234,7 @@ impl Cells {
             let spare = self.spare.values().filter(|_| own.is_none()).flat_map(spare::Spare::hot_chunks);
             let chunks = own.into_iter().flat_map(|it| &it.chunks).chain(spare);
             let at_hand = Found { chunks: chunks.map(|it| (hash_of(it), it.clone())).collect(), ..Found::default() };
-            let runner = CellRunner::new(
+            let mut runner = CellRunner::new(
                 cx,
                 cluster_state,
                 seed,
@@ -234,6 +242,7 @@ impl Cells {
                 computed_before,
                 self.outlook.clone(),
             );
+            runner.stand_behind(&cluster_state.view, self.seniors.remove(&cell).unwrap_or_default());
             self.runners.insert(cell, runner);
             self.unpark(cx, cluster_state);
         }
@@ -333,13 +342,13 @@ impl Cells {
         cluster_state: &ClusterState,
         job: JobId,
         ran: Result<Ran, String>,
-        took_us: Micros,
+        times_us: (Micros, Option<Micros>),
     ) -> Vec<(Wave, Key, Answers)> {
         let Some((&cell, runner)) = self.runners.iter_mut().find(|(_, runner)| runner.has_job(job)) else {
             discard(cx, ran);
             return vec![];
         };
-        runner.on_ran(cx, cluster_state, ran, took_us, self.votes.entry((runner.epoch, cell)).or_default())
+        runner.on_ran(cx, cluster_state, ran, times_us, self.votes.entry((runner.epoch, cell)).or_default())
     }
 
     pub fn on_sealed(&mut self, cx: &mut Context, cluster_state: &ClusterState, job: JobId, sealed: saves::Sealed) {
@@ -495,8 +504,10 @@ impl Cells {
 
     pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         let mut is_turn_taken = self.is_memory_tight && self.runners.values().any(|it| it.restores_much(cx));
+        let has_spare = self.runners.values().any(|runner| runner.is_spare(cx));
+        let is_any_awaited = has_spare && self.runners.values().any(|runner| runner.is_awaited(cx));
         for runner in self.runners.values_mut() {
-            runner.flush(cx, cluster_state, is_turn_taken);
+            runner.flush(cx, cluster_state, is_turn_taken, is_any_awaited);
             is_turn_taken |= self.is_memory_tight && runner.restores_much(cx);
             runner.orders.hand_over(cx, runner.outlet.last(), &mut self.extracts);
         }

@@ -65,7 +65,7 @@ impl Node {
         if let Some(ran) = done.take::<CellRun>() {
             let Some(cluster_state) = &self.follower.cluster_state else { return };
             self.cells.on_new_pages(job, done.new_pages);
-            for (wave, key, answers) in self.cells.on_ran(cx, cluster_state, job, ran, took_us) {
+            for (wave, key, answers) in self.cells.on_ran(cx, cluster_state, job, ran, (took_us, done.processor_us)) {
                 self.primaries.on_answered(wave, key, answers);
             }
         } else if let Some(sealed) = done.take::<StateSeal>() {

@@ -298,6 +298,8 @@ pub enum Saving {
         state: CellState,
         blobs: Vec<BlobRef>,
     },
+    /// It has worked for so long on the waves since. Since version 7.
+    Worked(Micros),
 }
 
 /// A runner is to make a transfer from its state after this wave, which is the last of the program with this epoch.

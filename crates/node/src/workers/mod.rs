@@ -18,6 +18,7 @@ use crate::clock::NEVER;
 use crate::mailbox::{Mailbox, Message};
 use crate::pages::Pages;
 use crate::process::{lower_priority, named, spawn_vital};
+use crate::stalls::thread_processor_us;
 use guard::{Guard, STACK_BYTES};
 use parking_lot::Mutex;
 use rustix::process::Pid;
@@ -97,8 +98,10 @@ impl Work for (Job, Pages) {
 
     fn run(self) -> Input {
         let start = Instant::now();
+        let before_us = (self.0.manners().yields && self.0.brief_us().is_none()).then(thread_processor_us);
         let mut done = self.0.run_with(Rc::new(self.1.for_job()));
         done.took_us = start.elapsed().as_micros() as Micros;
+        done.processor_us = before_us.map(|before_us| thread_processor_us().saturating_sub(before_us));
         Input::Done(done)
     }
 }

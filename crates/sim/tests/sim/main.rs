@@ -4,6 +4,7 @@ mod apart;
 mod balance;
 mod clocks;
 mod cluster;
+mod debt;
 mod disks;
 mod excuses;
 mod failover;

@@ -5,6 +5,7 @@ use crate::control::Leader;
 use crate::control::overview::overview;
 use crate::control::sequencing::pace::SHARDS_BEHIND;
 use crate::control::sequencing::replicator::audience;
+use crate::ingest::admission::BySize;
 use crate::protocol::message::{Heartbeat, IDLE_WAVE_US, LeaderMessage, Message, Tempo};
 use crate::protocol::view::{DiskGrant, Marks};
 use crate::types::roster::bolder_k;
@@ -122,6 +123,8 @@ impl Leader {
                 - backlogs.blameless,
             backlogs.behind(overdue_us + way_us, false) | backlogs.falling_behind(overdue_us),
         ];
+        let caps = self.caps(cx);
+        let full = BySize::from_array(full).map(|size, regions| regions | caps.shut(size)).into_array();
         let k = usize::from(audience!(self).code(cx, usize::MAX).k);
         let k = if cx.bus.net.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };
         let credit = if self.pace.have_shards_room { self.credit_of_each_lane().div_ceil(self.shards()) } else { 0 };

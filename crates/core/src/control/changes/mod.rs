@@ -148,6 +148,11 @@ impl Changes {
         self.is_holding() || matches!(self.stage, ChangeStage::Offering(Next { holds: 0, saves: 2.., .. }))
     }
 
+    /// Whether checkpoints have begun that are to leave the hold little to write.
+    pub fn is_saving_first(&self) -> bool {
+        matches!(self.stage, ChangeStage::Offering(Next { holds: 0, saves: 1.., .. }))
+    }
+
     pub fn on_checkpoint(&mut self, unsaved_us: Micros) {
         if let ChangeStage::Offering(next) = &mut self.stage {
             next.unsaved_us = next.unsaved_us.min(unsaved_us);

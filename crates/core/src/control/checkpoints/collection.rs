@@ -1,6 +1,7 @@
 //! Collects one checkpoint's states, and chooses the runner that writes each into blobs.
 
 use super::renewal::Quota;
+use super::turns::WritingTurns;
 use crate::context::Context;
 use crate::control::disks::space::Allowance;
 use crate::control::members::peers::Peers;
@@ -9,7 +10,7 @@ use crate::program::plan::CellId;
 use crate::protocol::blob::BlobRef;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
-use crate::protocol::message::WriteOrder;
+use crate::protocol::message::{Saving, WriteOrder};
 use crate::protocol::state::CellState;
 use crate::types::roster::RosterVersion;
 use crate::types::timeout::{ANSWER, BEHIND};
@@ -17,11 +18,6 @@ use crate::types::{Micros, NodeId};
 use std::collections::BTreeMap;
 
 const SLOW_JOB_US: Micros = 500_000;
-/// Every node gets a fragment of all that is written. So in a large cluster, states of more than so many blobs take
-/// turns.
-const HEAVY_BLOBS: usize = 2;
-/// About what a series of readings adds.
-const STATE_PER_LOGGED_BYTE: usize = 4;
 
 pub struct Collection {
     pub draft: Box<Checkpoint>,
@@ -34,18 +30,11 @@ pub struct Collection {
     /// New blobs must be saved under this or a later one.
     roster: RosterVersion,
     quota: Quota,
-    /// How many more heavy states may be written at once.
-    free_turns: usize,
+    /// The room that the disks keep for each writer.
+    unasked_bytes: usize,
+    pub turns: WritingTurns,
     /// The heavy cells, until their writers are chosen.
     unplanned: Vec<CellId>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq)]
-enum WritingTurn {
-    #[default]
-    NotNeeded,
-    Awaited,
-    Taken,
 }
 
 #[derive(Default)]
@@ -58,7 +47,6 @@ struct Missing {
     /// The runner that was allowed more than others, and how much.
     granted: Option<(NodeId, usize)>,
     is_order_owed: bool,
-    turn: WritingTurn,
     /// When the first holder spoke, or the writer was last asked or heard.
     since_us: Micros,
 }
@@ -79,31 +67,20 @@ impl Collection {
         quota: Quota,
     ) -> Self {
         let missing = (0..draft.states().count() as CellId).map(|cell| (cell, Missing::default())).collect();
-        let (blobs, free_turns, unplanned) = Default::default();
-        Self { draft, dedup_table, blobs, advanced_us: cx.mono_us(), missing, roster, quota, free_turns, unplanned }
+        let (unasked_bytes, advanced_us) = (quota.allowance.unasked(draft.states().count()), cx.mono_us());
+        let (blobs, turns, unplanned) = Default::default();
+        Self { draft, dedup_table, blobs, advanced_us, missing, roster, quota, unasked_bytes, turns, unplanned }
     }
 
-    /// Has the states take turns that were heavy in the latest checkpoint, or that the log since may have made so.
-    pub fn stagger(&mut self, cx: &Context, latest: &Checkpoint, nodes: usize, logged_bytes: usize) {
-        let is_large = |state: &&CellState| cx.spares_live_path() && state.bytes > cx.settings.blob_bytes / 4;
-        let growth = STATE_PER_LOGGED_BYTE * logged_bytes / latest.states().filter(is_large).count().max(1);
-        self.free_turns = nodes.div_ceil(cx.settings.nodes_per_checkpoint_turn.max(1));
-        for ((&cell, missing), state) in self.missing.iter_mut().zip(latest.states()) {
-            let bytes = state.bytes + if is_large(&state) { growth } else { 0 };
-            if bytes > cx.settings.blob_bytes.saturating_mul(HEAVY_BLOBS) {
-                missing.turn = WritingTurn::Awaited;
-                // In a smaller cluster each cell has a near runner, which speaks first and holds an edit's waves least.
-                self.unplanned.extend(cx.spares_live_path().then_some(cell));
-            }
-        }
+    /// Has the states take turns, and the heavy ones dealt out among their runners.
+    pub fn stagger(&mut self, cx: &Context, latest: &Checkpoint) {
+        self.turns = WritingTurns::new(cx);
+        // In a smaller cluster each cell has a near runner, which speaks first and holds an edit's waves least.
+        let is_heavy = |state: &CellState| cx.spares_live_path() && state.bytes > self.turns.light_bytes(cx);
+        self.unplanned = (0..).zip(latest.states()).filter(|(_, it)| is_heavy(it)).map(|(cell, _)| cell).collect();
     }
 
-    /// Something waits for it, so all states are written at once.
-    pub fn end_turns(&mut self) {
-        self.free_turns = self.missing.len();
-    }
-
-    /// Gives the cells that take turns, the first time that it is asked.
+    /// Gives the heavy cells, the first time that it is asked.
     pub fn take_unplanned(&mut self) -> Vec<CellId> {
         std::mem::take(&mut self.unplanned)
     }
@@ -122,14 +99,13 @@ impl Collection {
                     .filter_map(|&node| peers.runner(node, *cell))
                     .any(|it| it.is_sealing || it.busy_us > SLOW_JOB_US)
         };
-        let is_queued = |missing: &Missing| missing.turn == WritingTurn::Awaited && self.free_turns == 0;
-        !self.is_complete() && self.missing.iter().all(|(cell, missing)| is_queued(missing) || is_slow(cell))
+        !self.is_complete() && self.missing.keys().all(|cell| self.turns.waiting(*cell).is_some() || is_slow(cell))
     }
 
     /// Returns whether it is the cell's first.
     pub fn on_state(&mut self, cell: CellId, state: CellState, blobs: Vec<BlobRef>) -> bool {
-        let Some(missing) = self.missing.remove(&cell) else { return false };
-        self.free_turns += usize::from(missing.turn == WritingTurn::Taken);
+        let Some(_) = self.missing.remove(&cell) else { return false };
+        self.turns.on_written(cell);
         self.draft.set_state(cell, state);
         self.blobs.extend(blobs);
         true
@@ -146,11 +122,26 @@ impl Collection {
         }
     }
 
+    /// Takes a request to write so many bytes, which then waits for its turn.
+    pub fn on_request(&mut self, cx: &Context, runner @ (_, cell): (NodeId, CellId), bytes: usize, request: Saving) {
+        if self.missing.contains_key(&cell) {
+            self.turns.push(cx, runner, bytes, request);
+        }
+    }
+
+    /// The next request whose turn has come. Its writer's silence meanwhile was no fault.
+    pub fn next_request(&mut self, cx: &Context) -> Option<((NodeId, CellId), Saving)> {
+        let (runner @ (_, cell), request) = self.turns.next(cx)?;
+        self.missing.entry(cell).and_modify(|missing| missing.since_us = cx.mono_us());
+        self.advanced_us = cx.mono_us();
+        Some((runner, request))
+    }
+
     /// Returns whether the disks have room for it.
     pub fn on_needs(&mut self, from: NodeId, cell: CellId, bytes: usize, allowance: &mut Allowance) -> bool {
         let Some(missing) = self.missing.get_mut(&cell).filter(|it| it.writer == Some(from)) else { return true };
-        let granted = Some((from, bytes));
-        if missing.granted != granted && !allowance.draw(bytes) {
+        let (granted, is_set_aside) = (Some((from, bytes)), bytes <= self.unasked_bytes);
+        if missing.granted != granted && !is_set_aside && !allowance.draw(bytes) {
             return false;
         }
         (missing.granted, missing.is_order_owed) = (granted, true);
@@ -180,6 +171,7 @@ impl Collection {
         let is_able = |node: &NodeId| peers.is_up(*node) && assignments[cell as usize].contains(node);
         let usual = usual.filter(|node| is_able(node) && missing.writer.is_none());
         let is_due = match (missing.writer, usual) {
+            (Some(writer), _) if self.turns.waiting(cell) == Some(writer) => !is_able(&writer),
             (Some(writer), _) => !is_able(&writer) || cx.is_past(missing.since_us, BEHIND),
             _ if !missing.is_large => cx.is_past(missing.since_us, BEHIND),
             (None, Some(usual)) => missing.holders.contains(&usual) || cx.is_past(missing.since_us, ANSWER),
@@ -188,9 +180,6 @@ impl Collection {
         let able = missing.holders.iter().copied().filter(|node| is_due && is_able(node));
         let next = able.min_by_key(|&node| (Some(node) == missing.writer, Some(node) != usual));
         let writer = missing.writer.filter(|_| std::mem::take(&mut missing.is_order_owed)).or(next)?;
-        if missing.turn == WritingTurn::Awaited {
-            (self.free_turns, missing.turn) = (self.free_turns.checked_sub(1)?, WritingTurn::Taken);
-        }
         // Whoever was asked goes to the back of the line.
         missing.holders.sort_by_key(|&node| node == writer);
         if missing.writer.replace(writer).is_none() {
@@ -201,7 +190,7 @@ impl Collection {
         let (wave, roster, renewal) = (self.draft.wave, self.roster, self.quota.for_cell(&previous));
         previous.retain(CellState::is_stored);
         let granted = missing.granted.filter(|&(node, _)| node == writer).map(|(_, bytes)| bytes);
-        let allowed = granted.unwrap_or(self.quota.allowance.unasked(assignments.len()));
+        let allowed = granted.unwrap_or(self.unasked_bytes.min(self.turns.light_bytes(cx)));
         Some((writer, WriteOrder { cell, wave, previous, renewal, sealing: Default::default(), allowed, roster }))
     }
 }

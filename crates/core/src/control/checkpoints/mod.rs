@@ -1,13 +1,16 @@
 //! Takes checkpoints without pausing waves: every cell saves its state after the same wave, and the tops of the
 //! states go into the log a chunk at a time.
 
+mod admission;
 mod bookmarks;
 pub mod collection;
+mod debt;
 mod expiry;
 pub mod interims;
 pub mod pack;
 pub mod renewal;
 mod states;
+mod turns;
 mod writers;
 
 use crate::context::Context;
@@ -31,11 +34,13 @@ use crate::types::{Micros, NodeId, Wave};
 use bookmarks::Bookmarks;
 use bytes::Bytes;
 use collection::{Collection, StateWriters};
+use debt::Debt;
 use expiry::Expiry;
 use pack::Pack;
 use renewal::Renewer;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::replace;
+use turns::WritingTurns;
 
 // Every failover replays what came since the checkpoint. These bound that replay.
 const WORK_US_MAX: Micros = 250_000;
@@ -43,7 +48,6 @@ const WAVES_MAX: Wave = 2048;
 const BYTES_MIN: usize = 1 << 20;
 /// About what a wave takes on a disk beside its batches.
 const RECORD_BYTES: usize = 128;
-const BUSY_US_MAX: Micros = 10_000_000;
 const IDLE_US_MAX: Micros = 60_000_000;
 // These bound what checkpoints cost.
 const SPACING_US_MIN: Micros = 400_000;
@@ -53,8 +57,10 @@ const LOG_TO_SIZE_MAX: usize = 4;
 /// A replay may take about as long as loading what the checkpoint wrote.
 pub const LOADED_BYTES_PER_US: usize = 50;
 /// Regions that advance apart delay only their own results, and a backlog keeps them at work all the time. So that work
-/// calls for no more than this. See `journal/saving-keys.md`.
+/// calls for no more than this, beside what the [`Debt`] does. See `journal/saving-keys.md`.
 const APART_BYTES_PER_US: usize = 2;
+/// The first allowance of keyed batches where states take no turns. Where they do, it is what the turns hold.
+const FIRST_ALLOWANCE_BYTES: usize = 16 << 20;
 /// A checkpoint is announced this long before it is due, or as long as the last took to collect.
 const NOTICE_US: Micros = 250_000;
 const CHUNK_BYTES_MIN: usize = 16 << 10;
@@ -87,6 +93,7 @@ pub struct Checkpoints {
     /// Of the slowest cell that keeps the common pace, and what those that are apart have had beyond that.
     work_since_us: Micros,
     apart_since_us: Micros,
+    debt: Debt,
     abandoned: u32,
     /// When a collection was last seen to wait only for slow runners.
     pub slow_us: Micros,
@@ -108,6 +115,8 @@ pub struct Checkpoints {
     /// An export waits for a checkpoint of this wave or a later one, which is not a change's. 0 if none does.
     wanted: Wave,
     is_hurried: bool,
+    /// Whether the debt called for the last that was begun.
+    is_pressed: bool,
     /// The last wave with a chunk.
     chunk_wave: Wave,
     /// The oldest position of a named sink as of a saved wave. And the next, with the wave that must be saved first.
@@ -145,6 +154,14 @@ pub fn take_names(unnamed: &mut VecDeque<BlobRef>, gap_us: Micros) -> Vec<BlobRe
     names
 }
 
+fn takes_turns(cx: &Context) -> bool {
+    cx.bus.net.members.len() > LINKS_MAX
+}
+
+fn first_allowance_bytes(cx: &Context) -> usize {
+    if takes_turns(cx) { WritingTurns::bytes(cx) } else { FIRST_ALLOWANCE_BYTES }
+}
+
 impl Checkpoints {
     /// `known` is the wave of the latest checkpoint that is known to be saved.
     pub fn new(cx: &Context, latest: Checkpoint, bookmark: Bookmark, known: Wave, blocks: &[Block]) -> Self {
@@ -161,6 +178,7 @@ impl Checkpoints {
             bytes_since: 0,
             work_since_us: 0,
             apart_since_us: 0,
+            debt: Debt::new(started.0, first_allowance_bytes(cx)),
             abandoned: 0,
             slow_us: 0,
             renewer: Renewer::new(Checkpoint::highest_floor(blocks)),
@@ -173,6 +191,7 @@ impl Checkpoints {
             written: (0, 0),
             wanted: 0,
             is_hurried: false,
+            is_pressed: false,
             chunk_wave: 0,
             pinned: Wave::MAX,
             next_pinned: None,
@@ -264,21 +283,35 @@ impl Checkpoints {
         self.is_due_in(cx, wave, 0)
     }
 
+    /// Whether keyed batches wait for one that can begin.
+    pub fn is_owed(&self, cx: &Context) -> bool {
+        self.is_idle() && self.debt.is_shut() && self.is_debt_due_in(cx, 0)
+    }
+
     /// Whether the cells should begin to encode their states.
     pub fn is_announced(&self, cx: &Context, wave: Wave) -> bool {
         self.is_idle() && self.is_due_in(cx, wave, NOTICE_US.max(self.written.1))
     }
 
-    /// If all goes on as it has since the last began.
+    /// What a count becomes in that time, if all goes on as it has since the last began.
+    fn grown(&self, cx: &Context, count: u64, ahead_us: Micros) -> u64 {
+        count + count.saturating_mul(ahead_us) / self.age_us(cx).max(1)
+    }
+
+    /// The debt is paid whatever that costs.
+    fn is_debt_due_in(&self, cx: &Context, ahead_us: Micros) -> bool {
+        self.age_us(cx) + ahead_us > SPACING_US_MIN && self.debt.is_due(cx, |count| self.grown(cx, count, ahead_us))
+    }
+
     fn is_due_in(&self, cx: &Context, wave: Wave, ahead_us: Micros) -> bool {
-        let (past_us, (blob_bytes, took_us)) = (cx.since(self.started.1), self.written);
-        let grown = |count: u64| count + count.saturating_mul(ahead_us) / past_us.max(1);
-        let (since_us, bytes_since) = (past_us + ahead_us, grown(self.bytes_since as u64) as usize);
+        let (grown, (blob_bytes, took_us)) = (|count| self.grown(cx, count, ahead_us), self.written);
+        let (since_us, bytes_since) = (self.age_us(cx) + ahead_us, grown(self.bytes_since as u64) as usize);
+        let busy_us_max = self.debt.spacing_us_max();
         let (log_bytes, span_us) = (self.latest.log_bytes(), |bytes| (bytes / BYTES_PER_US_MAX) as Micros);
         // Blobs are written as fast as the disks take them, so those rest for three times as long at most.
         let (size, rest_us) = (log_bytes + blob_bytes, span_us(log_bytes) + span_us(blob_bytes).min(4 * took_us));
-        let is_affordable =
-            since_us > SPACING_US_MIN.max(rest_us) || bytes_since > LOG_TO_SIZE_MAX * size.max(8 * BYTES_MIN);
+        let is_affordable = since_us > SPACING_US_MIN.max(rest_us.min(busy_us_max))
+            || bytes_since > LOG_TO_SIZE_MAX * size.max(8 * BYTES_MIN);
         let waves = grown(wave.saturating_sub(self.started.0));
         let outweighs = bytes_since + waves as usize * RECORD_BYTES > size;
         let exceeds = |work_us, bytes_per_us: usize| grown(work_us) > WORK_US_MAX.max((size / bytes_per_us) as Micros);
@@ -289,10 +322,10 @@ impl Checkpoints {
         // History goes a checkpoint at a time, so a small disk needs several.
         let is_for_history = (waves > self.disk_waves / 8 && outweighs)
             || since_us
-                > (if bytes_since > 0 { BUSY_US_MAX } else { IDLE_US_MAX }).min(cx.settings.history_s * 250_000);
+                > (if bytes_since > 0 { busy_us_max } else { IDLE_US_MAX }).min(cx.settings.history_s * 250_000);
         // While the floor cannot rise, such a one frees nothing, and takes the last room from the writes.
         let is_useful = is_long || self.wanted > 0 || (is_for_history && !self.renewer.is_put_off);
-        self.renewer.wants_whole || is_affordable && is_useful
+        self.renewer.wants_whole || self.is_debt_due_in(cx, ahead_us) || is_affordable && is_useful
     }
 
     /// Changes and an export's checkpoint take turns, so that neither can starve the other.
@@ -332,13 +365,14 @@ impl Checkpoints {
         } else {
             dedup_table.clone()
         };
+        self.is_pressed = self.is_debt_due_in(cx, 0);
         let quota = self.renewer.quota(cx, &self.latest, space, holds_waves);
         (self.allowance, self.ended_us) = (quota.allowance, cx.mono_us());
-        let (mut collection, nodes) =
-            (Collection::new(cx, draft, dedup_table, roster, quota), cx.bus.net.members.len());
-        if nodes > LINKS_MAX && !holds_waves {
-            collection.stagger(cx, &self.latest, nodes, self.bytes_since);
+        let mut collection = Collection::new(cx, draft, dedup_table, roster, quota);
+        if takes_turns(cx) && !holds_waves {
+            collection.stagger(cx, &self.latest);
         }
+        self.debt.on_begun(block.wave);
         self.stage = CheckpointStage::Collecting(collection.into());
         self.started = (block.wave, cx.mono_us());
         (self.bytes_since, self.work_since_us, self.apart_since_us) = (0, 0, 0);
@@ -355,7 +389,7 @@ impl Checkpoints {
         if let CheckpointStage::Collecting(collection) = &mut self.stage
             && self.is_hurried
         {
-            collection.end_turns();
+            collection.turns.end();
         }
     }
 
@@ -434,12 +468,16 @@ impl Checkpoints {
         }
     }
 
+    /// The time whose share of the names and the chunks a wave takes.
+    fn paced_us(&self, gap_us: Micros) -> Micros {
+        gap_us * if self.is_hurried || self.is_pressed { HURRY } else { 1 }
+    }
+
     /// The blobs that the next block names. Call it before [`Self::next_chunk`].
     pub fn next_names(&mut self, gap_us: Micros) -> Vec<BlobRef> {
+        let paced_us = self.paced_us(gap_us);
         match self.stage {
-            CheckpointStage::Writing { .. } => {
-                take_names(&mut self.unnamed, gap_us * if self.is_hurried { HURRY } else { 1 })
-            }
+            CheckpointStage::Writing { .. } => take_names(&mut self.unnamed, paced_us),
             CheckpointStage::Switching(_) => self.unnamed.drain(..).collect(),
             _ => vec![],
         }
@@ -460,13 +498,13 @@ impl Checkpoints {
             self.stage = CheckpointStage::InForce(wave);
             return Some(chunk);
         }
+        let paced_us = self.paced_us(gap_us);
         let CheckpointStage::Writing { draft, rest, chunk_bytes } = &mut self.stage else { return None };
         // A checkpoint is saved only with the names of all its blobs.
         if !self.unnamed.is_empty() {
             return None;
         }
         let gentle = (*chunk_bytes).min(GENTLE_CHUNK_BYTES.max(gap_us as usize * GENTLE_BYTES_PER_US));
-        let paced_us = gap_us * if self.is_hurried { HURRY } else { 1 };
         let mut len = gentle.max(paced_us as usize * BYTES_PER_US_MAX / 16).max(batch_bytes / 2).min(rest.len());
         if copies > COPIES_MAX {
             if saved < self.chunk_wave {
@@ -503,11 +541,13 @@ impl Checkpoints {
         }
         self.bookmarks.push_back(bookmark);
         self.saved_us = cx.mono_us();
+        self.debt.on_saved(cx, self.age_us(cx));
         true
     }
 
     pub fn tick(&mut self, cx: &mut Context, runners: StateWriters, pace: &Pace) {
         self.ended_us = if self.is_idle() { self.ended_us } else { cx.mono_us() };
+        self.debt.first_bytes = first_allowance_bytes(cx);
         // Another checkpoint would only give them the same work again.
         if let CheckpointStage::Collecting(collection) = &mut self.stage
             && collection.awaits_slow_runners(runners, pace)

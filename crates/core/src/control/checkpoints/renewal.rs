@@ -15,8 +15,10 @@ use crate::types::{Micros, Wave};
 /// While something waits for the floor, each checkpoint renews so many blobs of each cell, or else this part of it.
 const URGENT_BLOBS: usize = 16;
 const URGENT_PART: usize = 4;
-/// Otherwise it renews this many at most, on average, and the rest stays owed. A checkpoint that takes long makes the next larger.
+/// Otherwise this many at most are renewed in this time, on average, and the rest stays owed. In a load, checkpoints come
+/// often, and most of the oldest bytes are about to be replaced anyway.
 const ROUTINE_BLOBS: usize = 2;
+const ROUTINE_US: Micros = 20_000_000;
 /// While checkpoints are written this slowly, renewal adds only a part to them. It still ends within so many.
 const SLOW_US_PER_BYTE: Micros = 2;
 const SLOW_PART: usize = 8;
@@ -36,6 +38,8 @@ pub struct Renewer {
     affordable_bytes: Option<usize>,
     /// What the present checkpoint was to renew.
     renewed_bytes: usize,
+    /// When the last began that renewed anything unasked.
+    renewed_us: Micros,
     /// A roster or the history waits for this floor.
     pub wanted: Wave,
     pub is_crowded: bool,
@@ -109,7 +113,8 @@ impl Renewer {
         let is_crowded = !std::mem::replace(&mut self.has_begun, true) || self.is_crowded;
         let least = if is_crowded { due_at(CROWDED_PERCENT).max(SMALL_BYTES) } else { 0 };
         let (one_each, routine) = (in_blobs().count().saturating_mul(blob_bytes), due_at(cx.settings.garbage_percent));
-        let most = one_each.saturating_mul(ROUTINE_BLOBS).max(SMALL_BYTES);
+        let percent = (100 * cx.since(self.renewed_us) / ROUTINE_US).min(100) as usize;
+        let most = (one_each.saturating_mul(ROUTINE_BLOBS * percent) / 100).max(SMALL_BYTES);
         let due = routine.min(most).min(self.affordable_bytes.unwrap_or(most)).max(least).min(bytes);
         // On tight disks what is owed adds up until it is all of the state.
         let is_owed =
@@ -132,6 +137,7 @@ impl Renewer {
         let unpaid = routine.min(bytes).saturating_sub(due);
         self.affordable_bytes = self.affordable_bytes.map(|bytes| bytes.saturating_sub(due));
         if due > 0 {
+            self.renewed_us = cx.mono_us();
             self.owed_bytes = if is_crowded { 0 } else { unpaid.saturating_mul(cx.settings.garbage_percent) / 100 };
         }
         self.owed_bytes = if bytes == 0 { 0 } else { self.owed_bytes };

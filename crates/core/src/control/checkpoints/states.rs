@@ -38,7 +38,7 @@ impl Leader {
             Saving::State { state, .. } if matches!(state.top, Top::Head(_)) => {
                 state.head(&Found::default()).ok().map(|head| of_root(head.root))
             }
-            Saving::State { .. } | Saving::Needs(_) | Saving::Stripes(_) | Saving::Advanced => None,
+            Saving::State { .. } | Saving::Needs(_) | Saving::Stripes(_) | Saving::Advanced | Saving::Worked(_) => None,
         };
         let may_be_kept = self.checkpoints.collection(wave).is_some() || self.checkpoints.collected() == wave;
         let evidence = evidence.filter(|_| must_states_agree(&self.dedup_table.quarantines, base, wave, may_be_kept));
@@ -61,17 +61,12 @@ impl Leader {
                 collection.on_held(cx, from, cell, is_large);
                 self.order_write(cx, cell);
             }
-            (Saving::Needs(bytes), Some(_)) => match self.checkpoints.on_needs(runner, bytes) {
-                true => self.order_write(cx, cell),
-                false if self.changes.is_holding() => self.on_hold_too_large(cx),
-                false => {
-                    if !self.stripes.on_too_large(cx) {
-                        self.checkpoints.renewer.on_too_large(self.checkpoints.allowance.drawn + bytes);
-                    }
-                    self.checkpoints.make_room(cx)
-                }
-            },
-            (Saving::Stripes(asked), Some(_)) => self.on_stripes(cx, runner, wave, asked),
+            (request @ Saving::Needs(bytes), Some(collection)) => collection.on_request(cx, runner, bytes, request),
+            (Saving::Stripes(asked), Some(collection)) => {
+                let bytes = asked.iter().map(|&(_, len)| len as usize).sum();
+                collection.on_request(cx, runner, bytes, Saving::Stripes(asked))
+            }
+            (Saving::Worked(work_us), _) => self.on_worked(cx, runner, (wave, work_us)),
             (Saving::Advanced, Some(collection)) => collection.on_advanced(cx, from),
             (Saving::State { state, blobs }, _) => {
                 if let Some((draft, dedup_table)) = self.checkpoints.on_state(cx, runner, wave, state, blobs) {
@@ -80,6 +75,7 @@ impl Leader {
             }
             _ => {}
         }
+        self.give_turns(cx);
         if self.builds.unconfirmed.get(&cell).is_some_and(|it| self.inspector.state_hash(cell, it.1).is_some())
             && let Some((odd, wave, base, saving)) = self.builds.unconfirmed.remove(&cell)
         {
@@ -87,8 +83,33 @@ impl Leader {
         }
     }
 
+    fn give_turns(&mut self, cx: &mut Context) {
+        let wave = self.checkpoints.started();
+        while let Some((runner, request)) = self.checkpoints.collection(wave).and_then(|it| it.next_request(cx)) {
+            match request {
+                Saving::Needs(bytes) => self.on_needs(cx, runner, bytes),
+                Saving::Stripes(asked) => self.on_stripes(cx, runner, wave, asked),
+                _ => unreachable!("only those wait for turns"),
+            }
+        }
+    }
+
+    fn on_needs(&mut self, cx: &mut Context, runner @ (_, cell): (NodeId, CellId), bytes: usize) {
+        match self.checkpoints.on_needs(runner, bytes) {
+            true => self.order_write(cx, cell),
+            false if self.changes.is_holding() => self.on_hold_too_large(cx),
+            false => {
+                if !self.stripes.on_too_large(cx) {
+                    self.checkpoints.renewer.on_too_large(self.checkpoints.allowance.drawn + bytes);
+                }
+                self.checkpoints.make_room(cx)
+            }
+        }
+    }
+
     pub(in crate::control) fn order_writes(&mut self, cx: &mut Context) {
         self.checkpoints.hurry(self.changes.is_near() || self.membership.wants_checkpoint());
+        self.give_turns(cx);
         (0..self.placement.assignments.len() as CellId).for_each(|cell| self.order_write(cx, cell));
     }
 

@@ -4,6 +4,7 @@
 //! pace of its own: the waves between are empty for it. And any region is *full* once it has work for a short queue.
 //! `journal/parts-advance-apart.md` has the reasons.
 
+use super::caps::BatchCaps;
 use crate::context::Context;
 use crate::ingest::admission::{BySize, Size};
 use crate::ingest::gauge::{Gauge, GaugeProgress, Turn};
@@ -45,6 +46,7 @@ pub struct Backlogs {
     slowest_first: Vec<usize>,
     pub apart: Regions,
     pub full: BySize<Regions>,
+    pub caps: BatchCaps,
     pub inflows: Inflows,
     /// The plain ones that only wait for keyed ones. Their own small batches are not why they are behind.
     pub blameless: Regions,
@@ -178,11 +180,13 @@ impl Backlogs {
     }
 
     pub fn has_room_for(&self, reach: Regions, bytes: BySize<usize>) -> bool {
-        self.among(reach).all(|backlog| bytes.iter().all(|(size, &bytes)| bytes <= backlog.bytes.room(size)))
+        self.caps.have_room_for(reach, bytes)
+            && self.among(reach).all(|backlog| bytes.iter().all(|(size, &bytes)| bytes <= backlog.bytes.room(size)))
     }
 
     pub fn admit(&self, reach: Regions, size: Size, is_passed_over: bool) -> bool {
-        self.among(reach & self.full[size]).all(|backlog| backlog.bytes.admits(size, 1, is_passed_over))
+        !reach.meets(self.caps.shut(size))
+            && self.among(reach & self.full[size]).all(|backlog| backlog.bytes.admits(size, 1, is_passed_over))
     }
 
     /// Whether a later batch has taken room that this one needs.
@@ -198,6 +202,7 @@ impl Backlogs {
     /// Counts a batch of the open wave, which had that place in line.
     pub fn feed(&mut self, cx: &Context, reach: Regions, (size, bytes): (Size, usize), place: u64) {
         self.note_fed(reach);
+        self.caps.feed(reach, size, bytes);
         for region in reach.iter() {
             let Some(backlog) = self.regions.get_mut(region) else { break };
             backlog.bytes.feed(cx, size, (bytes, 1), place);

@@ -3,6 +3,7 @@
 mod allowance;
 pub mod assembly;
 pub mod backlogs;
+pub mod caps;
 pub mod clock;
 mod commands;
 pub mod delays;
