@@ -37,6 +37,8 @@ struct Saves {
     states: BTreeMap<SignalId, SignalState>,
     /// Of roots, and of the other chunks and the pages that the save before lacked.
     new_bytes: [usize; 3],
+    /// The same of all steps, by signal.
+    written: BTreeMap<SignalId, [usize; 3]>,
     spent_ns: u64,
 }
 
@@ -45,24 +47,43 @@ impl Saves {
         engine.save_changed(|id, state| {
             let old = FxHashSet::from_iter(self.states.remove(&id).iter().flat_map(|it| &it.chunks).map(Chunk::hash));
             let new = state.chunks.iter().filter(|chunk| !old.contains(&chunk.hash()));
-            self.new_bytes[0] += state.state.len();
-            new.for_each(|chunk| self.new_bytes[1 + usize::from(chunk.is_pageable())] += chunk.len());
+            let new = new.map(|chunk| (1 + usize::from(chunk.is_pageable()), chunk.len()));
+            let written = self.written.entry(id).or_default();
+            for (sort, len) in new.chain([(0, state.state.len())]) {
+                self.new_bytes[sort] += len;
+                written[sort] += len;
+            }
             self.states.insert(id, state.into());
         });
     }
 
     fn list(&self, graph: &Graph, meters: u64) {
-        let mut sizes = BTreeMap::<_, [usize; 2]>::new();
+        let mut sizes = BTreeMap::<_, [usize; 5]>::new();
         for (&id, state) in &self.states {
             let in_pages: usize = state.chunks.iter().filter(|it| it.is_pageable()).map(Chunk::len).sum();
-            let [hot, pages] = sizes.entry(graph.name(graph.visible(id))).or_default();
-            (*hot, *pages) = (*hot + state.bytes() - in_pages, *pages + in_pages);
+            let own = [state.bytes() - in_pages, in_pages].into_iter().chain(self.written[&id]);
+            sizes
+                .entry(graph.name(graph.visible(id)))
+                .or_default()
+                .iter_mut()
+                .zip(own)
+                .for_each(|(sum, it)| *sum += it);
         }
-        for (name, [hot, pages]) in sizes.into_iter().map(|(name, it)| (name, it.map(|it| it as u64 / meters))) {
+        for (name, sizes) in sizes {
+            let [hot, pages, written @ ..] = sizes.map(|it| it as u64 / meters);
             if hot > 0 {
-                println!("{name:22}{hot:>7} B a meter, and {pages} in pages");
+                println!("{name:22}{hot:>7} B a meter, and {pages} in pages. All saves wrote {written:?}");
             }
         }
+    }
+
+    /// What a runner does that starts from the last save.
+    fn time_restore(&self, engine: &Engine, all: &[SignalId], meters: u64) {
+        std::fs::write("/proc/thread-self/comm", "restore").unwrap();
+        let start_ns = processor_ns();
+        let restored = Engine::new(engine.graph().clone(), all, &mut |id| self.states.get(&id).cloned()).unwrap();
+        println!("a restore takes {} ns a meter", (processor_ns() - start_ns) / meters);
+        drop(restored);
     }
 }
 
@@ -170,5 +191,6 @@ fn main() {
     }
     time_series(&site.engine, national);
     site.saves.list(site.engine.graph(), meters);
+    site.saves.time_restore(&site.engine, &all, meters);
     println!("{:016x}", site.hash);
 }

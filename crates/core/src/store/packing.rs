@@ -14,6 +14,10 @@ use wavefront_graph::{Chunk, SavedState};
 
 /// What is left in a blob is written again once it is less than this part of it. So a restore reads little in vain.
 const LIVE_PART_MIN: usize = 3;
+/// But only once more than this part of all its blobs is dead. In a load, what is left is mostly about to die too.
+const DEAD_PART_MAX: usize = 3;
+/// Where a blob's packets cost more than its bytes, it has this many times `blob_bytes`. As much may be under way.
+const LARGE_BLOB_TIMES: usize = 2;
 /// A state has at most so many blobs of less than this part of `blob_bytes`. Each costs a restore a read on every node.
 const SMALL_BLOBS_MAX: usize = 32;
 const SMALL_PART: usize = 8;
@@ -33,13 +37,16 @@ pub struct Limits {
     /// A larger state goes into blobs.
     pub inline_bytes: usize,
     pub blob_bytes: usize,
+    /// How far a blob is filled.
+    pub filled_bytes: usize,
 }
 
 impl Limits {
     pub fn new(settings: &Settings, members: usize, cells: usize) -> Self {
         let worthwhile = (INLINE_BYTES_PER_MEMBER * members).min(INLINE_BYTES_MAX / cells.max(1));
         let blob_bytes = settings.blob_bytes.clamp(1, AVERAGE_MAX);
-        Self { inline_bytes: worthwhile.min(settings.large_state_bytes), blob_bytes }
+        let filled_bytes = blob_bytes * if members >= settings.live_path_from_nodes { LARGE_BLOB_TIMES } else { 1 };
+        Self { inline_bytes: worthwhile.min(settings.large_state_bytes), blob_bytes, filled_bytes }
     }
 
     pub fn inlines(&self, saved: &SavedState) -> bool {
@@ -91,8 +98,10 @@ fn reusable(stored: &[ChunkEntry], renewal: Renewal, limits: Limits) -> FxHashMa
     for place in known.values() {
         blobs.entry(place.blob).or_insert((0, place.blob_len as usize)).0 += place.len as usize;
     }
+    let (all_live, all) = blobs.values().fold((0, 0), |sums, (live, len)| (sums.0 + live, sums.1 + len));
+    let keeps_sparse = renewal.is_put_off() || all.saturating_sub(all_live) * DEAD_PART_MAX <= all;
     blobs.retain(|key, &mut (live, len)| {
-        key.checkpoint() >= renewal.floor && (live * LIVE_PART_MIN >= len || renewal.is_put_off())
+        key.checkpoint() >= renewal.floor && (live * LIVE_PART_MIN >= len || keeps_sparse)
     });
     let mut renewed = 0;
     // Rounding up would count as new writes, and so call for more renewal.
@@ -190,7 +199,7 @@ impl Packer {
         let (mut open, mut len) = (vec![], 0);
         for chunk in chunks {
             if !self.known.contains_key(&hash_of(chunk)) {
-                if len + chunk.len() > self.limits.blob_bytes {
+                if len + chunk.len() > self.limits.filled_bytes {
                     self.close(std::mem::take(&mut open), std::mem::take(&mut len));
                 }
                 let (hash, blob, offset) = (hash_of(chunk), self.key, len as u32);
@@ -236,7 +245,13 @@ mod tests {
     impl Shelf {
         fn new(blob_bytes: usize) -> Self {
             let (blobs, state, entries) = Default::default();
-            Self { blobs, state, entries, wave: 0, limits: Limits { inline_bytes: 1024, blob_bytes } }
+            Self {
+                blobs,
+                state,
+                entries,
+                wave: 0,
+                limits: Limits { inline_bytes: 1024, blob_bytes, filled_bytes: blob_bytes },
+            }
         }
 
         /// Returns the bytes that it wrote. What is older than the floor is deleted.
@@ -321,6 +336,16 @@ mod tests {
         let [_, spared, routine] = [awaited, awaited, Renewal::default()].map(|renewal| shelf.save(&fifth, renewal));
         assert!(spared < 2000 && routine >= 40_000, "{spared} and {routine}");
         assert_eq!(shelf.restore().0, fifth);
+    }
+
+    #[test]
+    fn a_sparse_blob_among_full_ones_is_left_to_die() {
+        let (mut random, mut shelf) = (Xoshiro256PlusPlus::seed_from_u64(1), Shelf::new(20_000));
+        let mut chunks = Vec::from_iter((0..100).map(|_| Chunk::new(noise(&mut random, 2000).into())));
+        shelf.save(&SavedState { root: Bytes::new(), chunks: chunks.clone() }, Renewal::default());
+        let rest = SavedState { root: Bytes::new(), chunks: chunks.split_off(8) };
+        let [_, written] = [(); 2].map(|()| shelf.save(&rest, Renewal::default()));
+        assert!(written < 4000, "{written}");
     }
 
     #[test]

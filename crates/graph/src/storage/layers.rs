@@ -1,54 +1,89 @@
 //! How a [`KeyMap`](crate::engine::keyed::KeyMap) is saved: all its rows, and above them layers of those that have changed since.
 //!
 //! So a checkpoint costs what has changed, however that is scattered. The layers follow from the keys that were changed
-//! between one checkpoint and the next, so twins have the same, whichever checkpoints they started from. See
-//! `journal/saving-keys.md`.
+//! between one checkpoint and the next, so twins have the same, whichever checkpoints they started from. From version 7
+//! on, a checkpoint makes them [ranked](super::ranks). See `journal/saving-keys.md`.
 
-use crate::Chunk;
 use crate::storage::chunk::{chunk_bytes, unscoped};
+use crate::storage::ranks::{EachRow, Layer, ROWS_MIN, Ranks, RowSource};
+use crate::storage::row_list::RowList;
 use crate::storage::row_map::RowMap;
 use crate::types::append::append;
+use crate::{Chunk, RuleSet};
 use postcard::{Error, Result};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 
 /// So many layers of like size are joined.
 const FAN_IN: usize = 8;
-/// Each layer takes room in every save, so one of fewer rows bears no other.
-const ROWS_MIN: usize = 16;
 
 thread_local! {
-    static IS_CHECKPOINT: Cell<bool> = const { Cell::new(false) };
+    static CHECKPOINT: Cell<Option<RuleSet>> = const { Cell::new(None) };
 }
 
-/// The maps that this work saves keep their new layers. Any other save leaves no trace, since a twin need not make it.
-pub(crate) fn for_checkpoint(is_checkpoint: bool, work: impl FnOnce()) {
+/// Given the rules of a checkpoint, the maps that this work saves keep their new layers. Any other save leaves no trace,
+/// since a twin need not make it.
+pub(crate) fn for_checkpoint(rule_set: Option<RuleSet>, work: impl FnOnce()) {
     struct Leave;
     impl Drop for Leave {
         fn drop(&mut self) {
-            IS_CHECKPOINT.set(false);
+            CHECKPOINT.set(None);
         }
     }
     let _leave = Leave;
-    IS_CHECKPOINT.set(is_checkpoint);
+    CHECKPOINT.set(rule_set);
     work();
 }
 
 /// Of the last checkpoint.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Layers {
     /// The lowest first. Without any, the next save writes all rows.
     layers: Vec<Layer>,
+    ranks: Option<Box<Ranks>>,
     /// The keys that may have changed since, some of them more than once.
-    #[serde(skip)]
     changed: Vec<u64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Layer {
-    len: usize,
-    chunks: Vec<Chunk>,
+/// A map's rows, of each of which a function saves what it likes.
+pub(super) struct SavedRows<'a, T, F>(pub &'a RowMap<T>, pub F);
+
+impl<T, F: Fn(&T, &mut Vec<u8>) -> Result<()>> RowSource for SavedRows<'_, T, F> {
+    fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    fn keys(&self) -> Vec<u64> {
+        let mut keys = Vec::with_capacity(self.0.len());
+        keys.extend(self.0.iter().map(|(key, _)| key));
+        keys.sort_unstable();
+        keys
+    }
+
+    fn has(&self, key: u64) -> bool {
+        self.0.get(key).is_some()
+    }
+
+    fn each(&self, keys: &[u64], each: EachRow) -> Result<()> {
+        const FETCHED_TOGETHER: usize = 32;
+        let mut bytes = Vec::new();
+        for keys in keys.chunks(FETCHED_TOGETHER) {
+            self.0.prefetch(keys.iter().copied());
+            for &key in keys {
+                bytes.clear();
+                let row = self.0.get(key).map(|row| self.1(row, &mut bytes)).transpose()?;
+                each(key, row.map(|()| &bytes[..]))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<'a, T: Serialize> SavedRows<'a, T, ()> {
+    pub fn whole(rows: &'a RowMap<T>) -> impl RowSource {
+        SavedRows(rows, |row: &T, out: &mut Vec<u8>| append(out, row))
+    }
 }
 
 impl Layers {
@@ -72,13 +107,14 @@ impl Layers {
 
     /// Whether so many changed keys have the next save write all rows.
     fn are_outdated_by(&self, count: usize) -> bool {
-        self.layers.first().is_some_and(|all| 2 * count >= all.len)
+        self.ranks.is_none() && self.layers.first().is_some_and(|all| 2 * count >= all.len)
     }
 
     #[cold]
     fn note_beyond_room(&mut self, key: u64) {
         self.changed.push(key);
         self.sort_changed();
+        self.changed.reserve_exact(self.changed.len());
         self.changed.shrink_to(2 * self.changed.len());
     }
 
@@ -90,38 +126,70 @@ impl Layers {
         }
     }
 
-    /// Gives those that have these rows.
-    pub fn save<T: Serialize>(&mut self, rows: &RowMap<T>) -> Result<Self> {
-        let is_current = !self.layers.is_empty() && self.changed.is_empty();
-        let own = if is_current || IS_CHECKPOINT.get() { self } else { &mut Self::default() };
-        if !is_current {
-            unscoped(|| own.push(rows))?;
-        }
-        Ok(own.clone())
+    /// Rising. `None` if any may have.
+    pub fn changed_keys(&mut self) -> Option<&[u64]> {
+        self.sort_changed();
+        (!self.layers.is_empty()).then_some(&self.changed)
     }
 
-    fn push<T: Serialize>(&mut self, all: &RowMap<T>) -> Result<()> {
+    /// `None` if a row may have changed since the last checkpoint.
+    pub fn current(&self) -> Option<&[Layer]> {
+        (!self.layers.is_empty() && self.changed.is_empty()).then_some(&self.layers)
+    }
+
+    /// Gives those that have these rows.
+    pub(super) fn save(&mut self, rows: &dyn RowSource) -> Result<Vec<Layer>> {
+        match CHECKPOINT.get() {
+            _ if self.current().is_some() => {}
+            Some(rule_set) if rule_set >= RuleSet::Seven => self.push_ranked(rows)?,
+            Some(_) => unscoped(|| self.push(rows))?,
+            None => return Self::all_in_one(rows),
+        }
+        Ok(self.layers.clone())
+    }
+
+    pub(super) fn all_in_one(rows: &dyn RowSource) -> Result<Vec<Layer>> {
+        let mut new = Self::default();
+        unscoped(|| new.push(rows))?;
+        Ok(new.layers)
+    }
+
+    pub(super) fn push_ranked(&mut self, rows: &dyn RowSource) -> Result<()> {
         self.sort_changed();
+        let Self { mut layers, ranks, changed } = std::mem::take(self);
         // An empty map is restored without its layers.
-        let kept = if all.len() == 0 { 0 } else { self.kept_count() };
-        let mut keys = std::mem::take(&mut self.changed);
-        let (joined, mut rows) = (self.layers.split_off(kept), Vec::new());
+        if rows.len() > 0 {
+            let ranks = unscoped(|| Ranks::push(ranks, &mut layers, &changed, rows))?;
+            (self.layers, self.ranks) = (layers, Some(ranks));
+        }
+        Ok(())
+    }
+
+    fn push(&mut self, all: &dyn RowSource) -> Result<()> {
+        self.sort_changed();
+        // Likewise.
+        let kept = if all.len() == 0 || self.ranks.take().is_some() { 0 } else { self.kept_count() };
+        let (mut keys, joined) = (std::mem::take(&mut self.changed), self.layers.split_off(kept));
         if kept == 0 {
-            rows.reserve_exact(all.len());
-            rows.extend(all.iter().map(|(key, row)| (key, Some(row))));
-            rows.sort_unstable_by_key(|&(key, _)| key);
+            keys = all.keys();
         } else {
             let mut note = |key, _: Option<&[u8]>| {
                 keys.push(key);
                 Ok(())
             };
-            joined.iter().try_for_each(|layer| layer.read(&mut note))?;
+            joined.iter().try_for_each(|layer| read(layer, &mut note))?;
             keys.sort();
             keys.dedup();
-            all.prefetch(keys.iter().copied());
-            rows.extend(keys.into_iter().map(|key| (key, all.get(key))));
         }
-        self.layers.extend(Some(Layer::new(&rows)?).filter(|layer| layer.len > 0));
+        let (mut list, mut chunks) = (RowList::default(), Vec::new());
+        all.each(&keys, &mut |key, row| {
+            list.push(key, row)?;
+            if list.bytes.len() >= chunk_bytes() || Some(&key) == keys.last() {
+                chunks.push(Chunk::new(bytes::Bytes::copy_from_slice(&std::mem::take(&mut list).bytes)));
+            }
+            Ok(())
+        })?;
+        self.layers.extend(Some(Layer { len: keys.len(), chunks }).filter(|layer| layer.len > 0));
         Ok(())
     }
 
@@ -135,111 +203,32 @@ impl Layers {
         self.layers.iter().enumerate().take_while(bears_them).count()
     }
 
-    pub fn rows<T: DeserializeOwned>(&self) -> Result<RowMap<T>> {
+    /// With their rows, each of which is made of what was saved of it.
+    pub fn open<S: DeserializeOwned, T>(layers: Vec<Layer>, row_of: impl Fn(S) -> T) -> Result<(Self, RowMap<T>)> {
         let mut all = RowMap::default();
-        let len = self.layers.first().map_or(0, |it| it.len.min(it.chunks.iter().map(Chunk::len).sum()));
+        let lowest = layers.first().map(|it| (it.len, it.chunks.iter().map(Chunk::len).sum::<usize>()));
+        let len = Ranks::count_in(&layers).or(lowest.map(|(len, bytes)| len.min(bytes))).unwrap_or(0);
         all.make_room(len + len / 8);
-        let mut put = |key, row: Option<&[u8]>| {
+        let put = &mut |key, row: Option<&[u8]>| {
             match row {
-                Some(row) => all.insert(key, postcard::from_bytes(row)?),
+                Some(row) => all.insert(key, row_of(postcard::from_bytes(row)?)),
                 None => all.remove(key),
             };
             Ok(())
         };
-        unscoped(|| self.layers.iter().try_for_each(|layer| layer.read(&mut put)))?;
-        Ok(all)
+        let ranks = unscoped(|| match Ranks::count_in(&layers) {
+            Some(_) => Ranks::open(&layers, put).map(Some),
+            None => layers.iter().try_for_each(|layer| read(layer, &mut *put)).map(|()| None),
+        })?;
+        Ok((Self { layers, ranks, changed: Vec::new() }, all))
     }
 }
 
-/// Stored. A row has its key's distance from the one before in its chunk, and then a number: [`REMOVED`], or else 2 more
-/// than twice the count of its own bytes. That is odd if the row begins or ends as the one before, and the lengths of
-/// both come next. Most rows have the same times.
-const REMOVED: usize = 0;
-
-impl Layer {
-    /// The keys rise.
-    fn new<T: Serialize>(rows: &[(u64, Option<&T>)]) -> Result<Self> {
-        let ([mut out, mut bytes, mut before], mut last_key, mut chunks) = (<[Vec<u8>; 3]>::default(), 0, Vec::new());
-        for (place, &(key, row)) in rows.iter().enumerate() {
-            append(&mut out, &(key - std::mem::replace(&mut last_key, key)))?;
-            match row {
-                Some(row) => {
-                    bytes.clear();
-                    append(&mut bytes, row)?;
-                    put_after(&mut out, &bytes, &before)?;
-                    std::mem::swap(&mut bytes, &mut before);
-                }
-                None => append(&mut out, &REMOVED)?,
-            }
-            if out.len() >= chunk_bytes() || place + 1 == rows.len() {
-                chunks.push(Chunk::new(bytes::Bytes::copy_from_slice(&out)));
-                [&mut out, &mut before].into_iter().for_each(Vec::clear);
-                last_key = 0;
-            }
-        }
-        Ok(Self { len: rows.len(), chunks })
-    }
-
-    fn read(&self, mut each: impl FnMut(u64, Option<&[u8]>) -> Result<()>) -> Result<()> {
-        let mut len = 0;
-        for chunk in self.chunks.iter().map(Chunk::bytes) {
-            let (mut rest, mut key, mut row) = (&chunk[..], 0_u64, Vec::new());
-            while !rest.is_empty() {
-                let ((distance, number), after) = postcard::take_from_bytes::<(u64, usize)>(rest)?;
-                let ((start, end), after): ((usize, usize), _) =
-                    if number % 2 == 1 { postcard::take_from_bytes(after)? } else { ((0, 0), after) };
-                (key, rest, len) = (key.wrapping_add(distance), after, len + 1);
-                if number != REMOVED {
-                    let own = rest.split_off(..(number / 2).wrapping_sub(1));
-                    let end = row.len().checked_sub(end).filter(|&end| start <= end);
-                    let (own, end) = own.zip(end).ok_or(Error::DeserializeBadEncoding)?;
-                    row.splice(start..end, own.iter().copied());
-                }
-                each(key, (number != REMOVED).then_some(&row))?;
-            }
-        }
-        if len == self.len { Ok(()) } else { Err(Error::DeserializeBadEncoding) }
-    }
-}
-
-#[inline]
-fn put_after(out: &mut Vec<u8>, row: &[u8], before: &[u8]) -> Result<()> {
-    let start = alike_at_start(row, before);
-    let end = alike_at_end(&row[start..], &before[start..]);
-    let own = if start + end > 2 { &row[start..row.len() - end] } else { row };
-    match (own.len() < row.len(), 2 * own.len() + 3) {
-        // Such a number is its own byte.
-        (true, number) if number | start | end < 0x80 => {
-            out.extend_from_slice(&[number, start, end].map(|it| it as u8))
-        }
-        (true, number) => append(out, &(number, start, end))?,
-        (false, number) => append(out, &(number - 1))?,
-    }
-    out.extend_from_slice(own);
-    Ok(())
-}
-
-#[inline]
-fn alike_at_start(one: &[u8], other: &[u8]) -> usize {
+/// Of a layer that is not ranked. Each of its chunks is a [`RowList`].
+fn read(layer: &Layer, mut each: impl FnMut(u64, Option<&[u8]>) -> Result<()>) -> Result<()> {
     let mut len = 0;
-    for (&one, &other) in one.as_chunks().0.iter().zip(other.as_chunks().0) {
-        match u64::from_le_bytes(one) ^ u64::from_le_bytes(other) {
-            0 => len += 8,
-            differing => return len + differing.trailing_zeros() as usize / 8,
-        }
+    for chunk in layer.chunks.iter().map(Chunk::bytes) {
+        RowList::read(&chunk, |key, row| each(key, row).map(|()| len += 1))?;
     }
-    len + one[len..].iter().zip(&other[len..]).take_while(|(one, other)| one == other).count()
-}
-
-#[inline]
-fn alike_at_end(one: &[u8], other: &[u8]) -> usize {
-    let mut len = 0;
-    for (&one, &other) in one.as_rchunks().1.iter().rev().zip(other.as_rchunks().1.iter().rev()) {
-        match u64::from_le_bytes(one) ^ u64::from_le_bytes(other) {
-            0 => len += 8,
-            differing => return len + differing.leading_zeros() as usize / 8,
-        }
-    }
-    let [one, other] = [one, other].map(|bytes| bytes[..bytes.len() - len].iter().rev());
-    len + one.zip(other).take_while(|(one, other)| one == other).count()
+    if len == layer.len { Ok(()) } else { Err(Error::DeserializeBadEncoding) }
 }

@@ -8,6 +8,14 @@ pub fn append(out: &mut Vec<u8>, item: &impl Serialize) -> postcard::Result<()> 
     postcard::serialize_with_flavor(item, Appender(out))
 }
 
+/// Goes past one item, and gives it.
+#[inline]
+pub(crate) fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> postcard::Result<T> {
+    let (item, rest) = postcard::take_from_bytes(bytes)?;
+    *bytes = rest;
+    Ok(item)
+}
+
 /// Copies the bytes at once, where serde would visit each.
 pub(crate) fn put_bytes<S: Serializer>(bytes: &impl AsRef<[u8]>, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes.as_ref())

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_graph::{Chunk, Graph, SavedState, SignalId, SignalState, append};
+use wavefront_graph::{Chunk, Graph, RuleSet, SavedState, SignalId, SignalState, append};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// These three are in units of the size at which tables cut their chunks.
@@ -144,18 +144,23 @@ impl StateSaver {
         self.is_packed = true;
         let (own_kinds, mut digests, item) = (graph.own_kinds(), Vec::new(), &mut Vec::new());
         let is_users = |signal| !own_kinds.is_empty() && own_kinds.contains(graph.kind(graph.visible(signal)));
-        let first_serial = self.next_serial;
+        // Small pages die as they are merged into large ones, so those pay for the packs that this leaves sparse. A part's
+        // large chunks are mostly new readings.
+        let pays = |signal| graph.rule_set() < RuleSet::Seven || graph.part(signal).is_none();
+        let mut new_large = 0;
         for state in states {
+            let first_serial = self.next_serial;
             if self.put(state, chunk_bytes / PACKED_BELOW_ONE_IN, item) && is_users(state.signal) {
                 digests.push((state.signal, digest_of(state.bytes.to_vec(), state.chunks)));
+            }
+            if self.next_serial > first_serial && pays(state.signal) {
+                new_large += self.large.range(first_serial..).map(|(_, chunk)| chunk.len()).sum::<usize>();
             }
         }
         std::mem::take(&mut self.ending).into_iter().for_each(|serial| self.end_use(serial));
 
         let mut chunks: Vec<_> = self.roots.seal(PACK * chunk_bytes, 0).cloned().collect();
         let root_packs = chunks.len();
-        // Small pages die as they are merged into large ones, so those pay for the packs that this leaves sparse.
-        let new_large: usize = self.large.range(first_serial..).map(|(_, chunk)| chunk.len()).sum();
         chunks.extend(self.small.seal(PACK * chunk_bytes, new_large).cloned());
         let small_packs = chunks.len() - root_packs;
         chunks.extend(self.large.values().cloned());

@@ -292,11 +292,18 @@ impl SourcePart {
                 .begin_after(0..self.unkept_until_ms, if source.merge == Merge::Sum { Vec::new() } else { standing() });
         }
         self.tracks.set(&source.tracks, (source.rules.rule_set, source.edit.as_deref()), series, standing);
+        if source.takes_runs() && source.rule_set >= RuleSet::Seven {
+            self.tracks.keep_marks_by_key();
+        }
         self.must_note_horizon = source.rules.expiry.is_some() && !self.book.has_noted_horizon();
         self.book.begin_ranking(&source.rules);
         self.must_review = source.merge != Merge::Sum && self.book.needs_review(&source.rules);
         self.must_drop_ends = source.drops_ends && self.held_intervals().next().is_some();
         self.tracked = self.tracks.sorts().map(|of| (of, Amounts::default())).collect();
+    }
+
+    pub(super) fn log_open_days(&mut self) {
+        self.book.series.dated.log_open_days();
     }
 
     pub(super) fn release(&mut self, mut writing: Writing) {

@@ -75,10 +75,24 @@ impl KeyedCircuit {
         Ok(circuit)
     }
 
-    /// Shows the state of each part that is held, rising. A checkpoint comes after a [write-back](Self::write_back).
+    /// Shows the state of each part that is held, rising. A checkpoint must be [prepared](Self::prepare_checkpoint).
     /// With `only_changed`, it may skip those that are [saved](Self::note_saved).
     pub fn save_each(&self, graph: &Graph, only_changed: bool, each: &mut dyn FnMut(SignalId, Borrowed)) {
-        for_checkpoint(only_changed, || self.save_where(graph, |_, is_unsaved| is_unsaved || !only_changed, each));
+        let checkpoint = only_changed.then(|| graph.rule_set());
+        for_checkpoint(checkpoint, || self.save_where(graph, |_, is_unsaved| is_unsaved || !only_changed, each));
+    }
+
+    /// Does what only a checkpoint may, since twins must do it in the same waves.
+    pub fn prepare_checkpoint(&mut self, graph: &Graph) {
+        self.write_back();
+        set_chunk_bytes(graph.kinds().chunk_bytes());
+        for part in self.signals.iter_mut().flat_map(|signal| &mut signal.parts).flatten() {
+            if let (PartBody::Source(source), true) =
+                (&mut part.body, part.is_unsaved && graph.rule_set() >= RuleSet::Seven)
+            {
+                source.log_open_days();
+            }
+        }
     }
 
     /// The test gets each part's id, and whether it has changed since it was saved.

@@ -85,7 +85,7 @@ impl Circuit {
         }
         self.held.sources.enter_dates();
         let unsaved = self.save_slots(slots.iter().copied(), &mut each);
-        self.keyed.write_back();
+        self.keyed.prepare_checkpoint(&self.held.graph);
         self.keyed.save_each(&self.held.graph, true, &mut each);
         if unsaved.is_empty() {
             self.keyed.note_saved();

@@ -85,6 +85,17 @@ impl<const DAYS: u64> Buckets<DAYS> {
         time_ms / (DAYS * DAY_MS)
     }
 
+    /// For a store that seals whole days, whose newest is then as likely to stay as any. So it is stored only once.
+    pub fn seal_newest(&self) {
+        if let [.., before, newest] = &self.buckets[..]
+            && let [run] = &newest.runs[..]
+            && run.len >= self.full_len()
+            && OVERLAY_PART * before.len().saturating_sub(run.len) < before.len()
+        {
+            run.seal(Prospect::Lasting);
+        }
+    }
+
     /// For one key.
     fn touching(&self, extent: &ScanExtent) -> &[Bucket] {
         let buckets = &self.buckets[self.buckets.partition_point(|it| it.last_ms() < extent.first.time_ms)..];

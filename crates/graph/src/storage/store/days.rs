@@ -4,14 +4,17 @@
 //! matter. See `journal/open-days.md`.
 
 use super::datum::Datum;
+use super::day_logs::DayLogs;
 use super::keyed::KeyHead;
-use super::packed::{Column, Like, Packed};
+use super::packed::{Column, DAY_MS, Like, Packed};
 use super::row::StoreRow;
 use super::stretch::{self, Stretch, batch_len_max};
 use crate::KeyMap;
+use crate::storage::ranks::Layer;
 use crate::storage::row_map::mix;
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
+use serde::ser::Error as _;
+use serde::{Deserialize, Serialize, Serializer};
 
 /// These three are for each key. A day is not sealed by itself with fewer data than the first. All are sealed at the
 /// second, or at the third count of stretches.
@@ -21,10 +24,40 @@ const STRETCHES_MAX: u64 = 6;
 /// No wave seals more batches than this.
 const BATCHES_MAX: u64 = 2048;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 pub(super) struct OpenDays {
     rows: KeyMap<StoreRow>,
     tally: RowTally,
+    /// Once it has been [closed](Self::close). The rows' layers then have only the heads.
+    #[serde(skip)]
+    logs: Option<DayLogs>,
+}
+
+/// Stored, of days that have not changed since they were closed.
+#[derive(Serialize, Deserialize)]
+pub(super) struct LoggedDays {
+    heads: Vec<Layer>,
+    tally: RowTally,
+    logs: DayLogs,
+}
+
+/// With whole rows.
+impl Serialize for OpenDays {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.logs {
+            Some(_) => (self.rows.all_in_one().map_err(S::Error::custom)?, &self.tally).serialize(serializer),
+            None => (&self.rows, &self.tally).serialize(serializer),
+        }
+    }
+}
+
+impl LoggedDays {
+    /// `None` unless they are sound.
+    pub fn open(self) -> Option<OpenDays> {
+        let mut rows = KeyMap::open(self.heads, |head| StoreRow { head, ..StoreRow::default() }).ok()?;
+        self.logs.replay(&mut rows)?;
+        Some(OpenDays { rows, tally: self.tally, logs: Some(self.logs) })
+    }
 }
 
 /// Of all rows. It only decides when to seal.
@@ -72,6 +105,29 @@ impl OpenDays {
         days
     }
 
+    /// Comes before each checkpoint, from version 7 on.
+    pub fn close(&mut self) {
+        if self.rows.is_empty() || self.logged().is_some() {
+            return;
+        }
+        self.logs.is_none().then(|| self.rows.forget_layers());
+        self.logs.get_or_insert_default().append(&mut self.rows);
+        self.rows.close(|row| &row.head).expect("numbers encode");
+    }
+
+    /// `None` unless it is closed.
+    pub fn logged(&self) -> Option<LoggedDays> {
+        let logs = self.logs.as_ref().filter(|logs| logs.is_closed())?;
+        Some(LoggedDays { heads: self.rows.closed_layers()?, tally: self.tally.clone(), logs: logs.clone() })
+    }
+
+    /// Comes before a stretch of this day is taken from the key's row.
+    fn cut(&mut self, key: u64, day: u64) {
+        if let Some(logs) = &mut self.logs {
+            logs.cut(key, self.rows.entry(key), day);
+        }
+    }
+
     pub fn key_count(&self) -> usize {
         self.rows.len()
     }
@@ -103,6 +159,9 @@ impl OpenDays {
     }
 
     pub fn set_head(&mut self, key: u64, head: KeyHead) {
+        let expired = self.rows.get(key).into_iter().flat_map(|row| &row.stretches);
+        let days = Vec::from_iter(expired.take_while(|it| it.last_ms() < head.first_ms).map(Packed::day));
+        days.into_iter().for_each(|day| self.cut(key, day));
         self.change(key, |row, _| {
             row.head = head;
             row.stretches.retain(|it| it.last_ms() >= head.first_ms);
@@ -123,6 +182,7 @@ impl OpenDays {
     /// Drops the datum of this one's place, if it has that. Tells whether it has taken this one instead.
     pub fn replace(&mut self, datum: &Datum) -> bool {
         let Some((place, rest)) = self.rows.get(datum.key).and_then(|row| row.without(datum)) else { return false };
+        self.cut(datum.key, datum.time_ms / DAY_MS);
         self.change(datum.key, |row, tally| {
             row.stretches.remove(place);
             (place..).zip(rest).for_each(|(place, part)| row.stretches.insert(place, part));
@@ -146,16 +206,19 @@ impl OpenDays {
             || tally.stretches >= tally.staggered(STRETCHES_MAX * keys + batch / 16)
         {
             (tally.len, tally.days) = Default::default();
-            return Some(self.take(|_| true));
+            return Some(self.take(None));
         }
         // Each key comes once in so many writes, or sooner.
         let (last, len_min) = (tally.writes.checked_sub(tally.staggered(keys) / 2 + 1)?, batch.max(DAY_LEN_MIN * keys));
         let day = std::mem::take(tally.days.iter_mut().find(|day| day.written < last && day.len >= len_min)?);
         tally.len = tally.len.saturating_sub(day.len);
-        Some(self.take(|it| it.day() == day.number))
+        Some(self.take(Some(day.number)))
     }
 
-    fn take(&mut self, is_due: impl Fn(&Packed) -> bool) -> Vec<Stretch> {
+    /// One day, or else all.
+    fn take(&mut self, day: Option<u64>) -> Vec<Stretch> {
+        self.logs.iter_mut().for_each(|logs| logs.end(day));
+        let is_due = |stretch: &Packed| day.is_none_or(|day| stretch.day() == day);
         let due = self.rows.unordered().filter(|(_, row)| row.stretches.iter().any(&is_due));
         let due = due.inspect(|(_, row)| row.stretches.iter().filter(|it| is_due(it)).for_each(Packed::prefetch));
         let mut keys = Vec::from_iter(due.map(|(key, _)| key));

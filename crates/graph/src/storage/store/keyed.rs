@@ -2,7 +2,7 @@
 
 use super::buckets::{Buckets, Sealing, unexpired};
 use super::datum::{Datum, Direction, Place};
-use super::days::OpenDays;
+use super::days::{LoggedDays, OpenDays};
 use super::neighbours::Neighbours;
 use super::open::{DataOrigin, Heads, OpenLog};
 use super::page::PageLayout;
@@ -12,6 +12,7 @@ use super::stretch::{self, Stretch, StretchMerge, batch_len_max};
 use crate::storage::row_map::RowMap;
 use crate::{Result, Table, Value};
 use itertools::{EitherOrBoth, Itertools};
+use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::ops::{Range, RangeInclusive};
 use std::sync::OnceLock;
@@ -54,13 +55,18 @@ enum SavedRest<E, D> {
     None,
     Expired(E),
     Days(Option<E>, D),
+    LoggedDays(Option<E>, Box<LoggedDays>),
 }
 
 impl<const DAYS: u64> Serialize for KeyedStore<DAYS> {
     fn serialize<S: Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
+        self.days.is_some().then(|| self.sealed.seal_newest());
         let rest = match (&self.expired, &self.days) {
             (expired, None) => expired.as_ref().map_or(SavedRest::None, SavedRest::Expired),
-            (expired, Some(days)) => SavedRest::Days(expired.as_ref(), days),
+            (expired, Some(days)) => match days.logged() {
+                Some(logged) => SavedRest::LoggedDays(expired.as_ref(), logged.into()),
+                None => SavedRest::Days(expired.as_ref(), days),
+            },
         };
         (&self.heads, &self.open, &self.sealed, self.len, rest).serialize(serializer)
     }
@@ -73,6 +79,9 @@ impl<'de, const DAYS: u64> Deserialize<'de> for KeyedStore<DAYS> {
             SavedRest::None => (None, None),
             SavedRest::Expired(expired) => (Some(expired), None),
             SavedRest::Days(expired, days) => (expired, Some(days)),
+            SavedRest::LoggedDays(expired, days) => {
+                (expired, Some(days.open().ok_or_else(|| D::Error::custom("the open days are malformed"))?.into()))
+            }
         };
         Ok(Self { days, heads, open, sealed, len, expired, ..Self::default() })
     }
@@ -171,6 +180,11 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         if self.days.is_none() {
             (self.days, self.heads) = (Some(OpenDays::new(self.heads()).into()), Heads::default());
         }
+    }
+
+    /// Comes before each checkpoint, from version 7 on.
+    pub fn log_open_days(&mut self) {
+        self.days.iter_mut().for_each(|days| days.close());
     }
 
     #[inline]

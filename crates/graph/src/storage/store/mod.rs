@@ -6,6 +6,7 @@
 pub mod bits;
 mod buckets;
 mod datum;
+mod day_logs;
 mod days;
 mod fuzz;
 mod keyed;

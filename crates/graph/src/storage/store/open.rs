@@ -163,9 +163,7 @@ impl Index {
 }
 
 fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
-    let (item, rest) = postcard::take_from_bytes(bytes).expect(WRITTEN);
-    *bytes = rest;
-    item
+    crate::types::append::take(bytes).expect(WRITTEN)
 }
 
 /// Goes past one entry, and gives it with its last int, or a column with its first. `None` unless it can be read.

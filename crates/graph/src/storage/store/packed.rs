@@ -1,11 +1,12 @@
 //! A stretch of an open day, which takes about two bytes for each reading and can be lengthened in place.
 
+use super::bits::{self, BitWriter};
 use super::datum::{Datum, KnownBy};
 use super::rises;
 use super::stretch::Stretch;
 use super::thousandths;
 use crate::Value;
-use crate::types::append::put_bytes;
+use crate::types::append::{append, put_bytes, take};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -25,6 +26,9 @@ pub(super) struct Packed {
     step_ms: u32,
     len: u8,
     width: u8,
+    /// How many of its data the [logs](super::day_logs) have.
+    #[serde(skip)]
+    pub logged_len: u8,
     first: i64,
     last: i64,
     #[serde(serialize_with = "put_bytes", deserialize_with = "crate::types::append::take_bytes")]
@@ -97,8 +101,8 @@ impl Packed {
     /// Of a column that was [split off](Column::split_off_day).
     #[inline]
     pub fn new(Column { like, start_ms, step_ms, ints }: Column) -> Self {
-        let mut new =
-            Self { like, start_ms, step_ms: 0, len: 1, width: 1, first: ints[0], last: ints[0], rises: vec![] };
+        let (first, last) = (ints[0], ints[0]);
+        let mut new = Self { like, start_ms, step_ms: 0, len: 1, width: 1, logged_len: 0, first, last, rises: vec![] };
         if ints.len() > 1 {
             new.step_ms = step_ms as u32;
             new.push(&ints[1..]);
@@ -220,6 +224,86 @@ impl Packed {
     }
 }
 
+/// Stored. All but the numbers of a stretch's data, from one of them on.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct StretchForm {
+    like: Like,
+    pub start_ms: u64,
+    step_ms: u32,
+    len: u8,
+    pub from: u8,
+}
+
+impl StretchForm {
+    fn is_sound(self) -> bool {
+        let Self { start_ms, step_ms, len, from, .. } = self;
+        (usize::from(from) + 1..=LEN_MAX).contains(&len.into())
+            && (len == 1) == (step_ms == 0)
+            && u64::from(len - 1) * u64::from(step_ms) < (DAY_MS - start_ms % DAY_MS).min(u64::MAX - start_ms)
+    }
+}
+
+impl Packed {
+    pub fn form_from(&self, from: u8) -> StretchForm {
+        StretchForm { like: self.like, start_ms: self.start_ms, step_ms: self.step_ms, len: self.len, from }
+    }
+
+    /// At most.
+    pub fn logged_bytes(&self) -> usize {
+        usize::from(self.logged_len) * usize::from(self.width)
+    }
+
+    /// Appends the numbers from this one on. Stored: the first int if it is among them, the least of their rises if there
+    /// are any, and if there are several, a width in bits and what each has above the least.
+    pub fn log_from(&mut self, from: u8, rises: &mut Vec<i64>, out: &mut Vec<u8>) {
+        self.logged_len = self.len;
+        (from == 0).then(|| append(out, &self.first).expect("numbers encode"));
+        rises.clear();
+        let skipped = usize::from(from.saturating_sub(1)) * usize::from(self.width);
+        rises::each((self.width, &self.rises[skipped..]), rises);
+        let (Some(&least), Some(&most)) = (rises.iter().min(), rises.iter().max()) else { return };
+        append(out, &least).expect("numbers encode");
+        if rises.len() > 1 {
+            let width = bits::width_of(most.abs_diff(least));
+            out.push(width as u8);
+            let mut writer = BitWriter::after(std::mem::take(out));
+            writer.put_all(rises.iter().map(|rise| rise.wrapping_sub(least).cast_unsigned()), width);
+            *out = writer.finish();
+        }
+    }
+
+    /// Of a form that begins with its first datum. `None` unless it is sound.
+    pub fn of_logged(form: StretchForm, bytes: &mut &[u8]) -> Option<Self> {
+        let (StretchForm { like, start_ms, .. }, first) = (form, take(bytes).ok()?);
+        let mut new = Self::new(Column { like, start_ms, step_ms: 0, ints: &[first] });
+        form.is_sound().then_some(())?;
+        new.take_rises(form, bytes).map(|()| new)
+    }
+
+    /// Of a form that goes on where it ends. `None` unless it does.
+    pub fn take_logged(&mut self, form: StretchForm, bytes: &mut &[u8]) -> Option<()> {
+        let step_ms = if self.len == 1 { form.step_ms } else { self.step_ms };
+        (form.is_sound() && form == StretchForm { step_ms, len: form.len, ..self.form_from(self.len) }).then_some(())?;
+        self.take_rises(form, bytes)
+    }
+
+    fn take_rises(&mut self, form: StretchForm, bytes: &mut &[u8]) -> Option<()> {
+        let count = usize::from(form.len - self.len);
+        (self.step_ms, self.logged_len) = (form.step_ms, form.len);
+        if count > 0 {
+            let (least, mut int): (i64, _) = (take(bytes).ok()?, self.last);
+            let width = if count > 1 { *bytes.split_off_first().filter(|&&width| width <= 64)? } else { 0 };
+            let ints = bits::unpack(bytes, 0, width, count as u64, |above| {
+                int = int.wrapping_add(least).wrapping_add_unsigned(above);
+                int
+            });
+            bytes.split_off(..(count * usize::from(width)).div_ceil(8))?;
+            self.push(&ints);
+        }
+        Some(())
+    }
+}
+
 impl Serialize for Packed {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         Self::serialize(self, serializer)
@@ -229,12 +313,10 @@ impl Serialize for Packed {
 impl<'de> Deserialize<'de> for Packed {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let packed = Self::deserialize(deserializer)?;
-        let Self { start_ms, step_ms, len, width, ref rises, .. } = packed;
-        let is_sound = (1..=LEN_MAX).contains(&len.into())
+        let Self { len, width, ref rises, .. } = packed;
+        let is_sound = packed.form_from(0).is_sound()
             && matches!(width, 1 | 2 | 4 | 8)
-            && rises.len() == usize::from(len - 1) * usize::from(width)
-            && (len == 1) == (step_ms == 0)
-            && u64::from(len - 1) * u64::from(step_ms) < (DAY_MS - start_ms % DAY_MS).min(u64::MAX - start_ms);
+            && rises.len() == usize::from(len - 1) * usize::from(width);
         is_sound.then_some(packed).ok_or_else(|| D::Error::custom("an open day is malformed"))
     }
 }

@@ -72,23 +72,36 @@ pub(super) fn take<'a>(bytes: &mut &'a [u8], count: usize) -> Option<(u8, &'a [u
 
 /// Appends the ints that follow a first.
 #[inline]
-pub(super) fn add_up(first: i64, (width, bytes): (u8, &[u8]), out: &mut Vec<i64>) {
+pub(super) fn add_up(mut int: i64, rises: (u8, &[u8]), out: &mut Vec<i64>) {
+    map(rises, out, move |rise| {
+        int = int.wrapping_add(rise);
+        int
+    });
+}
+
+/// Appends the rises themselves.
+#[inline]
+pub(super) fn each(rises: (u8, &[u8]), out: &mut Vec<i64>) {
+    map(rises, out, |rise| rise);
+}
+
+#[inline]
+fn map((width, bytes): (u8, &[u8]), out: &mut Vec<i64>, each: impl FnMut(i64) -> i64) {
     match width {
-        1 => add_up_in::<1>(first, bytes, out),
-        2 => add_up_in::<2>(first, bytes, out),
-        4 => add_up_in::<4>(first, bytes, out),
-        _ => add_up_in::<8>(first, bytes, out),
+        1 => map_in::<1>(bytes, out, each),
+        2 => map_in::<2>(bytes, out, each),
+        4 => map_in::<4>(bytes, out, each),
+        _ => map_in::<8>(bytes, out, each),
     }
 }
 
-fn add_up_in<const WIDTH: usize>(mut int: i64, bytes: &[u8], out: &mut Vec<i64>) {
+fn map_in<const WIDTH: usize>(bytes: &[u8], out: &mut Vec<i64>, mut each: impl FnMut(i64) -> i64) {
     let (all, start) = (bytes.as_chunks::<WIDTH>().0, out.len());
     out.resize(start + all.len(), 0);
     for (bytes, out) in all.iter().zip(&mut out[start..]) {
         let mut word = [0; 8];
         word[..WIDTH].copy_from_slice(bytes);
         let rise = u64::from_le_bytes(word);
-        int = int.wrapping_add_unsigned(rise >> 1 ^ (rise & 1).wrapping_neg());
-        *out = int;
+        *out = each((rise >> 1 ^ (rise & 1).wrapping_neg()).cast_signed());
     }
 }

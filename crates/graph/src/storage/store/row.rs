@@ -3,7 +3,7 @@
 use super::datum::Datum;
 use super::keyed::KeyHead;
 use super::neighbours::Neighbours;
-use super::packed::{Column, DAY_MS, Packed};
+use super::packed::{Column, DAY_MS, Packed, StretchForm};
 use super::run::ScanExtent;
 use super::stretch::Stretch;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -61,6 +61,23 @@ impl StoreRow {
             note(self.stretches[place - 1].day(), part.ints.len());
         }
         true
+    }
+
+    /// Takes an entry of a [log](super::day_logs). `None` unless it is sound.
+    pub fn take_logged(&mut self, form: StretchForm, bytes: &mut &[u8]) -> Option<()> {
+        let place = self.count_before(form.start_ms);
+        if form.from == 0 {
+            self.stretches.reserve_exact(if self.stretches.len() < FEW { 1 } else { 0 });
+            self.stretches.insert(place, Packed::of_logged(form, bytes)?);
+        } else {
+            self.stretches.get_mut(place)?.take_logged(form, bytes)?;
+        }
+        self.stretches.get(place + 1).is_none_or(|next| self.stretches[place].last_ms() < next.start_ms).then_some(())
+    }
+
+    /// Fetches its list of stretches.
+    pub fn prefetch(&self) {
+        (0..self.stretches.len().min(FEW)).for_each(|place| prefetch_index::prefetch_index(&self.stretches, place));
     }
 
     /// How many stretches end before this time.

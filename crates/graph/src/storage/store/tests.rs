@@ -121,7 +121,18 @@ fn play(seed: u64) {
                 assert_eq!(found.own.as_ref(), of_key().find(|it| it.time_ms == at_ms), "seed {seed}");
             }
             assert!(stores[1].stored_len() >= model.len() as u64);
-            stores[1] = restore(&save(&stores[1]));
+            // Once the days are logged, only a checkpoint leaves twins with the same bytes.
+            if step < [u64::MAX, 0, 1000][seed as usize / 3 % 3] {
+                stores[1] = restore(&save(&stores[1]));
+                continue;
+            }
+            let aside: KeyedStore = restore(&save(&stores[1]));
+            assert!(aside.range((key, aside.head(key)), times.clone(), Direction::Rising).eq(scan(Direction::Rising)));
+            stores.iter_mut().for_each(KeyedStore::log_open_days);
+            assert_eq!(save(&stores[0]), save(&stores[1]), "seed {seed}");
+            if random.random() {
+                stores[1] = restore(&save(&stores[1]));
+            }
         }
     }
     let all = stores[0].heads().flat_map(|head| stores[0].range(head, 0..=u64::MAX, Direction::Rising));
@@ -252,6 +263,51 @@ fn a_damaged_row_is_refused_or_read_without_a_panic() {
             bytes[random.random_range(0..sample.len())] = *[0, 1, 0xff, 0x7f, random.random()].choose(random).unwrap();
         }
         fuzz::fuzz_row(&bytes);
+    }
+}
+
+#[test]
+fn checkpoints_write_a_reading_of_an_open_day_once() {
+    for (len, bytes_max) in [(96, 2), (24, 3), (1, 30)] {
+        let (random, mut store) = (&mut Random::seed_from_u64(1), <KeyedStore>::default());
+        store.keep_days_open();
+        let (keys, mut last, mut written) = (Vec::from_iter((0..400).map(|_| random.random::<u64>())), vec![], 0);
+        for (first, keys) in (40..40 + 3 * 96).step_by(len).cartesian_product(keys.chunks(100)) {
+            for &key in keys {
+                let ints = Vec::from_iter((first..).take(len).map(|it| 400 * it as i64 + random.random_range(0..300)));
+                store.insert_column(reading(key, START_MS + first * QUARTER_MS, ints[0]), QUARTER_MS, &ints);
+            }
+            store.log_open_days();
+            let SavedState { root, chunks } = save(&store);
+            let new = chunks.iter().filter(|it| !it.is_pageable() && !last.contains(*it));
+            (written, last) = (written + root.len() + new.map(Chunk::len).sum::<usize>(), chunks);
+        }
+        assert!(written < bytes_max * store.len(None) as usize, "{written} for series of {len}");
+        assert!(last.iter().rfind(|it| it.is_pageable()).is_some_and(Chunk::is_sealed), "a day goes into a stripe");
+    }
+}
+
+#[test]
+fn a_damaged_log_of_open_days_is_refused_or_read_without_a_panic() {
+    let (random, mut store) = (&mut Random::seed_from_u64(1), <KeyedStore>::default());
+    store.keep_days_open();
+    for step in 0..60 {
+        let ints = [5, 7, 300, -9, 1 << (step % 60)];
+        store.insert_column(reading(step % 3, START_MS + step / 3 * 5 * QUARTER_MS, 5), QUARTER_MS, &ints);
+        (step % 17 == 16).then(|| store.replace(reading(1, START_MS + step * QUARTER_MS, 0)));
+        (step % 4 == 3).then(|| store.log_open_days());
+    }
+    let saved = save(&store);
+    for _ in 0..20_000 {
+        let mut chunks = saved.chunks.clone();
+        let place = random.random_range(0..chunks.len());
+        let mut bytes = chunks[place].bytes().to_vec();
+        let at = random.random_range(0..bytes.len());
+        bytes[at] = *[0, 1, 0xff, 0x7f, random.random()].choose(random).unwrap();
+        chunks[place] = Chunk::new(bytes.into());
+        if let Ok(store) = scoped(&chunks, || postcard::from_bytes::<KeyedStore>(&saved.root)).0 {
+            store.heads().for_each(|head| _ = store.range(head, 0..=u64::MAX, Direction::Rising).count());
+        }
     }
 }
 

@@ -13,7 +13,7 @@ pub use key::Key;
 use levels::{Found, TableLevels};
 use page::TableRows;
 pub(crate) use page::gcd;
-use serde::de::{DeserializeOwned, Error as _};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub use series::TimeSeries;
 use std::collections::VecDeque;
@@ -437,6 +437,17 @@ impl<K: Key, V: Row> Serialize for Table<K, V> {
 impl<'de, K: Key, V: Row> Deserialize<'de> for Table<K, V> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (first, rows, stored, stored_last, len, room) = SavedTable::<K, V>::deserialize(deserializer)?;
+        TableRest(rows, stored, stored_last, len, room).after(first)
+    }
+}
+
+/// A [`SavedTable`] without its first key.
+#[derive(Deserialize)]
+pub(crate) struct TableRest<K, V>(Vec<(i128, Option<V>)>, TableLevels, Option<K>, usize, u16);
+
+impl<K: Key, V> TableRest<K, V> {
+    pub fn after<E: serde::de::Error>(self, first: Option<K>) -> Result<Table<K, V>, E> {
+        let Self(rows, stored, stored_last, len, room) = self;
         let mut last = KeySteps { bits: first.map_or(0, K::to_bits), step: 0 };
         let row = |(difference, value): (i128, _)| {
             last.step = last.step.wrapping_add(difference as u128);
@@ -445,8 +456,8 @@ impl<'de, K: Key, V: Row> Deserialize<'de> for Table<K, V> {
         };
         let recent: VecDeque<_> = rows.into_iter().map(row).collect();
         if !recent.iter().is_sorted_by(|one, next| one.0 < next.0) {
-            return Err(D::Error::custom("a table's keys do not rise"));
+            return Err(E::custom("a table's keys do not rise"));
         }
-        Ok(Self { recent, stored, stored_last, len, room })
+        Ok(Table { recent, stored, stored_last, len, room })
     }
 }

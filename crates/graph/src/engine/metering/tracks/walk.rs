@@ -4,15 +4,19 @@
 //! mark and the sample before it. A change is followed from there, with the old and the new state side by side, until
 //! the two are equal.
 
+mod marks;
+
 use super::rule::{Gain, Made, Rule, Steady, TrackTip};
+use super::{TrackNotes, Tracks};
 use crate::engine::metering::batches::Batches;
 use crate::storage::row_map::RowMap;
 use crate::storage::store::{KnownBy, Sample, Series, Stretch, samples};
 use crate::types::amounts::{Amounts, Run, Shape};
 use crate::types::piece::{Arrival, Piece};
 use crate::types::quality::Grade;
-use crate::{Change, Table, Value};
+use crate::{Change, Value};
 use itertools::Itertools;
+use marks::KeyMarks;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -105,7 +109,7 @@ impl SampleEntry {
 #[serde(bound = "")]
 pub(super) struct Landmarks<R: Rule> {
     pub params: R::Params,
-    marks: Table<(u64, u64), R>,
+    marks: KeyMarks<R>,
     /// The most by which an undated sample's date has been before its place in the order.
     lag_ms: u64,
     /// For some keys, the state after the last sample, and a stamp after which they have no mark. It only spares searches.
@@ -116,9 +120,23 @@ pub(super) struct Landmarks<R: Rule> {
     pub left_out: Vec<(u64, u64)>,
 }
 
+impl Tracks {
+    /// From now on. It suits a signal of many keys.
+    pub fn keep_marks_by_key(&mut self) {
+        for track in &mut self.0 {
+            match &mut track.notes {
+                TrackNotes::IntDial(it) => it.marks.keep_by_key(),
+                TrackNotes::FloatDial(it) => it.marks.keep_by_key(),
+                TrackNotes::Hold(it) => it.marks.keep_by_key(),
+                TrackNotes::None | TrackNotes::Newest(_) => {}
+            }
+        }
+    }
+}
+
 impl<R: Rule> Landmarks<R> {
     pub fn new(params: R::Params) -> Self {
-        Self { params, marks: Table::default(), lag_ms: 0, tips: RowMap::default(), left_out: Vec::new() }
+        Self { params, marks: KeyMarks::default(), lag_ms: 0, tips: RowMap::default(), left_out: Vec::new() }
     }
 
     /// Marks all that the series has. A key that has a mark already goes on from that.
@@ -143,7 +161,7 @@ impl<R: Rule> Landmarks<R> {
     }
 
     fn mark_up_to(&self, key: u64, stamp: u64) -> Option<(u64, R)> {
-        self.marks.at_or_before((key, stamp)).filter(|(at, _)| at.0 == key).map(|(at, state)| (at.1, state))
+        self.marks.up_to(key, stamp)
     }
 
     /// Each mark, with its key and stamp.
@@ -153,7 +171,7 @@ impl<R: Rule> Landmarks<R> {
 
     /// The key's marks from this time on, each with its stamp.
     pub fn since(&self, key: u64, from_ms: u64) -> impl Iterator<Item = (u64, R)> {
-        self.marks.range((key, from_ms.saturating_mul(2))..=(key, u64::MAX)).map(|(at, state)| (at.1, state))
+        self.marks.range(key, from_ms.saturating_mul(2)..=u64::MAX)
     }
 
     /// Given the last sample of a group.
@@ -174,7 +192,7 @@ impl<R: Rule> Landmarks<R> {
                 self.marks.insert(place, state.clone());
                 self.tips.get_mut(place.0).into_iter().for_each(|(_, marked)| *marked = place.1.max(*marked));
             }
-            false if may_be_marked => _ = self.marks.remove(place),
+            false if may_be_marked => self.marks.remove(place),
             false => {}
         }
         self.left_out.extend(state.has_left_out().then_some(place));
@@ -437,8 +455,8 @@ impl<R: Rule> Landmarks<R> {
     /// Drops the marks that no state needs any more. Gives the time before which no amount will be taken back.
     fn forget_before(&mut self, floor: &Sample) -> u64 {
         let (needed, mut state) = self.mark_up_to(floor.key, stamp(floor)).unwrap_or_default();
-        let spare = Vec::from_iter(self.marks.range((floor.key, 0)..(floor.key, needed)).map(|(place, _)| place));
-        spare.into_iter().for_each(|place| self.marks.remove_held(place));
+        let spare = Vec::from_iter(self.marks.range(floor.key, 0..=needed).map(|it| it.0).filter(|&it| it < needed));
+        spare.into_iter().for_each(|stamp| self.marks.remove((floor.key, stamp)));
         state.coast(floor);
         state.final_ms().min(floor.at_ms()).saturating_sub(self.lag_ms)
     }
@@ -479,6 +497,6 @@ impl<R: Rule> Landmarks<R> {
 
     #[cfg(test)]
     pub fn count(&self) -> usize {
-        self.marks.len()
+        self.marks.iter().count()
     }
 }
