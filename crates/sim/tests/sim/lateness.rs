@@ -153,3 +153,21 @@ fn a_storm_that_is_far_too_large_is_refused_and_sets_off_no_repair() {
         "{counters:?}"
     );
 }
+
+/// No node has synced anything lately, as after the hold of an edit.
+#[test]
+fn disks_that_all_stall_get_no_whole_copies_of_large_blocks() {
+    let sent = |faults: &str| {
+        let scenario = format!(
+            "nodes = 40
+            seconds = 3
+            graph = {{ shape = 'chain', reactors = 3 }}
+            traffic = {{ updates_per_s = 100000, batch = 25000, writers = 1 }}
+            clients = {{ sinks = 0, visits_per_s = 0.0, at_leader = 1.0, pipelined = 1.0 }}
+            fault = [{faults}]"
+        );
+        run(0, &scenario, &[]).speed.bytes_sent_per_update
+    };
+    let (calm, stalled) = (sent(""), sent("{ at = 1, for = 0.9, do = 'disk-stall', nodes = 'all' }"));
+    assert!(stalled < 1.5 * calm, "{stalled} bytes for an update, against {calm}");
+}
