@@ -38,6 +38,11 @@ impl Face {
         if self.is_net { Some(self.swing(from.value, to.value)) } else { self.turn(from.value, to.value) }
     }
 
+    /// Whether that is over a fifth of a net dial.
+    fn is_far(self, swing: Number) -> bool {
+        self.is_net && self.rollover.is_some_and(|all| 5.0 * size(swing) > all.as_f64())
+    }
+
     /// The shorter way round.
     fn swing(self, from: Number, to: Number) -> Number {
         match (self.rollover, (to - from).as_f64()) {
@@ -170,7 +175,7 @@ impl Dial {
         };
         let since = |from: &Quantity| new.at.date_ms.saturating_sub(from.at.date_ms);
         if is_estimate {
-            if face.way(&high, &new).is_some_and(|whole| size(whole) > belief.reach(&new)) {
+            if face.way(&high, &new).is_some_and(|whole| size(whole) > belief.reach(&new) || face.is_far(whole)) {
                 return (Number::ZERO, 0);
             }
             let from = self.estimate.unwrap_or(high);
@@ -195,7 +200,8 @@ impl Dial {
             return added;
         }
         self.estimate = None;
-        let passes = from == Some(high) && ahead.is_some_and(|ahead| face.is_net || !ahead.exceeds(added.0));
+        let passes = from == Some(high)
+            && ahead.is_some_and(|ahead| if face.is_net { !face.is_far(added.0) } else { !ahead.exceeds(added.0) });
         let Some(rest) = face.way(&estimate, &new).filter(|_| passes) else { return added };
         rises.truncate(count);
         add_rise(rises, rest, &estimate, &new);

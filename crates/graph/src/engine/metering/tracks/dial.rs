@@ -27,6 +27,8 @@ const PROVEN_RISES: u64 = 3;
 const RETURN_RISES: u64 = 10;
 /// A new track of an old dial learns its pace from so many readings.
 const PACED_BY_MAX: usize = 97;
+/// Estimates of a net dial stay within one such part of it, so that the shorter ways between them add up.
+const NET_ESTIMATE_PARTS: u8 = 5;
 /// A return takes back up to this many amounts one by one, and more as one.
 const LISTED_MAX: usize = 16;
 
@@ -406,6 +408,7 @@ impl<N: Number> Dial<N> {
         made: &mut Made,
     ) -> Verdict {
         let reach = self.pace.reach(anchor, anchor.quarters_to(shown));
+        let reach = if face.is_net { face.capped::<N>(reach, NET_ESTIMATE_PARTS) } else { reach };
         if face.way(anchor, shown).is_some_and(|whole| whole.size().abs() > reach) {
             return Verdict::Ignored;
         }
@@ -453,7 +456,10 @@ impl<N: Number> Dial<N> {
         let own = made.pieces.len() - made.own;
         let rose_from_anchor = is_believed && own == first && made.own_ms == shown.at_ms.saturating_sub(anchor.at_ms);
         let Some(ahead) = face.way(anchor, estimate) else { return };
-        let is_on_its_way = face.is_net || face.way(anchor, shown).is_some_and(|whole| ahead.size() <= whole.size());
+        let is_on_its_way = face.way(anchor, shown).map(Turn::size).is_some_and(|whole| match face.is_net {
+            true => whole.abs() <= face.capped::<N>(whole.abs(), NET_ESTIMATE_PARTS),
+            false => ahead.size() <= whole,
+        });
         if let Some(rest) = face.way(estimate, shown).filter(|_| rose_from_anchor && is_on_its_way) {
             made.pieces.truncate(own);
             made.add_own(rest.between(estimate, shown).pieces(key), shown.at_ms.saturating_sub(estimate.at_ms));
