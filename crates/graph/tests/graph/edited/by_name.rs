@@ -237,6 +237,7 @@ fn a_change_is_reverted_once_the_later_one_has_been() {
             json!({"rewire": [{"name": "price", "remove": ["fee"]}]}),
         ),
         (named(&["spot", "levy"]), named(&["fee", "levy", "fee_c"]), replacing("levy", "spot")),
+        (named(&["spot", "levy"]), named(&["spot", "fee", "fee_c"]), json!({"reactors": [named(&["fee_b", "spot"])]})),
     ];
     for (first, slip, later) in cases {
         let mut log = Logged(billed(first), vec![]);
@@ -246,6 +247,15 @@ fn a_change_is_reverted_once_the_later_one_has_been() {
         log.revert(1, None).unwrap();
         assert_eq!(log.revert(0, ago(7)), Ok(before));
     }
+}
+
+#[test]
+fn a_revert_leaves_another_kind_the_time_that_it_has_had() {
+    let mut log = Logged(billed(linear(&["spot", "fee"], &[1, 1])), vec![]);
+    assert_eq!(log.edit(retune(json!({"offset": 8})), ago(10)), 191_919.0);
+    assert_eq!(log.edit(json!({"reactors": [plain("price", "sum", &["levy"])]}), ago(7)), 195_050.0);
+    assert_eq!(log.revert(1, ago(4)), Ok(195_019.0));
+    assert_eq!(log.revert(0, ago(10)), Ok(115_011.0));
 }
 
 #[test]

@@ -30,6 +30,20 @@ impl DateAmending<'_> {
     pub(super) fn reworded_part<'p>(
         &self,
         id: SignalId,
+        parts @ [own, then, _]: [&PricePart; 3],
+        between: impl Iterator<Item = &'p PricePart>,
+        mentions: &Mentions,
+        is_revert: bool,
+    ) -> Option<PricePart> {
+        // A revert leaves a kind or an expression that another edit has given, with all that it needs.
+        let is_anothers = |(own, then): (Wording, Wording)| self.restored.is_some() && !own.has_the_rule_of(&then);
+        let kept = || self.wording(own).zip(self.wording(then)).is_some_and(is_anothers).then(|| own.clone());
+        self.fitted_part(id, parts, between, mentions, is_revert).or_else(kept)
+    }
+
+    fn fitted_part<'p>(
+        &self,
+        id: SignalId,
         [own, then, now]: [&PricePart; 3],
         between: impl Iterator<Item = &'p PricePart>,
         mentions: &Mentions,

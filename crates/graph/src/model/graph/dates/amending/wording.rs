@@ -97,6 +97,11 @@ impl<'a> Wording<'a> {
             && self.operands.iter().all(|it| times(self, it) == times(other, it))
     }
 
+    /// Whether it has the other's kind and, as a formula, its expression.
+    pub fn has_the_rule_of(&self, other: &Self) -> bool {
+        (self.kind, self.params.get(VALUE)) == (other.kind, other.params.get(VALUE))
+    }
+
     /// For each operand, the other's that it stands for: one of the same signal, or else one that it `succeeds`.
     fn pairs(&self, other: &Self, succeeds: impl Fn(usize, usize) -> bool) -> Vec<Option<usize>> {
         let (ours, theirs) = (&self.operands, &other.operands);
