@@ -54,10 +54,12 @@ impl Aliases {
     }
 
     /// Gives a batch of ints this graph's numbers, if all its sources are as they were. Any other must go by its names,
-    /// since it may not fit.
+    /// since it may not fit, or may have been saved while its sources rounded it to floats.
     pub fn renumber(&mut self, packed: &mut Updates, (graph, id): (&Graph, u64)) {
         let has_only_ints = packed.values.is_empty() && packed.withdrawn.is_empty();
-        if packed.graph == id || !has_only_ints || self.changed_source(packed, (graph, id)).is_some() {
+        let has_wide_ints = || packed.ints.iter().any(|int| int.unsigned_abs() > 1 << f64::MANTISSA_DIGITS);
+        if packed.graph == id || !has_only_ints || has_wide_ints() || self.changed_source(packed, (graph, id)).is_some()
+        {
             return;
         }
         let namesake =

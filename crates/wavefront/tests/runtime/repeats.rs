@@ -3,9 +3,11 @@
 use crate::common::shell::{Running, Shell};
 use crate::common::{Cluster, eventually, run};
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
 use std::io::Read;
 use std::process::Stdio;
 use wavefront::client::{Batch, Client, Error, WriterPool};
+use wavefront::{Update, Value};
 
 #[test]
 fn a_write_gets_its_receipt_after_one_of_its_sources_is_removed() {
@@ -17,6 +19,47 @@ fn a_write_gets_its_receipt_after_one_of_its_sources_is_removed() {
     assert_eq!(shell.ok(&format!("{write} 1")), receipt);
     shell.fails(&format!("{write} 2"), "ratio");
     assert_eq!(cluster.node(0).values("total")["total"], 1);
+}
+
+const BIG: i64 = (1 << 60) + 1;
+
+fn retype(cluster: &Cluster, value_type: &str) {
+    let edit = json!({"sources": [{"name": "stamp", "type": value_type}]});
+    let answer = cluster.node(0).call("POST", "/v1/graph", &json!({"edit": edit, "drop_state": ["*"]}).to_string());
+    assert_eq!(answer.0, 200, "{}", answer.1);
+}
+
+#[test]
+fn a_write_gets_its_receipt_after_one_of_its_sources_has_got_another_type() {
+    let cluster = Cluster::start(1);
+    let shell = Shell::of(&cluster);
+    for (seq, [before, after]) in (1..).zip([["int", "float"], ["float", "int"]]) {
+        let write = |stamp: i64| format!("write in/a 1 stamp {stamp} --writer w --json --seq {seq}");
+        retype(&cluster, before);
+        let receipt = shell.ok(&write(BIG));
+        retype(&cluster, after);
+        assert_eq!(shell.ok(&write(BIG)), receipt);
+        shell.fails(&write(BIG + 1000), "other updates");
+    }
+    assert_eq!(cluster.node(0).values("total")["total"], 2);
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn so_does_one_that_is_repeated_with_the_new_graphs_numbers() {
+    let cluster = Cluster::start(1);
+    let mut receipts = Vec::new();
+    for value_type in ["int", "float"] {
+        retype(&cluster, value_type);
+        run(async {
+            let client = Client::connect([&cluster.nodes()[0].http]).await.unwrap();
+            let (found, graph) = client.signals(&["stamp"]).await.unwrap();
+            let update = Update::new(found[0].id, 0, Value::Int(BIG));
+            receipts.push(client.named_writer("w", 1).write(Batch::of_updates(graph, [update].into_iter())).await.ok());
+        });
+    }
+    assert!(receipts[0].is_some());
+    assert_eq!(receipts[0], receipts[1], "an open bug");
 }
 
 #[test]
