@@ -16,12 +16,6 @@ Waves go on and are saved, so the log shows no outage. The leader knows that it 
 
 So an outage needs a start and an end of its own in the log, with no work for the waves between them.
 
-## A replaced total stays unmarked
-
-0.4.0 gives a `register` another kind and source, and 0.5.0 makes any edit. The cluster goes on by 0.6.0 to version 7, each with `upgrade finish`. A correction of the old dial then neither counts nor is listed. Straight from 0.5.0 it is listed.
-
-`has_a_holder` in `untraced.rs` runs only at the raise to 6. Running it at the raise to 7 was not tried, since it could mark totals that 0.6.0 replaced soundly.
-
 ## A changed program costs a state
 
 With one of three copies changed and another away, the two that are left differ, and the reactor is quarantined. No fix was built. The design so far: an untried build gets at most one copy beside proven ones, a build that has differed gets none, and one copy against one withholds waves but quarantines nothing.

@@ -18,11 +18,16 @@ impl Graph {
     #[doc(hidden)]
     pub fn has_lost_type_of(&self, source: &str) -> bool {
         let is_lost = |name: &str| !self.kinds.type_names().any(|known| known == name);
-        self.departed.contains_key(UNRECORDED)
+        self.has_unrecorded_edits()
             || self
                 .departed
                 .iter()
                 .any(|(name, sources)| sources.contains(&xxh3_64(source.as_bytes())) && is_lost(name))
+    }
+
+    /// Whether a version before 6 has edited it.
+    pub(super) fn has_unrecorded_edits(&self) -> bool {
+        self.departed.contains_key(UNRECORDED)
     }
 
     /// Whether an earlier type of the source may have taken this value, and given it another form.

@@ -48,6 +48,8 @@ impl Graph {
         let graph = if leaves_four { graph.noting_replacements() } else { graph }.with_lineage(lineage);
         if comes_to_six {
             graph.noting_former_levels().marking_the_untraced(before).noting_unrecorded_departures()
+        } else if before == RuleSet::Six && rule_set > before {
+            graph.marking_the_held_totals()
         } else {
             graph
         }

@@ -30,6 +30,12 @@ impl Graph {
         self.with_marks(marks)
     }
 
+    /// For a graph that has just left version 6. The raise by 0.6.0 missed such a total once version 5 had made an edit.
+    pub(in crate::model::graph) fn marking_the_held_totals(self) -> Self {
+        let marks = if self.has_unrecorded_edits() { self.of_replaced_totals(RuleSet::Six) } else { Vec::new() };
+        self.with_marks(marks)
+    }
+
     /// For a graph that is about to leave version 4, whose plain divisions of ints gave their amounts by quarter hour.
     /// A reader that takes each as an update is marked until the raise, whose time only its own state will tell.
     pub(in crate::model::graph) fn marking_the_readers_of_sums(self) -> Self {
@@ -91,7 +97,11 @@ impl Graph {
             let Some(until_ms) = self.last_replaced_ms(id).filter(|&it| self.is_held_until(id, it)) else { continue };
             let heard = BTreeSet::from_iter(self.lapse(id).into_iter().flat_map(|it| &it.wires).map(|it| it.input));
             // Only version 4 wired a successor to such a reader for all times, unless an edit asked for that.
-            let was_edited_by_four = was_edited_by_four || self.has_a_holder(id, until_ms);
+            let has_a_holder = self.has_a_holder(id, until_ms);
+            if before >= RuleSet::Six && !has_a_holder {
+                continue;
+            }
+            let was_edited_by_four = was_edited_by_four || has_a_holder;
             // Version 5 leaves like traces of sound edits, but keeps the wires of a `sum` or `linear`.
             let is_by_four = |end_ms| was_edited_by_four || unwired.get(&id) == Some(&Some(end_ms));
             let may_have_had = |input: &SignalId| {
