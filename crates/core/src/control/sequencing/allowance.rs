@@ -23,7 +23,7 @@ const FULL_US: (Micros, Micros) = (150_000, 500_000);
 const FULL_WAVES_MIN: usize = 3;
 
 #[derive(Default)]
-pub struct Allowance {
+pub struct LaneAllowance {
     proven: Proven,
     /// That, or else what was lately saved.
     limit: usize,
@@ -69,7 +69,7 @@ enum Bottleneck {
     Others,
 }
 
-impl Allowance {
+impl LaneAllowance {
     /// `saved_bytes` is what the log has lately had under way without a queue.
     pub fn review(&mut self, cx: &Context, saved_bytes: usize) {
         self.limit = self.proven.bytes(cx).max(saved_bytes);
@@ -195,7 +195,7 @@ mod tests {
     /// A leader of 32 is offered so many bytes in each ms for 3 s. A byte takes its thread `byte_ns`, and a save `save_us`
     /// more. Gives its longest turn, and when it found itself overloaded.
     fn storm(bytes_per_ms: usize, byte_ns: u64, save_us: Micros) -> (Micros, Option<Micros>) {
-        let (cx, mut allowance) = (&mut Context::for_tests(), Allowance::default());
+        let (cx, mut allowance) = (&mut Context::for_tests(), LaneAllowance::default());
         cx.bus.net.members = (0..32).map(NodeId).collect();
         let (mut taken, mut longest_us, mut saves) = (0, 0, VecDeque::new());
         for wave in 1.. {

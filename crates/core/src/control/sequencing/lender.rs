@@ -3,7 +3,7 @@
 //! Writers of large batches go as soon as those keep coming, since live writes would wait behind them. Others go only
 //! when the leader has more than a lane's worth. `journal/express-lane.md` has the reasons.
 
-use super::allowance::Allowance;
+use super::allowance::LaneAllowance;
 use crate::context::Context;
 use crate::ingest::admission::{BySize, Size};
 use crate::program::batch;
@@ -52,7 +52,7 @@ pub struct WriterLanes {
 
 #[derive(Default)]
 pub struct Lender {
-    pub allowance: Allowance,
+    pub allowance: LaneAllowance,
     /// After a restart, the backlog of alarms looks like a load. In a shard it would wait for the replay of all bulk.
     pub keeps_small_writers: bool,
     span: LendingSpan,

@@ -21,14 +21,14 @@ use std::mem::take;
 
 #[derive(Default)]
 pub struct Holds {
-    writers: IndexMap<Bytes, Hold, FxBuildHasher>,
+    writers: IndexMap<Bytes, WriterHold, FxBuildHasher>,
     /// Whether any of them may now go on, or be refused.
     pub is_stale: bool,
     /// Whether the leader is to be asked about any.
     has_unasked: bool,
 }
 
-struct Hold {
+struct WriterHold {
     /// In the order in which they came.
     batches: VecDeque<HeldBatch>,
     /// Its other batches had all been sent by then.
@@ -62,9 +62,10 @@ impl Holds {
         self.writers.is_empty()
     }
 
-    fn hold(&mut self, cx: &Context, writer: &[u8]) -> &mut Hold {
+    fn hold(&mut self, cx: &Context, writer: &[u8]) -> &mut WriterHold {
         let place = self.writers.get_index_of(writer).unwrap_or_else(|| {
-            let new = Hold { batches: VecDeque::new(), sent_us: cx.mono_us(), left: None, inquiry: OwnerInquiry::None };
+            let new =
+                WriterHold { batches: VecDeque::new(), sent_us: cx.mono_us(), left: None, inquiry: OwnerInquiry::None };
             self.writers.insert_full(Bytes::copy_from_slice(writer), new).0
         });
         &mut self.writers[place]
@@ -129,7 +130,7 @@ impl Gateway {
         }
     }
 
-    fn release_next(&mut self, cx: &mut Context, hold: &mut Hold) -> bool {
+    fn release_next(&mut self, cx: &mut Context, hold: &mut WriterHold) -> bool {
         let Some(HeldBatch { place, sort, entry, .. }) = hold.batches.front() else { return false };
         let entry = batch::entries(entry).next().expect("it is one batch");
         let (way, is_announced) = (self.owners.way(entry.writer), matches!(hold.inquiry, OwnerInquiry::Answered(_)));
@@ -144,7 +145,7 @@ impl Gateway {
     }
 
     /// Without a word from the leader, a long wait is no sign of an overload.
-    fn keeps_waiting(&mut self, cx: &mut Context, writer: &[u8], hold: &mut Hold) -> bool {
+    fn keeps_waiting(&mut self, cx: &mut Context, writer: &[u8], hold: &mut WriterHold) -> bool {
         let Some(first) = hold.batches.front() else { return false };
         let is_queued = Gate::GATEWAY.is_queued(cx, cx.since(first.since_us));
         if self.owners.way(writer).is_some() || !self.has_share(cx) {
