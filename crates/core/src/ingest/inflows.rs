@@ -42,6 +42,7 @@ struct FlowSetting {
     inflows: Vec<Inflow>,
     places: u64,
     round_trip_us: Micros,
+    way_us: Micros,
     now_ms: u64,
 }
 
@@ -80,7 +81,7 @@ impl FlowSetting {
         let Self { places, round_trip_us, .. } = *self;
         match measure {
             InflowMeasure::Readings { crowd } if class.may_amend() => Scale::of_amendments(crowd * places),
-            InflowMeasure::Readings { .. } => Scale::of_bytes(round_trip_us),
+            InflowMeasure::Readings { .. } => Scale::of_bytes(round_trip_us).with_way(self.way_us),
             InflowMeasure::Keys(price) if price.visiting_ns > 0 && (price.always_visits || class.is_dated_back()) => {
                 Scale::of_visits(price.visiting_ns.saturating_mul(places), price.is_plain, round_trip_us)
             }
@@ -127,6 +128,11 @@ impl Inflows {
     pub fn restart(&mut self) {
         self.flows.values_mut().for_each(|flow| flow.gauge.forget_unfinished());
         self.setting.epoch = None;
+    }
+
+    /// A primary hears only of the last of all cells, which takes so long with no queue of its making.
+    pub fn set_way(&mut self, way_us: Micros) {
+        self.setting.way_us = way_us;
     }
 
     /// So many `places` take in writes.

@@ -108,6 +108,12 @@ fn four_times_that_storm_is_refused_and_three_quarters_of_its_rate_are_served() 
 }
 
 #[test]
+fn lent_writers_that_overload_a_cell_are_refused_before_outputs_are_late() {
+    let sweep = simulation("lent-writers-overload-a-cell.toml").check(0..2);
+    assert!(times(&sweep, "writer_lent") > 0 && times(&sweep, "write_refused_as_overload") > 0, "{:?}", sweep.reached);
+}
+
+#[test]
 fn a_storm_at_many_gateways_is_lent_without_passing_through_the_leader() {
     let sweep = play("a-storm-begins-at-many-gateways.toml");
     // Without the gateways' shares, the leader sends 3,291 of the 4,004 batches back.
