@@ -87,8 +87,8 @@ pub struct Settings {
     pub page_disk_bytes: Option<u64>,
     /// The size of the blobs that states are written in.
     pub blob_bytes: usize,
-    /// Above 32 nodes, one large state is written at a time for this many nodes, unless something waits for the checkpoint.
-    /// See `journal/checkpoints-all-at-once.md`.
+    /// Above 32 nodes, two blobs of states are under way for this many nodes, unless the checkpoint is late or something
+    /// waits for it. See `journal/young-checkpoints.md`.
     pub nodes_per_checkpoint_turn: usize,
     /// Between large checkpoints, a large cluster logs the states of its small plain cells, so that alarms are soon back
     /// after a restart. This has any cluster do so at a fixed pace instead of by the log's size. See `journal/interim-states.md`.

@@ -73,8 +73,8 @@ impl Collection {
     }
 
     /// Has the states take turns, and the heavy ones dealt out among their runners.
-    pub fn stagger(&mut self, cx: &Context, latest: &Checkpoint) {
-        self.turns = WritingTurns::new(cx);
+    pub fn stagger(&mut self, cx: &Context, latest: &Checkpoint, last_us: Micros) {
+        self.turns = WritingTurns::new(cx, last_us);
         // In a smaller cluster each cell has a near runner, which speaks first and holds an edit's waves least.
         let is_heavy = |state: &CellState| cx.spares_live_path() && state.bytes > self.turns.light_bytes(cx);
         self.unplanned = (0..).zip(latest.states()).filter(|(_, it)| is_heavy(it)).map(|(cell, _)| cell).collect();

@@ -370,7 +370,7 @@ impl Checkpoints {
         (self.allowance, self.ended_us) = (quota.allowance, cx.mono_us());
         let mut collection = Collection::new(cx, draft, dedup_table, roster, quota);
         if takes_turns(cx) && !holds_waves {
-            collection.stagger(cx, &self.latest);
+            collection.stagger(cx, &self.latest, self.written.1);
         }
         self.debt.on_begun(block.wave);
         self.stage = CheckpointStage::Collecting(collection.into());

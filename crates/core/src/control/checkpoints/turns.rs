@@ -13,12 +13,14 @@ const TURN_BLOBS: usize = 2;
 const LIGHT_PART: usize = 4;
 /// A young checkpoint matters more than even waves. So after this time the turns double, again and again.
 const PATIENCE_US: Micros = 2_500_000;
+/// They begin to sooner if this checkpoint and the last would else take longer than this together.
+const PAIR_US: Micros = 6_000_000;
 const DOUBLING_US: Micros = 500_000;
 
 #[derive(Default)]
 pub struct WritingTurns {
-    /// `None` if all write at once.
-    began_us: Option<Micros>,
+    /// When they begin to double. `None` if all write at once.
+    late_us: Option<Micros>,
     /// What each cell that has a turn counts for, and their sum.
     taken: BTreeMap<CellId, usize>,
     taken_bytes: usize,
@@ -27,8 +29,9 @@ pub struct WritingTurns {
 }
 
 impl WritingTurns {
-    pub fn new(cx: &Context) -> Self {
-        Self { began_us: Some(cx.mono_us()), ..Self::default() }
+    /// The last checkpoint took `last_us`.
+    pub fn new(cx: &Context, last_us: Micros) -> Self {
+        Self { late_us: Some(cx.mono_us() + PATIENCE_US.min(PAIR_US.saturating_sub(last_us))), ..Self::default() }
     }
 
     /// Of all turns together, at first.
@@ -39,12 +42,12 @@ impl WritingTurns {
 
     /// What a writer may write without a turn.
     pub fn light_bytes(&self, cx: &Context) -> usize {
-        self.began_us.map_or(usize::MAX, |_| cx.settings.blob_bytes / LIGHT_PART)
+        self.late_us.map_or(usize::MAX, |_| cx.settings.blob_bytes / LIGHT_PART)
     }
 
     /// From now on all write at once.
     pub fn end(&mut self) {
-        self.began_us = None;
+        self.late_us = None;
     }
 
     /// Takes a writer's request to write so many bytes. It comes back from [`Self::next`].
@@ -59,8 +62,8 @@ impl WritingTurns {
 
     /// A request whose turn has come.
     pub fn next(&mut self, cx: &Context) -> Option<((NodeId, CellId), Saving)> {
-        let has_room = self.began_us.is_none_or(|began_us| {
-            let doublings = cx.since(began_us + PATIENCE_US).div_ceil(DOUBLING_US);
+        let has_room = self.late_us.is_none_or(|late_us| {
+            let doublings = cx.since(late_us).div_ceil(DOUBLING_US);
             self.taken_bytes >> doublings.min(u64::from(usize::BITS - 1)) < Self::bytes(cx)
         });
         let (cell, bytes) = self.line.pop_front_if(|(_, bytes)| has_room || *bytes == 0)?;
@@ -90,7 +93,7 @@ mod tests {
     fn granted(bytes: usize, times_us: [Micros; 3]) -> [usize; 3] {
         let mut cx = Context::for_tests();
         cx.bus.net.members = (0..40).map(NodeId).collect();
-        let mut turns = WritingTurns::new(&cx);
+        let mut turns = WritingTurns::new(&cx, 0);
         (0..100).for_each(|cell| turns.push(&cx, (cx.me, cell), bytes, Saving::Needs(bytes)));
         times_us.map(|now_us| {
             cx.now.mono_us = now_us;
@@ -109,7 +112,7 @@ mod tests {
     fn a_cell_keeps_its_turn_until_it_is_written() {
         let mut cx = Context::for_tests();
         cx.bus.net.members = vec![cx.me].into_iter().collect();
-        let mut turns = WritingTurns::new(&cx);
+        let mut turns = WritingTurns::new(&cx, 0);
         let mut ask = |cell| {
             turns.push(&cx, (cx.me, cell), usize::MAX, Saving::Needs(usize::MAX));
             turns.next(&cx).map(|((_, cell), _)| cell)
