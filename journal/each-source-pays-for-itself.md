@@ -38,12 +38,12 @@ One run each, with five nodes on four cores of a machine that had three times as
 |---|---|---|
 | a hot rating after a hot price | 27.0 | 0.8 |
 | the same with `linear` | 10.7, by the tester | 1.3 |
-| the same with no calm before | 7.4 at a million, by the tester | 2.3 and 2.5 |
+| the same with no calm before | 7.4 at a million, by the tester | 0.9 and 0.9 |
 | an edit beside it | 6 to 12, by the tester | 1.1 |
 | forty updates of 200 ms for a plain kind | over 2 | 0.6 |
 | `scenarios/apart/hot-source.toml` | 30.4 | 1.3 |
 
-The parts were not timed apart.
+With no calm before, the first build gave 2.3 and 2.5 s, and its log showed two costly waves under way. By reading, a writer that had been passed over had overdrawn the limit of one. Now only a batch for several such sources may. The machine was also less busy in the later runs. The other parts were not timed apart.
 
 `storm` and `bills` kept their rates. In `national` with 100,000 meters, history took 8.1, 8.1 and 9.7 s against 8.0, and corrections 2.7, 3.5 and 6.8 s against 3.6. Phases without writes varied as much, so no loss of rate could be told from the noise. From a write to its sink, `timed_corrections` had a p99 of 96, 108 and 254 ms against 40 to 53. That may be the low start, and was not traced.
 

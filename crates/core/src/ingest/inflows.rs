@@ -105,6 +105,10 @@ impl GaugedFlow {
         admits(keys.len().max(1)) || (!self.open_keys.is_empty() && admits(new.count()))
     }
 
+    fn is_one_key(&self) -> bool {
+        matches!(self.inflow.measure, InflowMeasure::Keys(price) if price.is_plain)
+    }
+
     fn is_full(&self) -> bool {
         self.gauge.room(Size::Small) == 0 || self.gauge.room(Size::Large) == 0
     }
@@ -171,8 +175,12 @@ impl Inflows {
 
     /// None has room before the first review.
     pub fn admit(&self, size: Size, demand: &Demand, is_passed_over: bool) -> bool {
+        // A plain source's batches all go in when one does, and one more wave of it may double the wait. So only a batch
+        // that needs several such rooms overdraws them.
+        let has_several = || demand.iter().filter(|claim| claim.units == 0).count() > 1;
+        let may_overdraw = |flow: &GaugedFlow| is_passed_over && (!flow.is_one_key() || has_several());
         (demand.is_empty() || self.setting.epoch.is_some())
-            && self.doubtful(demand).all(|(flow, keys)| flow.admits(size, keys, is_passed_over))
+            && self.doubtful(demand).all(|(flow, keys)| flow.admits(size, keys, may_overdraw(flow)))
     }
 
     /// Whether a later batch has taken room that this one needs.
@@ -316,6 +324,15 @@ mod tests {
             [("price", 0), ("price", DAY_MS), ("rating", 0)].map(|(source, age_ms)| rig.entry(source, age_ms, 0));
         assert!(rig.warm(&price) > 1000);
         assert_eq!([rig.round(&late), rig.round(&rating), rig.warm(&rating)], [1, 1, 1]);
+    }
+
+    #[test]
+    fn a_rating_that_was_passed_over_gets_no_second_wave() {
+        let mut rig = GateRig::new();
+        let rating = rig.entry("rating", 0, 0);
+        assert_eq!(rig.round(&rating), 1);
+        let demand = rig.program.demand(&batch::entries(&rating).next().unwrap());
+        assert!(!rig.inflows.admit(Size::Small, &demand, true));
     }
 
     #[test]
