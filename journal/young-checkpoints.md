@@ -54,9 +54,9 @@ Real processes ran once each, as debug builds on a machine with four to six time
 | `month_close` | 5.2 s | **16 s,** not traced |
 | `corrections` | 48 s | 19 s |
 | 40 nodes on 8 cores, 250,000 meters, two zones paused: the checkpoint's age | 25 s | 6 s |
-| the bills' longest wait | 2.9 s | **4.2 s,** and 0.3 without the fault |
+| the bills' longest wait | 2.9 s | **4.2 s,** 3.2 in a second run, and 0.3 without the fault |
 
-**The last row shows no gain, and both miss the 2 s.** The machine's load differed between the runs. In both, the first new runner had hardly begun after 2.5 s, and the starved host then stretched the replay. It must be run again on a quiet machine.
+**The last row shows no gain, and both miss the 2 s.** The machine's load differed between the runs. In each, some new runner had run no wave after 2.5 s, which was not traced, and the starved host then stretched the replay. It must be run again on a quiet machine.
 
 ## Wrong guesses
 - **Earlier checkpoints for all traffic.** The first build began each one early enough to be saved within the 10 s. On a link of 2 Mbit/s that wrote more history than a wiped node could refill in time. Only keyed work now calls for that.

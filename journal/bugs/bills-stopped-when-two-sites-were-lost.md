@@ -9,7 +9,7 @@ A deduplicator also fetched the blobs of one job at a time, and each blob came t
 
 **Fix.** Keyed batches come in only as fast as checkpoints save them, and the replay is quicker. [Young checkpoints](../young-checkpoints.md) has the rules.
 
-**Still open.** The script on 40 real nodes waited 4.2 s, on an overloaded machine.
+**Still open.** The script on 40 real nodes waited 4.2 and 3.2 s, on an overloaded machine.
 
 **Cost.** Bulk gets 429 while a checkpoint is behind, and checkpoints write more in all. That page has the figures.
 
