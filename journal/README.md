@@ -14,7 +14,7 @@ Each entry records one design decision: the problem, every option that was tried
 | Readings and bills | [Counting readings by their own time](readings.md) · [A result is a function of the facts](a-result-is-a-function-of-facts.md) · [Estimates give way](estimates-give-way.md) · [One series store](one-series-store.md) · [Open days, and what a correction reads](open-days.md) · [What a source makes of repeats and overlaps](repeats-and-overlaps.md) · [Tracks, prices and periods](tracks-prices-and-periods.md) · [Prices of the past](prices-of-the-past.md) · [Dated edits](dated-edits.md) · [Edits go by names](edits-go-by-names.md) · [Sums after an outage](sums-after-an-outage.md) · [What a replaced total leaves to its successor](replaced-totals.md) · [What edits still get wrong](what-edits-still-get-wrong.md) · [Errors that still stand in place of results](errors-in-place-of-results.md) · [An exchange is three readings](an-exchange-is-three-readings.md) · [A new track of an old dial](a-new-track-of-an-old-dial.md) · [Invoices, and lists of alarms](invoices.md) · [Invoices across version 5](invoices-across-version-5.md) · [Joining the paths of an amount](joining-paths.md) · [Agreeing on time zones](time-zone-rules.md) · [Estimates, and the gaps of an invoice](invoice-gaps.md) · [One mark for the unrecorded past](one-mark-for-the-unrecorded-past.md) · [Logic as text](formulas.md) · [The log of changes](the-log-of-changes.md) · [Safe fixes of users' kinds](safe-fixes.md) |
 | Keys | [Keyed signals](keyed-signals.md) · [Names for keys](names.md) · [Slots](slots.md) · [The instructions of a reading](instructions-of-a-reading.md) · [What billing costs](billing-costs.md) · [Parts in cells](parts-in-cells.md) · [Bills by key](bills-by-key.md) · [Sums of groups](sums-of-groups.md) · [Running any kind by key](any-kind-by-key.md) · [Keyed readings on their way to the engine](keyed-readings-on-the-way.md) · [The cost of a key](the-cost-of-a-key.md) · [Saving keys](saving-keys.md) · [The wide size](the-wide-size.md) · [Runs by columns](runs-by-columns.md) · [Pulling a busy key in batches](busy-keys.md) · [Deferring restated amounts](deferred-amounts.md) |
 | State, memory and disks | [Checkpoints of large states](large-states.md) · [Checkpoints of what changed](checkpoints-of-what-changed.md) · [Checkpoints in turns, or all at once](checkpoints-all-at-once.md) · [Interim states](interim-states.md) · [The checkpoints that an edit waits for](the-checkpoints-of-an-edit.md) · [Tracked tables, or content-defined chunks](tracked-tables.md) · [Saves, and the fixed cost of a wave](saves-and-the-cost-of-a-wave.md) · [Pages on disk](pages-on-disk.md) · [Cold pages](cold-pages.md) · [Running out of memory](running-out-of-memory.md) · [Room in memory](room-in-memory.md) · [Memory over half an hour](memory-over-half-an-hour.md) · [Small disks](small-disks.md) · [Room that is owned](owned-room.md) · [Proof before anything is given up](proof-before-loss.md) · [One budget for readers](read-budget.md) · [Taking back a late reactor](taking-back-a-late-reactor.md) |
-| Readers and history | [Serving readers apart](readers-apart.md) · [Reading millions of keys](reading-millions-of-keys.md) · [The series of a level](series-of-a-level.md) · [History from the log](history-from-the-log.md) · [A long history, and explanations without a search](a-long-history.md) · [History that a named sink is owed](owed-history.md) · [Repairing history lazily, by slot](lazy-repair-of-history.md) · [Counting only fragments that fit](fragments-that-fit.md) |
+| Readers and history | [Serving readers apart](readers-apart.md) · [Reading millions of keys](reading-millions-of-keys.md) · [The series of a level](series-of-a-level.md) · [History from the log](history-from-the-log.md) · [A long history, and explanations without a search](a-long-history.md) · [History that a named sink is owed](owed-history.md) · [Repairing history lazily, by slot](lazy-repair-of-history.md) · [Counting only fragments that fit](fragments-that-fit.md) · [The pace of a large repair](the-pace-of-a-large-repair.md) |
 | Imports and connectors | [Importing files](importing.md) · [Files of any size](files-of-any-size.md) · [A note with each batch](a-note-with-each-batch.md) · [Imports that go by a note](imports-from-a-note.md) · [Connectors](connectors.md) · [A round of Kafka is a file](kafka-rounds.md) · [Sources judge MQTT's repeats](mqtt-repeats.md) · [What a server keeps between two connections](what-a-server-keeps.md) · [A statement for each meter, through a connector](statements-to-postgres.md) · [Imports that do not guess](imports-that-do-not-guess.md) · [Connectors that do not guess](connectors-that-do-not-guess.md) · [A webhook that gives up on nothing](webhooks.md) |
 | Operating | [Closed by default](closed-by-default.md) · [Watching a cluster from any one node](watching-a-cluster.md) · [Keys on the page](keys-on-the-page.md) · [Health follows the outputs](health-by-outputs.md) · [Rolling upgrades](rolling-upgrades.md) · [Opening version 7](opening-version-7.md) |
 | Speed and scale | [The express lane](express-lane.md) · [Bulk on 150 small machines](bulk-at-scale.md) · [The engine's speed](engine-speed.md) · [Between the client and the core](between-client-and-core.md) · [Updates for each core](updates-for-each-core.md) · [Sixty million updates a second through one leader](sixty-million.md) · [Past one leader: ingest shards](past-one-leader.md) · [Batches in the log, or references to them](batches-or-references.md) · [The rate for each node](rate-for-each-node.md) · [What the fixes since 0.2.0 cost](the-cost-of-the-fixes.md) · [What the fixes since 0.4.0 cost](the-cost-of-0.5.0.md) · [What 0.6.0 gains and costs](the-cost-of-0.6.0.md) · [The national load at size](the-slice.md) · [The national load on 150 small machines](the-full-size.md) · [Where the time goes on those machines](where-the-time-goes.md) · [Earlier figures from separate machines](earlier-figures-at-scale.md) · [Why some loads were slower than on 0.3.0](slower-than-the-release.md) · [Figures of earlier releases](earlier-figures.md) |

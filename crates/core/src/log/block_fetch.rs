@@ -37,15 +37,20 @@ pub enum FetchState {
 impl BlockFetch {
     /// Asks one keeper first: its blocks are whole, and the rest are spared the reading.
     pub fn start(cx: &mut Context, view: &View, first: Wave, last: Wave) -> Self {
-        let token = cx.token();
-        let (piles, awaited, asked, asked_us, since_us) = Default::default();
-        let mut block_fetch =
-            Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us, since_us, again: RETRY };
         let keeper = match view.keepers.contains(&cx.me) {
             true => Some(cx.me),
             false => view.keepers.iter().copied().filter(|&keeper| keeper != view.leader).choose(&mut cx.rng),
         };
-        block_fetch.ask(cx, keeper);
+        Self::start_among(cx, keeper, first, last)
+    }
+
+    /// Asks these first, and all others only if they have too little.
+    pub fn start_among(cx: &mut Context, nodes: impl IntoIterator<Item = NodeId>, first: Wave, last: Wave) -> Self {
+        let token = cx.token();
+        let (piles, awaited, asked, asked_us, since_us) = Default::default();
+        let mut block_fetch =
+            Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us, since_us, again: RETRY };
+        block_fetch.ask(cx, nodes);
         block_fetch
     }
 

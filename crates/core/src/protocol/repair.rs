@@ -67,6 +67,16 @@ pub struct RepairOrder {
     pub is_urgent: bool,
 }
 
+impl RepairOrder {
+    pub fn has_taker(&self, wave: Wave) -> bool {
+        self.takers.values().any(|lacks| has(lacks, wave))
+    }
+
+    pub fn is_for(&self, node: NodeId, wave: Wave) -> bool {
+        self.takers.range((node, 0)..=(node, Slot::MAX)).any(|(_, lacks)| has(lacks, wave))
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum RepairOutcome {
     /// So many waves from the first on are sent, and so many bytes were read for them.

@@ -1,6 +1,7 @@
 //! Sends the takers what was cut for them, a burst at a time, as fast as their links and disks take it beside the live waves.
 
 use crate::context::Context;
+use crate::net::LINKS_MAX;
 use crate::protocol::backfill::Portion;
 use crate::protocol::message::Message;
 use crate::protocol::repair::RepairMessage;
@@ -12,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 /// A burst's bytes, for all takers together. Heartbeats may wait behind each.
 const BURST_BYTES_MIN: usize = 16 << 10;
 const BURST_BYTES_MAX: usize = 2 << 20;
+/// Among many members, the same for each taker. With less, its packets would cost more than its bytes.
+const TAKER_BYTES: (usize, usize) = (32 << 10, 128 << 10);
 
 #[derive(Default)]
 pub struct Bursts {
@@ -61,7 +64,10 @@ impl Bursts {
     }
 
     fn send(&mut self, cx: &mut Context, view: &View) {
-        self.bytes = self.bytes.clamp(BURST_BYTES_MIN, BURST_BYTES_MAX);
+        let is_large = cx.bus.net.members.len() > LINKS_MAX;
+        let takers = if is_large { BTreeSet::from_iter(self.queue.iter().map(|it| it.node)).len() } else { 0 };
+        let (least, most) = (takers * TAKER_BYTES.0, takers * TAKER_BYTES.1);
+        self.bytes = self.bytes.clamp(least.max(BURST_BYTES_MIN), most.max(BURST_BYTES_MAX));
         let (mut bytes, mut by_taker) = (0, BTreeMap::<NodeId, Vec<Portion>>::new());
         self.queue.retain(|portion| view.is_up(portion.node));
         while let Some(portion) = self.queue.pop_front_if(|_| bytes < self.bytes) {

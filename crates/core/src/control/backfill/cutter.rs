@@ -60,7 +60,7 @@ impl Cutter {
     pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, recoded: Recoded) {
         let Some((order, step)) = &mut self.work else { return };
         let CutterStep::Cutting(stretch) = step else { return };
-        let Some(cut) = stretch.on_recoded(job, recoded) else { return };
+        let Some(cut) = stretch.on_recoded(job, recoded, order) else { return };
         cx.repair.spend(cut.bytes + cut.portions.iter().map(Portion::weight).sum::<usize>());
         self.bursts.queue = cut.portions.into();
         *step = CutterStep::Sending(match cut.waves {
@@ -81,7 +81,7 @@ impl Cutter {
             && roster.version >= order.roster
             && (order.is_urgent || cx.repair.is_open())
         {
-            *step = CutterStep::Cutting(Stretch::start(cx, view, order.first, order.last));
+            *step = CutterStep::Cutting(Stretch::start(cx, view, order));
         }
         if let CutterStep::Cutting(stretch) = step
             && let Some(missing) = stretch.poll(cx, view, order)

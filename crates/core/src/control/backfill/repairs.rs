@@ -1,7 +1,7 @@
 //! Deals the repairs that are due to the members, a stretch to each. No byte of them passes through the leader.
 
 use super::coverage::{Coverage, CoverageRoll, Due};
-use super::stretch::STRETCH_BYTES;
+use super::stretch::stretch_bytes;
 use crate::context::Context;
 use crate::control::members::peers::Peers;
 use crate::health::Verdict;
@@ -28,6 +28,9 @@ pub struct Repairs {
     passes: [RepairPass; 2],
     /// How many waves a member has lately got through in good time.
     stretch_waves: Option<Wave>,
+    /// So many more stretches may be under way if their waves are not covered. It grows by one for each large stretch that
+    /// ends in good time, and is 0 while live work is late.
+    further_errands: usize,
     turn: usize,
     members_up: usize,
     /// Earlier waves wait, since a change of the roster waits for these.
@@ -94,6 +97,9 @@ impl Repairs {
                 pass.resume_us = pass.resume_us.min(cx.mono_us() + RETRY.base_us);
             }
         }
+        if cx.bus.net.slack.is_loaded() || judged.1.due.is_empty() {
+            self.further_errands = 0;
+        }
         for errand in &mut self.errands {
             let is_lost = |it: &mut BusyCutter| !peers.is_up(it.id) || cx.since(it.since_us) > OPERATION_US / 2;
             errand.failures += u32::from(errand.cutter.take_if(is_lost).is_some());
@@ -120,7 +126,9 @@ impl Repairs {
         let busy = self.errands.iter().filter(|it| it.cutter.is_some()).count();
         for (is_urgent, members) in [true, false].into_iter().zip(MEMBERS_PER_ERRAND) {
             let is_waiting = |it: &RepairErrand| it.cutter.is_none() && it.order.is_urgent == is_urgent;
-            if busy <= self.members_up / members
+            // The leader is left out.
+            let further = self.further_errands.min(self.members_up.saturating_sub(self.members_up / members + 2));
+            if busy <= self.members_up / members + if is_urgent { further } else { 0 }
                 && let Some(place) =
                     self.errands.iter().position(is_waiting).or_else(|| self.begin(cx, is_urgent, judged))
                 && let Some(id) = self.choose(cx, peers, &self.errands[place].order)
@@ -216,8 +224,11 @@ impl Repairs {
                 }
                 let known = self.stretch_waves.unwrap_or(STRETCH_WAVES_FIRST);
                 let in_time = if cx.is_past(cutter.since_us, PROMISE) { waves / 2 } else { known.max(2 * waves) };
-                let fitting = waves.saturating_mul(STRETCH_BYTES as Wave) / bytes.max(1) as Wave;
+                let fitting = waves.saturating_mul(stretch_bytes(cx) as Wave) / bytes.max(1) as Wave;
                 self.stretch_waves = Some(fitting.min(in_time).clamp(1, STRETCH_WAVES_MAX));
+                if order.is_urgent && bytes >= stretch_bytes(cx) / 4 && !cx.is_past(cutter.since_us, PROMISE) {
+                    self.further_errands = (self.further_errands + 1).min(self.members_up);
+                }
                 (order.first, errand.failures) = (order.first.saturating_add(waves.max(1)), 0);
             }
             RepairOutcome::Missing { wave, for_good, has_timed_out } => {
@@ -229,6 +240,7 @@ impl Repairs {
                     pass.has_failed |= errand.failures == TRIES_MAX;
                     pass.has_timed_out |= has_timed_out;
                     if has_timed_out {
+                        self.further_errands /= 2;
                         self.stretch_waves = Some((order.last - order.first) / 4 + 1);
                     }
                 }
@@ -245,5 +257,38 @@ impl RepairPass {
         let rest_us = (cx.allow(RETRY) << self.repeats.min(DOUBLINGS_MAX)).max(self.longest_us.min(PROMISE.base_us));
         let resume_us = cx.mono_us() + rest_us;
         *self = Self { resume_us, failures, repeats: self.repeats, head: self.head.take(), ..Self::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::coverage::CoverageRow;
+    use super::*;
+
+    /// How many of 150 members have a stretch in each round, if all end in time with so many bytes.
+    fn cutters(bytes: usize, load_us: [Micros; 5]) -> [usize; 5] {
+        let (mut cx, mut peers, mut repairs) = (Context::for_tests(), Peers::default(), Repairs::default());
+        (0..150).for_each(|id| peers.insert(NodeId(id), 1, true, 0));
+        let roll = CoverageRoll { rows: vec![CoverageRow::default()], first: 1, ..CoverageRoll::default() };
+        let mut coverage = Coverage::default();
+        coverage.due =
+            vec![Due { first: 1, last: 1 << 30, k: None, is_urgent: true, takers: [0].into_iter().collect() }];
+        load_us.map(|load_us| {
+            cx.bus.net.slack.bear(load_us);
+            repairs.review(&mut cx, &peers, RosterVersion::default(), (&roll, &coverage));
+            let busy =
+                Vec::from_iter(repairs.errands.iter().filter(|it| it.cutter.is_some()).map(|it| it.order.clone()));
+            for RepairOrder { token, roster, first, last, .. } in &busy {
+                repairs.on_outcome(&mut cx, *roster, *token, RepairOutcome::Sent { waves: last + 1 - first, bytes });
+            }
+            busy.len()
+        })
+    }
+
+    #[test]
+    fn a_large_repair_spreads_to_all_members_unless_live_work_is_late() {
+        assert_eq!(cutters(2 << 20, [0; 5]), [38, 76, 149, 149, 149]);
+        assert_eq!(cutters(1000, [0; 5]), [38; 5]);
+        assert_eq!(cutters(2 << 20, [0, 0, 0, 1_000_000, 1_000_000]), [38, 76, 149, 38, 38]);
     }
 }

@@ -5,6 +5,7 @@ use crate::context::Context;
 use crate::context::blob_cache::BlobFetch;
 use crate::context::job::JobId;
 use crate::log::block_fetch::{BlockFetch, FetchState};
+use crate::net::LINKS_MAX;
 use crate::protocol::backfill::StretchStart;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::repair::{RepairOrder, RepairOutcome};
@@ -12,14 +13,22 @@ use crate::protocol::view::View;
 use crate::types::timeout::TICK_US;
 use crate::types::{Micros, NodeId, Wave};
 
+const STRETCH_BYTES_MIN: usize = 2 << 20;
+/// A stretch costs some packets for each member, and each of those as much as half of this.
+const STRETCH_BYTES_PER_MEMBER: usize = 64 << 10;
+const STRETCH_BYTES_MAX: usize = 16 << 20;
+
 /// A stretch has as many waves as are likely to come to this, with their blobs. It ends early at twice as much.
-pub const STRETCH_BYTES: usize = 2 << 20;
+pub fn stretch_bytes(cx: &Context) -> usize {
+    (cx.bus.net.members.len() * STRETCH_BYTES_PER_MEMBER).clamp(STRETCH_BYTES_MIN, STRETCH_BYTES_MAX)
+}
 
 pub struct Stretch {
     step: StretchStep,
     first: Wave,
     last: Wave,
     bytes: usize,
+    bytes_max: usize,
     began_us: Micros,
 }
 
@@ -29,10 +38,23 @@ enum StretchStep {
     Fetching(Vec<Rebuilt>, BlobFetch),
 }
 
+/// Among many members the keepers cannot serve all cutters, and to ask all takes four times the packets that are needed.
+/// Each cutter begins with itself.
+fn likely_holders(cx: &Context, view: &View, order: &RepairOrder) -> Option<Vec<NodeId>> {
+    let from_me = view.up.iter().copied().cycle().skip(view.up.partition_point(|&node| node < cx.me));
+    let others = from_me.take(view.up.len()).filter(|&node| node != view.leader && !order.is_for(node, order.first));
+    let holders = Vec::from_iter(others.take(usize::from(order.k) / 4 * 5 + 4));
+    (cx.bus.net.members.len() > LINKS_MAX && holders.len() >= order.k.into()).then_some(holders)
+}
+
 impl Stretch {
-    pub fn start(cx: &mut Context, view: &View, first: Wave, last: Wave) -> Self {
-        let step = StretchStep::Reading(BlockFetch::start(cx, view, first, last));
-        Self { step, first, last, bytes: 0, began_us: cx.mono_us() }
+    pub fn start(cx: &mut Context, view: &View, order: &RepairOrder) -> Self {
+        let &RepairOrder { first, last, .. } = order;
+        let step = StretchStep::Reading(match likely_holders(cx, view, order) {
+            Some(holders) => BlockFetch::start_among(cx, holders, first, last),
+            None => BlockFetch::start(cx, view, first, last),
+        });
+        Self { step, first, last, bytes: 0, bytes_max: 2 * stretch_bytes(cx), began_us: cx.mono_us() }
     }
 
     pub fn is_fetching(&self, token: u64) -> bool {
@@ -88,7 +110,7 @@ impl Stretch {
     }
 
     /// Takes the outcome of its job. It is over once it gives a cut.
-    pub fn on_recoded(&mut self, job: JobId, recoded: Recoded) -> Option<StretchStart> {
+    pub fn on_recoded(&mut self, job: JobId, recoded: Recoded, order: &RepairOrder) -> Option<StretchStart> {
         if !matches!(self.step, StretchStep::Recoding(own) if own == job) {
             return None;
         }
@@ -98,8 +120,12 @@ impl Stretch {
             }
             Recoded::Rebuilt(blocks) => blocks,
         };
+        // The first may be one that a reader could not get.
+        for block in blocks.iter_mut().skip(1).filter(|it| !order.has_taker(it.whole.wave)) {
+            block.blob_refs.clear();
+        }
         blocks.retain(|block| {
-            let fits = self.bytes < 2 * STRETCH_BYTES;
+            let fits = self.bytes < self.bytes_max;
             self.bytes += if fits { block.bytes() } else { 0 };
             fits
         });
