@@ -106,7 +106,9 @@ impl CheckpointWriter {
         }
         let (view, bytes) = (&cluster_state.view, saved.bytes());
         (self.last, self.saved, self.allowed) = (wave, saved.into(), 0);
-        let wait_us = if view.has_relays { (self.cell as usize * bytes / BYTES_PER_US) as Micros } else { 0 };
+        // The leader paces the states that go into blobs.
+        let is_paced = view.has_relays && limits(cx, cluster_state).inlines(&self.saved);
+        let wait_us = if is_paced { (self.cell as usize * bytes / BYTES_PER_US) as Micros } else { 0 };
         self.stage = WritingStage::Queued(cx.mono_us() + wait_us % BEHIND.base_us);
         self.send(cx, cluster_state, true);
     }
