@@ -77,7 +77,9 @@ impl Collection {
         self.turns = WritingTurns::new(cx, last_us);
         // In a smaller cluster each cell has a near runner, which speaks first and holds an edit's waves least.
         let is_heavy = |state: &CellState| cx.spares_live_path() && state.bytes > self.turns.light_bytes(cx);
-        self.unplanned = (0..).zip(latest.states()).filter(|(_, it)| is_heavy(it)).map(|(cell, _)| cell).collect();
+        // After an edit, the states that it carries over follow those of the cells.
+        let states = self.missing.keys().zip(latest.states());
+        self.unplanned = states.filter(|(_, it)| is_heavy(it)).map(|(&cell, _)| cell).collect();
     }
 
     /// Gives the heavy cells, the first time that it is asked.
