@@ -333,6 +333,17 @@ mod tests {
     }
 
     #[test]
+    fn so_does_one_that_starts_where_the_map_was_empty_and_not_saved() {
+        let (mut map, mut twin) = (KeyMap::default(), KeyMap::default());
+        map.insert(1, 1);
+        save(&map, Some(RuleSet::Seven));
+        map.remove(1);
+        map.insert(2, 2);
+        twin.insert(2, 2);
+        assert_eq!(save(&map, Some(RuleSet::Seven)), save(&twin, Some(RuleSet::Seven)));
+    }
+
+    #[test]
     fn damaged_layers_are_refused_or_can_be_saved_again() {
         let (mut rng, mut map) = (Xoshiro256PlusPlus::seed_from_u64(1), KeyMap::default());
         for round in 0..40 {

@@ -104,6 +104,8 @@ pub(super) struct Ranks {
     strays: BTreeMap<u64, u8>,
     /// By layer, how many keys have their home there.
     residents: Vec<usize>,
+    /// How many keys have a row.
+    len: usize,
 }
 
 impl Ranks {
@@ -116,13 +118,13 @@ impl Ranks {
         let roll = KeyRoll::of(&layers[0]).filter(|_| layers.len() <= LAYERS_MAX + 1);
         let roll = roll.ok_or(Error::DeserializeBadEncoding)?;
         let (homes, residents) = (vec![NO_HOME; roll.len], vec![0; layers.len()]);
-        Ok(Self { roll, homes, strays: BTreeMap::new(), residents }.into())
+        Ok(Self { roll, homes, strays: BTreeMap::new(), residents, len: 0 }.into())
     }
 
     /// Shows each key's newest row.
     pub fn open(layers: &[Layer], each: EachRow) -> Result<Box<Self>> {
         let mut ranks = Self::without_homes(layers)?;
-        let Self { roll, homes, strays, residents } = &mut *ranks;
+        let Self { roll, homes, strays, residents, len } = &mut *ranks;
         for (number, layer) in layers.iter().enumerate().skip(1).rev() {
             read(layer, roll, |rank, key, row| {
                 let home = homes.get_mut(rank).unwrap_or_else(|| strays.entry(key).or_insert(NO_HOME));
@@ -130,6 +132,7 @@ impl Ranks {
                     return Ok(());
                 }
                 (*home, residents[number]) = (number as u8, residents[number] + 1);
+                *len += usize::from(row.is_some());
                 each(key, row)
             })?;
         }
@@ -143,7 +146,9 @@ impl Ranks {
         changed: &[u64],
         rows: &dyn RowSource,
     ) -> Result<Box<Self>> {
-        let kept = old.and_then(|mut ranks| {
+        // If as many keys have changed as it had, it may have been empty at a checkpoint. Its owner need not have saved it
+        // then, so a twin that began there has no layers.
+        let kept = old.filter(|ranks| changed.len() < ranks.len).and_then(|mut ranks| {
             let stray_count = ranks.strays.len();
             let homeless = ranks.evict(changed, rows);
             ranks.is_fit(ranks.strays.len() > stray_count, rows.len()).then_some((ranks, homeless))
@@ -160,6 +165,7 @@ impl Ranks {
         };
         let numbers = ranks.drop_layers(layers, homeless);
         ranks.write(layers, &numbers, rows)?;
+        ranks.len = rows.len();
         Ok(ranks)
     }
 
