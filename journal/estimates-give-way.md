@@ -26,7 +26,18 @@ An interval that overlaps expired readings may cease to count, but never begins 
 | **Both: the source displaces those ahead of the next actual reading, and the track judges actual readings alone** | Chosen. |
 
 The track remembers only the last estimate. If the next believed reading lies beyond it, the rest of the rise follows it. Otherwise one amount offsets all that the estimates added.
-So the total is that of the actual readings, also after a glitch or when the estimates have expired. An estimate that starts a dial counts only if the first actual reading is within its reach, and that reading is believed as any first one.
+So the total is that of the actual readings, also after a glitch or when the estimates have expired.
+
+An estimate that starts a dial is the exception, since no actual reading gives the start.
+
+| Option | Why not |
+|---|---|
+| Always take it as an actual reading | After a removal it may be of the old meter. The jump to the new one was billed as 888,010 for 40. |
+| Drop a first rise that is beyond a new meter's reach | Built and undone. A household's month in Wh is beyond it, so 480,000 became 30,000. |
+| Count any jump from it only at the pace of the next rise | A home that stands empty after its first reading would lose real use. |
+| **Ask for that pace only after a removal, and list the jump that fails** | Chosen. Elsewhere an exact estimate gives the total of an actual reading. |
+
+A reading of 0 displaces no estimate, since it may be a blank. The next one that is not 0 decides.
 
 An estimate beyond the dial's reach adds nothing. A first draft doubted none, and a model tester got 895,010 billed for 30 when such an estimate was its meter's last reading.
 

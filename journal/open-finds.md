@@ -24,4 +24,6 @@ With one of three copies changed and another away, the two that are left differ,
 
 | Find | Cause, by reading |
 |---|---|
+| A low glitch displaces a dial's first estimate | An estimated 5000, then 7, 5020, 5030 and 5040 give 5,033 for 40. The source displaces by the next actual reading alone, and only the track could tell a glitch. |
+| A low first estimate sets the pace | The first rise is judged and learned as from an actual reading, so that an exact estimate changes no total. |
 | Refused names delay MQTT | Each takes 5 ms, so 2,000 held a sound reading up for 10 s. |

@@ -1,7 +1,11 @@
 //! The oracle and the engine were written apart. They must agree on every value, errors and their causes included.
 
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use serde_json::json;
 use std::sync::Arc;
-use wavefront_graph::{Engine, Graph, GraphSpec, Kinds, SignalId, Update, Value, WaveTime};
+use wavefront_graph::{Engine, Graph, GraphSpec, Kinds, Quality, SignalId, Update, Value, WaveTime};
 use wavefront_workload::{Draw, Oracle, Schedule, Shape, Size, edited_engine, whole_engine};
 
 struct Pair {
@@ -98,7 +102,7 @@ fn read(pair: &mut Pair, wave: u64, second: u64, value: i64) {
 }
 
 fn metered(peak_of: &str) -> GraphSpec {
-    let spec = serde_json::json!({"sources": [{"name": "meter"}], "reactors": [
+    let spec = json!({"sources": [{"name": "meter"}], "reactors": [
         {"name": "a", "kind": "register", "inputs": ["meter"]},
         {"name": "b", "kind": "register", "inputs": ["meter"]},
         {"name": "total", "kind": "total", "inputs": ["a"]},
@@ -147,4 +151,27 @@ fn a_bill_holds_updates_while_its_price_is_an_error() {
     assert_eq!(bill_after(1, 2, 10), Value::Int(20));
     assert!(bill_after(2, i64::MAX, 5).is_error());
     assert_eq!(bill_after(3, 1 - i64::MAX, 1), Value::Int(20 + 6 * 3));
+}
+
+#[test]
+fn they_agree_on_estimates_among_blanks_glitches_and_removals() {
+    let faces = [json!({}), json!({"net": true}), json!({"rollover": 100_000})];
+    for (count, seed) in (3..14).flat_map(|count| (0..200).map(move |seed| (count, seed))) {
+        let random = &mut Xoshiro256PlusPlus::seed_from_u64(100_000 * count + seed);
+        let mut face = faces.choose(random).unwrap().clone();
+        face["no_meter"] = json!(-1);
+        let spec = json!({"sources": [{"name": "meter"}], "reactors": [
+            {"name": "use", "kind": "register", "inputs": ["meter"], "params": face}]});
+        let (mut pair, mut case) = (Pair::new(&GraphSpec::from_json(&spec.to_string()).unwrap()), face.to_string());
+        for wave in 1..=count {
+            let (nth, glitch) = (random.random_range(0..12), random.random_range(0..100_000));
+            let shown = 70_000 + 9 * nth as i64;
+            let value = *[0, 0, -1, u32::MAX.into(), glitch, glitch, shown, shown, shown].choose(random).unwrap();
+            let update = Update::new(SignalId(0), 0, random.random_ratio(11, 12).then_some(Value::Int(value)));
+            let (at_ms, quality) = (nth * 1000, *[Quality::Actual, Quality::Estimated].choose(random).unwrap());
+            let update = Update { at_ms: Some(at_ms), revision: wave, ..update }.with_quality(quality);
+            case += &format!(", {quality:?} {:?} at {at_ms}", update.value);
+            pair.step(&case, wave, 100_000 + wave, &[update]);
+        }
+    }
 }

@@ -50,9 +50,10 @@ impl DialRules {
         number(reading).filter(|it| self.rollover.is_none_or(|all| (0.0..all as f64).contains(&it.to_float())))
     }
 
-    /// Whether the estimates before it answer to no later reading.
+    /// Whether the estimates before it answer to no later reading. A dial at 0 may be blank.
     fn is_bound(self, reading: &Datum) -> bool {
-        reading.count > 0 && (self.is_removal(reading) || (is_actual(reading) && self.shown(reading).is_some()))
+        let is_read = || is_actual(reading) && self.shown(reading).is_some_and(|it| it.to_float() != 0.0);
+        reading.count > 0 && (self.is_removal(reading) || is_read())
     }
 
     fn contradicts(self, bound: &Datum, estimate: &Datum) -> bool {

@@ -85,14 +85,14 @@ pub struct Dial {
     belief: Option<Belief>,
     /// The first and the last reading that have shown a doubted value.
     doubt: Option<[Quantity; 2]>,
-    /// The newest reading is one that the dial cannot show.
+    /// The newest reading is one that the dial cannot show, or a removal.
     is_off: bool,
     /// The meter before this one, this one's start, and how many rises there were then, unless an estimate has counted since.
     former: Option<Box<(Belief, Quantity, Option<usize>)>>,
     /// The last estimate that has counted since the reading of its belief.
     estimate: Option<Quantity>,
-    /// Its belief is in an estimate too, as it has had no actual reading.
-    is_estimated: bool,
+    /// Its belief is in an estimate too, which may be of a meter that was taken out.
+    may_be_exchanged: bool,
     /// Its belief is in an expired reading that nothing has judged, and from which none has gone on.
     is_unproven: bool,
     /// The time of such a reading, once two others have gainsaid it.
@@ -122,10 +122,14 @@ impl Dial {
             is_off: false,
             former: None,
             estimate: None,
-            is_estimated: false,
+            may_be_exchanged: false,
             is_unproven: false,
             given_up_ms: None,
         }
+    }
+
+    pub fn removed() -> Self {
+        Self { is_off: true, ..Self::new() }
     }
 
     /// After the `last` reading that has expired. Of what another face has made of those, it keeps only the belief.
@@ -139,8 +143,8 @@ impl Dial {
             (former.filter(|it| !it.is_unproven), |it: &Quantity| is_reading(it.value) && !face.lacks(it.value));
         let belief = former.as_ref().and_then(|it| it.belief).filter(|it| can_show(&it.high));
         let former = belief.and(former).filter(|it| it.estimate.as_ref().is_some_and(can_show));
-        let (estimate, is_estimated) = former.map_or((None, false), |it| (it.estimate, it.is_estimated));
-        let mut dial = Self { belief, estimate, is_estimated, ..Self::new() };
+        let (estimate, may_be_exchanged) = former.map_or((None, false), |it| (it.estimate, it.may_be_exchanged));
+        let mut dial = Self { belief, estimate, may_be_exchanged, ..Self::new() };
         if belief.is_none_or(|it| it.high.at != last.at) {
             dial.read(face, (last, is_estimate && belief.is_some()), &mut Rises::default());
         }
@@ -166,10 +170,10 @@ impl Dial {
     /// Gives how far this reading has advanced it, and in what time.
     pub fn read(&mut self, face: Face, (reading, is_estimate): (Quantity, bool), rises: &mut Rises) -> (Number, u64) {
         let new = Quantity { value: reading.value.to_float_if(face.is_float), ..reading };
-        self.is_off = face.lacks(new.value);
+        let was_off = std::mem::replace(&mut self.is_off, face.lacks(new.value));
         let (Some(belief @ Belief { high, .. }), false) = (self.belief, self.is_off) else {
             if is_estimate && !self.is_off {
-                (self.estimate, self.is_estimated) = (Some(new), true);
+                (self.estimate, self.may_be_exchanged) = (Some(new), was_off);
             }
             return self.read_actual(face, new, rises).1;
         };
@@ -191,15 +195,12 @@ impl Dial {
         // What the estimates have added is offset, unless the dial stays where it was, or passes them on its way.
         let (count, ahead) = (rises.items().len(), face.way(&high, &estimate));
         add_rise(rises, Number::ZERO - ahead.unwrap_or_default(), &high, &estimate);
-        let (from, added) = match std::mem::take(&mut self.is_estimated) {
-            true => self.read_first_actual(face, belief, new, rises),
-            false => self.read_actual(face, new, rises),
-        };
+        let (from, added) = self.read_actual(face, new, rises);
         if from.is_none() && self.belief.is_some_and(|it| it.high == high) {
             rises.truncate(count);
             return added;
         }
-        self.estimate = None;
+        (self.estimate, self.may_be_exchanged) = (None, false);
         let passes = from == Some(high)
             && ahead.is_some_and(|ahead| if face.is_net { !face.is_far(added.0) } else { !ahead.exceeds(added.0) });
         let Some(rest) = face.way(&estimate, &new).filter(|_| passes) else { return added };
@@ -208,22 +209,11 @@ impl Dial {
         (rest, since(&estimate))
     }
 
-    /// It starts the dial anew. It has risen from the estimate that did so before only if it is within that one's reach.
-    fn read_first_actual(
-        &mut self,
-        face: Face,
-        start: Belief,
-        new: Quantity,
-        rises: &mut Rises,
-    ) -> (Option<Quantity>, (Number, u64)) {
-        self.belief = Some(Belief { high: new, ..start });
-        let rise = match face.is_net {
-            true => face.way(&start.high, &new).filter(|&swing| size(swing) <= start.reach(&new)),
-            false => face.turn_within(start.high.value, new.value, start.reach(&new), 2.0),
-        };
-        let Some(rise) = rise else { return (None, (Number::ZERO, 0)) };
-        add_rise(rises, rise, &start.high, &new);
-        (Some(start.high), (rise, new.at.date_ms.saturating_sub(start.high.at.date_ms)))
+    /// Whether the reading of its belief leads nowhere, given the jump to a doubted value and the rise from that to the new one.
+    fn gives_up(&self, belief: Belief, [first, last, new]: [&Quantity; 3], jump: Number, rise: Number) -> bool {
+        let step = quarters(last, new);
+        let paced = Belief { pace: size(rise) / step, step, ..belief };
+        self.is_unproven || (self.may_be_exchanged && jump.as_f64() > belief.reach(first).max(paced.reach(first)))
     }
 
     /// The same as if there were no estimates. Also gives the reading that it has risen from.
@@ -295,7 +285,9 @@ impl Dial {
         };
         let rollover = || face.turn_within(high, first.value, belief.reach(&first), 2.0);
         match first.value.exceeds(high).then(|| first.value - high).or_else(rollover) {
-            _ if self.is_unproven => self.given_up_ms = Some(belief.high.at.date_ms),
+            _ if self.gives_up(belief, [&first, &last, &new], first.value - high, value - last.value) => {
+                self.given_up_ms = Some(belief.high.at.date_ms)
+            }
             Some(jump) => add_rise(rises, jump, &belief.high, &first),
             None => self.former = Some(Box::new((belief, last, Some(rises.items().len())))),
         }
@@ -319,7 +311,7 @@ impl Dial {
             return None;
         };
         let jump = face.swing(belief.high.value, first.value);
-        if self.is_unproven {
+        if self.gives_up(belief, [&first, &last, &new], jump, face.swing(last.value, new.value)) {
             self.given_up_ms = Some(belief.high.at.date_ms);
         } else if jump.exceeds(Number::ZERO) || size(jump) <= belief.reach(&first) {
             add_rise(rises, jump, &belief.high, &first);

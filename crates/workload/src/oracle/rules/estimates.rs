@@ -141,10 +141,11 @@ impl Meter {
                 continue;
             }
             let (shown, retires) = (dial.and_then(|it| it.shown(entry)), dial.is_some_and(|it| it.retires(entry)));
-            actual = if entry.is_estimate() { actual } else { shown.or(actual) }.filter(|_| !retires);
-            let is_ahead =
-                dial.zip(shown).zip(actual).is_some_and(|((dial, shown), actual)| dial.is_ahead(shown, actual));
-            bound_ms = if retires || (shown.is_some() && !entry.is_estimate()) { entry.at.time_ms } else { bound_ms };
+            let read = shown.filter(|it| !entry.is_estimate() && !it.is_zero());
+            actual = read.or(actual).filter(|_| !retires);
+            let is_ahead = entry.is_estimate()
+                && dial.zip(shown).zip(actual).is_some_and(|((dial, shown), actual)| dial.is_ahead(shown, actual));
+            bound_ms = if retires || read.is_some() { entry.at.time_ms } else { bound_ms };
             let is_cut_off = self.unkept_ms.is_some_and(|ms| (entry.at.time_ms..bound_ms).contains(&ms));
             let is_final = entry.at.time_ms < self.horizon_ms() || is_cut_off;
             let is_contradicted = if is_final { entry.is_contradicted } else { is_ahead };

@@ -169,8 +169,8 @@ impl Meter {
         });
         let (is_retired, is_first) = (metering.retires(last.value), former.is_none());
         let mut dial = match former {
-            Some(former) if former.is_retired => Dial::new(),
-            _ if is_retired => Dial::new(),
+            Some(former) if former.is_retired => Dial::removed(),
+            _ if is_retired => Dial::removed(),
             former => {
                 Dial::after(former.map(|it| it.dial), face, (last, is_estimate), |value| !metering.retires(value))
             }
@@ -207,7 +207,7 @@ impl Track {
         }
         match self.metering.method {
             Method::Dial(_) if self.is_retired => {
-                let from_ms = std::mem::replace(&mut self.dial, Dial::new()).doubted_from_ms();
+                let from_ms = std::mem::replace(&mut self.dial, Dial::removed()).doubted_from_ms();
                 self.unconfirmed.extend(from_ms.map(|from_ms| from_ms..sample.at.time_ms));
             }
             _ if self.is_retired => {}

@@ -92,8 +92,8 @@ pub(super) struct Dial<N: Number> {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct DialEstimate<N> {
     last: ShownReading<N>,
-    /// The anchor is an estimate too, so the dial awaits its first actual reading.
-    has_started_it: bool,
+    /// The anchor is an estimate too, and follows a removal. So it may be of the meter that was taken out.
+    follows_removal: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -143,7 +143,7 @@ enum Verdict {
     Believed,
     Doubted,
     Ignored,
-    /// It is believed, and shows that the reading with which an unproven dial began cannot be.
+    /// It is believed, and shows that the unproven reading or the estimate with which the dial began cannot be.
     Restarted,
     /// It is an estimate that counts.
     Estimated,
@@ -207,6 +207,13 @@ impl<N: Number> ShownReading<N> {
 }
 
 impl Pace {
+    fn after<N: Number>(self, turn: Turn<N>, quarters: u64) -> Self {
+        Self {
+            fastest: self.fastest.max(turn.size().abs().rounded().min(f64::MAX) / quarters as f64),
+            interval: Some(self.interval.map_or(quarters, |interval| interval.min(quarters))),
+        }
+    }
+
     /// So many of its largest rises.
     fn rises(self, count: u64) -> Size {
         self.over(count * self.interval.unwrap_or(0))
@@ -419,25 +426,8 @@ impl<N: Number> Dial<N> {
         };
         self.former.iter_mut().for_each(|former| former.added = None);
         made.add_own(turn.between(from, shown).pieces(key), shown.at_ms.saturating_sub(from.at_ms));
-        self.estimate.get_or_insert_with(|| Box::new(DialEstimate { last: shown, has_started_it: false }));
+        self.estimate.get_or_insert_with(|| Box::new(DialEstimate { last: shown, follows_removal: false }));
         Verdict::Estimated
-    }
-
-    /// It is believed and sets no pace, like any first reading. The estimates before it count only if they can lead there.
-    fn take_first_actual(
-        &mut self,
-        face: &Face,
-        [start, shown]: [ShownReading<N>; 2],
-        key: u64,
-        made: &mut Made,
-    ) -> Verdict {
-        let reach = face.capped::<N>(self.pace.reach(start, start.quarters_to(shown)), 2);
-        if let Some(turn) = face.way(start, shown).filter(|it| it.size().abs() <= reach) {
-            made.add_own(turn.between(start, shown).pieces(key), shown.at_ms.saturating_sub(start.at_ms));
-        } else if let Some(estimate) = self.estimate.take() {
-            made.pieces.extend(face.offset(start, estimate.last, key));
-        }
-        Verdict::Believed
     }
 
     /// After the judgement of an actual reading, whose pieces begin at `first`. Once the dial has left its `anchor`, it has
@@ -517,15 +507,13 @@ impl<N: Number> Rule for Dial<N> {
         self.verdict = match (shown, anchor) {
             (None, _) => Verdict::Ignored,
             (Some(last), None) if sample.is_provisional => {
-                (self.high, self.estimate) = (shown, Some(Box::new(DialEstimate { last, has_started_it: true })));
+                let estimate = DialEstimate { last, follows_removal: self.is_blank() };
+                (self.high, self.estimate) = (shown, Some(Box::new(estimate)));
                 Verdict::Estimated
             }
             (_, None) => Verdict::Believed,
             (Some(shown), Some(high)) if sample.is_provisional => {
                 self.take_estimate(face, [high, shown], sample.key, made)
-            }
-            (Some(shown), Some(start)) if self.estimate.as_ref().is_some_and(|it| it.has_started_it) => {
-                self.take_first_actual(face, [start, shown], sample.key, made)
             }
             (Some(shown), Some(high)) => {
                 let (is_proven, doubt) = (self.high.is_some(), self.doubt.take().map(|doubt| *doubt));
@@ -679,7 +667,7 @@ impl<N: Number> Judge<'_, N> {
         let Some([first, last]) = self.doubt.filter(|[it, _]| it.value < shown.value).filter(goes_on) else {
             return Verdict::Doubted;
         };
-        if !self.is_proven {
+        if !self.is_proven || self.is_another_meter([first, last], [high.up_to(first), last.up_to(shown)]) {
             return self.restart(last, last.up_to(shown));
         }
         if let Some(jump) = (first.value > high.value).then(|| high.up_to(first)).or_else(|| self.rise_to(first)) {
@@ -700,15 +688,22 @@ impl<N: Number> Judge<'_, N> {
         }
         let is_nearer = |&[it, _]: &[ShownReading<N>; 2]| face.shortest(it, shown).size().abs() < turn.size().abs();
         let Some([first, last]) = self.doubt.filter(is_nearer) else { return Verdict::Doubted };
-        if !self.is_proven {
-            return self.restart(last, face.shortest(last, shown));
+        let (jump, next) = (face.shortest(high, first), face.shortest(last, shown));
+        if !self.is_proven || self.is_another_meter([first, last], [jump, next]) {
+            return self.restart(last, next);
         }
         // A fall beyond reach is a new meter.
-        let jump = face.shortest(high, first);
         if jump.size() > Size::default() || jump.size().abs() <= self.reach(first) {
             self.count(jump.between(high, first));
         }
-        self.advance(last, face.shortest(last, shown))
+        self.advance(last, next)
+    }
+
+    /// Whether the jump to a doubted value comes from an estimate after a removal, and the next turn is too slow to lead there.
+    fn is_another_meter(&self, [first, last]: [ShownReading<N>; 2], [jump, next]: [Turn<N>; 2]) -> bool {
+        let pace = Pace::default().after(next, last.quarters_to(self.shown));
+        self.dial.estimate.as_ref().is_some_and(|it| it.follows_removal)
+            && jump.size() > self.reach(first).max(pace.reach(self.high, self.high.quarters_to(first)))
     }
 
     fn reach(&self, to: ShownReading<N>) -> Size {
@@ -765,9 +760,7 @@ impl<N: Number> Judge<'_, N> {
     }
 
     fn advance(&mut self, from: ShownReading<N>, turn: Turn<N>) -> Verdict {
-        let (quarters, Pace { fastest, interval }) = (from.quarters_to(self.shown), &mut self.dial.pace);
-        *fastest = fastest.max(turn.size().abs().rounded().min(f64::MAX) / quarters as f64);
-        *interval = Some(interval.map_or(quarters, |interval| interval.min(quarters)));
+        self.dial.pace = self.dial.pace.after(turn, from.quarters_to(self.shown));
         self.dial.former.take_if(|former| self.shown.value >= former.high.value);
         let earlier = self.made.pieces.len();
         self.count(turn.between(from, self.shown));
