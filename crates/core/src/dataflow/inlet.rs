@@ -310,6 +310,8 @@ impl Inlet {
             }
             // They were on their way when the gap was reported.
             (Flow::Frames { pull, .. }, _) if pull != feed.pull => return,
+            // None is missing, but this runner's snapshot was later than its twin's, which came first.
+            (Flow::Frames { first, .. }, Some(_)) if first == feed.released + 1 => FeedState::Due,
             (Flow::Frames { .. }, _) => {
                 cx.debug("frames_missed", format!("from {:?} to {:?}", self.stream.producer, self.stream.consumer));
                 FeedState::Due
