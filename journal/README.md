@@ -17,5 +17,5 @@ Each entry records one design decision: the problem, every option that was tried
 | Readers and history | [Serving readers apart](readers-apart.md) · [Reading millions of keys](reading-millions-of-keys.md) · [The series of a level](series-of-a-level.md) · [History from the log](history-from-the-log.md) · [A long history, and explanations without a search](a-long-history.md) · [History that a named sink is owed](owed-history.md) · [Repairing history lazily, by slot](lazy-repair-of-history.md) · [Counting only fragments that fit](fragments-that-fit.md) · [The pace of a large repair](the-pace-of-a-large-repair.md) |
 | Imports and connectors | [Importing files](importing.md) · [Files of any size](files-of-any-size.md) · [A note with each batch](a-note-with-each-batch.md) · [Imports that go by a note](imports-from-a-note.md) · [Connectors](connectors.md) · [A round of Kafka is a file](kafka-rounds.md) · [Sources judge MQTT's repeats](mqtt-repeats.md) · [What a server keeps between two connections](what-a-server-keeps.md) · [A statement for each meter, through a connector](statements-to-postgres.md) · [Imports that do not guess](imports-that-do-not-guess.md) · [Connectors that do not guess](connectors-that-do-not-guess.md) · [A webhook that gives up on nothing](webhooks.md) |
 | Operating | [Closed by default](closed-by-default.md) · [Watching a cluster from any one node](watching-a-cluster.md) · [Keys on the page](keys-on-the-page.md) · [Health follows the outputs](health-by-outputs.md) · [Rolling upgrades](rolling-upgrades.md) · [Opening version 7](opening-version-7.md) |
-| Speed and scale | [The express lane](express-lane.md) · [The packets of bulk](packets-of-bulk.md) · [Young checkpoints](young-checkpoints.md) · [Cheap checkpoints](cheap-checkpoints.md) · [Bulk on 150 small machines](bulk-at-scale.md) · [The engine's speed](engine-speed.md) · [Between the client and the core](between-client-and-core.md) · [Updates for each core](updates-for-each-core.md) · [Sixty million updates a second through one leader](sixty-million.md) · [Past one leader: ingest shards](past-one-leader.md) · [Batches in the log, or references to them](batches-or-references.md) · [The rate for each node](rate-for-each-node.md) · [What the fixes since 0.2.0 cost](the-cost-of-the-fixes.md) · [What the fixes since 0.4.0 cost](the-cost-of-0.5.0.md) · [What 0.6.0 gains and costs](the-cost-of-0.6.0.md) · [The national load at size](the-slice.md) · [The national load on 150 small machines](the-full-size.md) · [Where the time goes on those machines](where-the-time-goes.md) · [Earlier figures from separate machines](earlier-figures-at-scale.md) · [Why some loads were slower than on 0.3.0](slower-than-the-release.md) · [Figures of earlier releases](earlier-figures.md) |
+| Speed and scale | [The express lane](express-lane.md) · [The packets of bulk](packets-of-bulk.md) · [Against 0.6.0 on one machine](against-0-6-0-on-one-machine.md) · [Young checkpoints](young-checkpoints.md) · [Cheap checkpoints](cheap-checkpoints.md) · [Bulk on 150 small machines](bulk-at-scale.md) · [The engine's speed](engine-speed.md) · [Between the client and the core](between-client-and-core.md) · [Updates for each core](updates-for-each-core.md) · [Sixty million updates a second through one leader](sixty-million.md) · [Past one leader: ingest shards](past-one-leader.md) · [Batches in the log, or references to them](batches-or-references.md) · [The rate for each node](rate-for-each-node.md) · [What the fixes since 0.2.0 cost](the-cost-of-the-fixes.md) · [What the fixes since 0.4.0 cost](the-cost-of-0.5.0.md) · [What 0.6.0 gains and costs](the-cost-of-0.6.0.md) · [The national load at size](the-slice.md) · [The national load on 150 small machines](the-full-size.md) · [Where the time goes on those machines](where-the-time-goes.md) · [Earlier figures from separate machines](earlier-figures-at-scale.md) · [Why some loads were slower than on 0.3.0](slower-than-the-release.md) · [Figures of earlier releases](earlier-figures.md) |
 | Testing | [An honest simulator](an-honest-simulator.md) · [Excuses taken back](excuses-taken-back.md) · [Finds that are open](open-finds.md) · [Deleted scripts](deleted-scripts.md) · [Small machines in the simulator](small-machines-in-the-simulator.md) · [The simulator's speed](simulator-speed.md) · [Model checking the log](model-checking.md) · [An oracle for readings](an-oracle-for-readings.md) · [An oracle for keys](an-oracle-for-keys.md) · [Bugs that the simulator and the model found](bugs-found.md) · [What new seeds showed](new-seeds.md) · [The outside checker at ten times Halvard](the-checker-at-ten-times.md) · [The recorder was the lag](the-recorder-was-the-lag.md) · [The time that CI takes](ci-time.md) · [The promises of 0.4.0, checked from outside](the-promises-checked.md) |
