@@ -148,8 +148,16 @@ impl Stored {
 
     fn note_ties(&mut self, at: DiskRange, record: &Record) {
         let Some(ties) = self.index.ties(at) else { return };
-        for Fragment { wave, blobs, .. } in &record.fragments {
-            let places = blobs.iter().flatten().map(|key| self.inventory.place(key, at.segment));
+        let beside =
+            BTreeMap::from_iter(record.blob_fragments.iter().map(|it| (it.key, it.index.map_or(1, |_| it.code.k))));
+        for Fragment { wave, blobs, code, index, .. } in &record.fragments {
+            // A repaired block needs no earlier fragment of a blob that came with it, unless it counts with that one's `k`.
+            let counted_k = |key| self.inventory.k(key).unwrap_or(1).max(code.k.into());
+            let has_brought = |key| {
+                code.slot_of(*index).is_some() && beside.get(key).is_some_and(|&k| usize::from(k) <= counted_k(key))
+            };
+            let elsewhere = blobs.iter().flatten().filter(|key| !has_brought(key));
+            let places = elsewhere.map(|key| self.inventory.place(key, at.segment));
             // One that leaves out its blobs' names may rest on any.
             for place in places.chain(blobs.is_none().then_some(None)) {
                 let others = place.map_or([None; 2], |segments| segments.map(Some)).into_iter();
