@@ -138,3 +138,57 @@ Nearly idle, such a cluster recovers from an outage. 1,000 processes ran on one 
 The writers pause for 2 s, so that is the floor.
 
 On that kind of machine, 1,000 processes also carried 20 s of a small storm, at 0.3 million updates a second, with right outputs. In three runs the p99 was 284 to 414 ms on `cf878a51`, shortly before 0.5.0, and 292 to 437 ms on 0.4.0.
+
+## 4 million meters on 0.6.0
+
+Another such set of machines ran [the national load](../docs/benchmarks.md#the-national-load) with 32 days of history, which is 12.3 billion readings, beside the storm. **The target of 430 days has not run.**
+
+```sh
+wavefront generate national land --meters 4000000 --days 32
+wavefront bench --attach HOST:7400 --national land/national.json --traffic land/storm.json --loaders 8 --window 32 --writers 400
+```
+
+| Step | Target | Measured |
+|---|---|---|
+| the history, before the first fault | 25 million readings a second | **17 million** |
+| all of it, with the faults below | | 19 minutes, or 10.6 million a second |
+| a day's readings | 10 minutes | 31 s |
+| an edit closes 4 million invoices | 10 s | **31 s**, and a light writer's alarms waited up to **4.4 s** |
+| 7.7 million corrections | 30 s | **33 s** |
+| 31 days' new prices for 2 million meters | | 17 s |
+| 500,000 meters change supplier, back-dated | | 29 s |
+| reading out 4 million invoices | 30 s | 16 s |
+
+In the history's first 150 s, a typical second had an alarms' p99 of **224 ms**, against the target of 150. No alarm waited over 0.5 s, and no bill over 2 s.
+
+Then nine machines were replaced, about one a minute and four of them at new addresses. The other faults followed 30 to 40 s apart, so each of the last three met a cluster that had not yet recovered.
+
+| Fault while the history loads | Target | The alarms' longest wait | Bills, from their wave to a sink |
+|---|---|---|---|
+| the leader's machine is destroyed | 0.6 s | **2.0 s** | **2.2 s** |
+| the next seven replacements | 2 s | **3.6 s** | **5.1 s** |
+| the last one, beside a broken link | 2 s | **13 s** | **6.5 s** |
+| one site is cut off for 8 s | 2 s | **4.9 s** | **4.9 s** |
+| two sites are cut off | 2 s | **8.1 s** | **none from here on, for 170 s** |
+| 74 nodes are cut off | 2 s | **20 s** | |
+| the leader gets SIGTERM | 0.2 s | **11 s** | |
+| after all of those, every node is killed and starts as after a reboot | 8 s, and 15 for bills | **over 60 s** | **60 s** |
+
+A dead member left 43 to **135 s** after its drain, against the target of 60. Meanwhile `can_lose` was far lower for up to 40 s, and twice it was 0.
+
+Every key was right at the end, and again after all days were priced anew. The storm's frames were right until the restart, after which the benchmark gave up its sink and failed. A sink that resumed from that wave needed 125 s.
+
+**A power cut with no other fault** was [run apart](where-the-time-goes.md#a-power-cut), a minute into a history of 5 days. All nodes lost their unsynced writes, and were started again within 4 s. Alarms waited up to **15 s** against the target of 8, and bills **39 s** against 15. `can_lose` was 0 for a minute. Every key was right at the end.
+
+## 1,000 nodes on 0.6.0
+
+**This size misses the promise of 2 s.** Forty 8-core machines ran 25 nodes each, with [`up --host`](../docs/deploying.md#many-nodes-on-each-machine) and the graph of `generate halvard --scale 100`. Each machine also sent [a part of the storm](../docs/benchmarks.md#generators-on-many-machines), which began at its full rate.
+Every frame of the first run was right, and the others were not checked. The only election was for the destroyed leader.
+
+| Offered, updates a second | Target | Measured |
+|---|---|---|
+| 30 million for 2 minutes | p99 500 ms | All were served, on 115 cores: p50 0.85 s, p99 **4.8 s**, longest 11 s |
+| the same for 1 minute, and the leader's machine is destroyed | longest wait 2 s | Outputs were back after 1.3 s. The p99 was 4.1 s, and the longest wait **15 s** |
+| 120 million for 20 s, from writers that shed | refusals | 30 million were served |
+| 10 million, from 14 s after that | normal waits | p50 0.52 s, p99 **4.0 s** |
+| 10 million, and an edit retunes an alarm | | The edit took 38 s, and held the waves for 2 s |

@@ -245,7 +245,7 @@ Each is one run of 60 s at 30 million updates a second, on an incremental build 
 | the same cluster, offered 120 million for 20 s by writers that shed | 21 | 1.6, 7.3 | | none |
 
 ## The release candidate
-A release build of `9c60edce` with [interim states](interim-states.md) and [the last changes for crowds](a-crowd-at-the-gateways.md), on other machines than the first run. Settings were the defaults. [Scale](../docs/scale.md) has the faults.
+A release build of `9c60edce` with [interim states](interim-states.md) and [the last changes for crowds](a-crowd-at-the-gateways.md), on other machines than the first run. Settings were the defaults. [The earlier figures](earlier-figures-at-scale.md#4-million-meters-on-060) have the faults.
 
 Every key was right, and again in an audit, which took 15 s. The storm's frames were right until all nodes were restarted. Then its sink got none for 60 s, and the benchmark gave it up and **failed the run for that**.
 So from `day` on, the waits are those of a second writer with a fiftieth of the storm's rate, beside the storm. Those may be shorter than the storm's own. The limits are counted as in the first table.
@@ -379,3 +379,48 @@ In `history` the nodes sent 700 MB a second for 28.5 MB of batches:
 - **In the cut,** new runners started within a second, from a checkpoint that was 54 s old. The deduplicators had run no wave 4 s later, and one site's machines got five cells each.
 - **In the edit,** the first checkpoint took 22 s. Then the leader sent the wave with the program, of 2.2 MB, to 75 disks by itself, and its core was full for 6 s.
 - **After the power cut,** the checkpoint was only 14 s old. But the runners fetched 37 GB in 20 s for a state of 3.2 GB, and the alarms' small states waited in the same queues. A fetch asked twice as many nodes as it needed, and all nodes again if one was late.
+
+### 1,000 nodes with the shared allowance: `0c789a51`
+An incremental build with default settings, and one run of each storm on the same cluster. [Scale](../docs/scale.md#1000-nodes) has the waits. The limit is the traffic's own time, with 39 cores for 30 million a second. There was no election.
+
+| Storm | Half, 90%, all finished | Computing | Messages | Disk | The hosts | Idle | The idle ones wait for | The last batches are last by |
+|---|---|---|---|---|---|---|---|---|
+| 30 million, 40 s, verified | 38, 38, 39 s | 7% | 35% | 4% | 4% | 51% | waves that are 84 ms apart: a receipt takes 307 ms | their retries in the first 8 s |
+| 120 million, 20 s | 20, 20, 20 s | 8% | 50% | 6% | 3% | 33% | refused batches, in the first 10 s | the same |
+| 30 million again, 20 s | 19, 20, 20 s | 6% | 34% | 3% | 3% | 54% | as the first | the first second, in which the writers are lent |
+
+- **The 2 s are missed by a cold start.** The shards woke 1.5 s into the first storm, all at once. Then the backlog came at 45 million a second, dozens of nodes stood still for 200 to 540 ms with little of that on a processor, and 206,000 batches were refused. No receipt took over 0.8 s to the sink. With the shards awake, the same storm had no refusal.
+- **A p99 of 200 ms needs shorter waves.** No second of a storm had a p50 under 345 ms.
+- **The overload was served at twice the storm's rate,** and at about 115 million a second in its last 8 s. So it was less than four times what the cluster can serve. Nearly nothing came through in its first 2 s, and three live nodes were called down. The leader lent 37,560 writers in 9 s.
+
+### After the changes: `3755bd94`
+One run of a release build with symbols, with default settings and debug events, on other machines than the run before. So no change was measured by itself here. [Scale](../docs/scale.md#4-million-meters) has the waits in each fault. The limits are counted as in the first table.
+
+**Every leader [panicked after the edit](bugs/every-leader-panicked-after-an-edit.md),** and the cluster stood for 7 minutes, through a power cut, until all nodes had the fix. The storm's sink had given up by then, so the benchmark failed the run, and `corrections` has no valid time. Every key was right, in 40.8 million comparisons.
+The fixed build then had a second power cut and 74 wipes, beside a storm that was not checked. An audit priced half of the bills anew in 23 s, during which bills waited, and every key was right again.
+
+| Phase | Took, s | Limit, s | Half, 90%, all finished | Computing | Messages | Disk | The host | Idle | Alarms' p50, p99, longest, ms | Bills' | The checkpoint's usual and greatest age, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| only the storm, 2 s | | | | | | | | | 51, 71, 84 | 126, 183, 200 | |
+| `setup` | 19 | 0.3 | 17, 17, 19 | 8% | 29% | 3% | 5% | 55% | 67, 144, 199 | 133, 611, 763 | 4, 8 |
+| `history`, with five faults | 479 | 15, or 101 through the one client | 444, 462, 475 | 6% | 33% | 4% | 6% | 50% | 101, 935, 4,061 | 134, 1,232, 14,311 | 7, 27 |
+| its first 54 s, with none | | | | 7% | 32% | 3% | 6% | 53% | longest 325 | longest 1,185 | 7, 15 |
+| `day` | 45 | 1.2, or 7 | 43, 44, 45 | 6% | 34% | 4% | 5% | 49% | 73, 205, 278 | 129, 746, 1,022 | 6, 13 |
+| `singles` | 19 | 0.4, or 2 | 18, 18, 19 | 5% | 32% | 3% | 5% | 54% | 70, 131, 217 | 108, 308, 475 | 8, 11 |
+| `month_close`, with two panics | 7.7 | 5 | 6, 8, 8 | 12% | 21% | 3% | 5% | 59% | 92, 631, 720 | 140, 3,002, 3,125 | 3, 9 |
+
+No phase has a tail of note. The last machines had more work, or hosts that took up to half of their core. The leader was 27% idle in `history`. The idle ones wait for refused batches: even the fullest were about 30% idle before the faults, but for one whose host took 58%.
+In `history` the nodes sent 419 GB and logged 207, against 463 and 141 for 0.6.0. `setup` and `singles` took 19 s each, against 11 and 13.
+
+| Target | 0.6.0 | Now | What stands in the way |
+|---|---|---|---|
+| a checkpoint at most 10 s old | 301 s | **15 s**, and **27** with two sites lost | One takes 2 to 7 s, and the last one is as old as two of them together |
+| bills within 2 s: no fault, one machine, one site | 7.5, 2.5, 3.9 s | 1.9, 1.2, 1.5 s | Met, with little to spare. The alarms missed it for one site: **2.0 s**, and **4.1 s** 8 s after its return. The storm's writers went over to the leader in that second, but the cause was not traced |
+| bills and alarms within 2 s of two lost sites | 53 and 1.7 s | **14** and **2.6 s** | Loading states. The checkpoint was 5 s old, and the leader among the lost. A cell without a runner had run its first wave only after 7 s, and the rest was its replay. All lost twins were made anew meanwhile, and the fullest machines took in 15 to 20 MB a second |
+| the same for 74 lost nodes | | **26** and **15 s**, when they come back empty at once | The same, beside the repair. Not traced further |
+| a power cut: alarms, bills, a whole `can_lose` in 8, 8 and 60 s | 15 to 36, 15 to 39, 145 s | **11**, **21**, 29 s | A leader was elected after 6 s, most of which went to starting the nodes. Then all 3 GB of state are loaded twice. The load was of repeats, which leave less to replay |
+| `can_lose` above 0 within 60 s of 74 wipes | over 4 minutes | **190 s** | The repair sent 1.5 GB a second, and logged 0.6 to 0.9 of the 260 GB that the disks had held. The machines were 30% idle, and gave half of their time to messages. The audit ran beside it |
+| no election without a fault | 1 | **2**, beside those for the panics | Leaders with a full core. The first stood still for 474 ms with 7 on its processor, while its host took 55%, just after an empty node had joined. The second was under 7% idle in the repair, and its host took a third |
+| the edit in 10 s, with alarms within 2 s | 39 s | 7.7 s and 0.7 s | Met. Bills waited **3.2 s** for the wave that issues the invoices |
+| history at 27 million a second | 17, and 10 with faults | **15**, and 11 with faults | Admission, since the machines are half idle. Most likely it follows the checkpoints, which wrote 89 MB a second: twice the batches' bytes. The rate before the faults is counted from the gateways' receipts |
+| the alarms' p99 meanwhile within 150 ms | 382 ms, and 628 with faults | 129 ms in a typical second, **205** in `day`, and **935** with faults | Not traced without faults. With them, two of the four leaders were outside the writers' site |
