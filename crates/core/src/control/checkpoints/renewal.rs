@@ -49,6 +49,8 @@ pub struct Renewer {
     pub is_put_off: bool,
     /// A named sink holds all that it would free, and the disks have no room for both.
     pub is_in_vain: bool,
+    /// The same for any one disk. Then only what is merely owed waits.
+    pub would_fill_a_disk: bool,
     /// The next checkpoint is to write all state again, if the disks keep room for that.
     pub wants_whole: bool,
     /// Whether the last that was begun does.
@@ -128,6 +130,7 @@ impl Renewer {
         }
         let may_renew = !self.is_put_off
             && !self.is_in_vain
+            && !self.would_fill_a_disk
             && !space.is_tight()
             && self.least_other == 0
             && (!self.is_awaited || is_crowded)

@@ -134,7 +134,11 @@ impl Leader {
     pub(in crate::control) fn awaits_room(&self) -> bool {
         let renewer = &self.checkpoints.renewer;
         // It would free nothing, and take the room of the wave with that sink's commit.
-        let is_crowded = || self.retention.sink_backlog.has_any() && !self.space().fits_tops(1);
+        // While nodes have yet to count again, one full disk may be needed, though too few are for a sink to be overdue.
+        let is_crowded = || match self.retention.sink_backlog.has_any() {
+            true => !self.space().fits_tops(1),
+            false => self.space().overruns_sinks(),
+        };
         let is_wasted = self.sink_behind_floor().is_some() && (self.reserves.are_in_use() || is_crowded());
         is_wasted || renewer.wants_whole && (renewer.is_in_vain || renewer.is_stuck(self.space()))
     }
@@ -247,7 +251,17 @@ impl Leader {
         GivenUp { after: self.checkpoints.completed(), before: before.min(self.replicator.saved + 1) }
     }
 
+    /// Whether a renewal would fill a disk that still works. It frees nothing there before a named sink commits.
+    fn would_renewal_fill_a_disk(&self) -> bool {
+        self.sink_behind_floor().is_some() && {
+            let space = self.space();
+            let needed = |disk: &DiskReport| (space.state / space.k) as u64 + disk.usable() / LAST_PARTS[0] as u64;
+            self.disks().any(|disk| disk.is_tight && !disk.is_failing && disk.spare() < needed(&disk))
+        }
+    }
+
     pub(in crate::control) fn review_space(&mut self, cx: &Context) {
+        self.checkpoints.renewer.would_fill_a_disk = self.would_renewal_fill_a_disk();
         // On the smallest disks a whole checkpoint leaves no slack either, and the next at once would free nothing.
         let is_due = |space: Space| {
             let is_worthwhile = self.checkpoints.renewer.owed_bytes > (space.state + space.top) / FREED_PART;

@@ -99,7 +99,7 @@ impl Retention {
         self.failing_disks = self.disks.iter().filter(|(_, disk)| disk.is_failing).map(|(&id, _)| id).collect();
     }
 
-    /// Takes the members that lack some of their share. One whose disk has no room for live waves is about to.
+    /// Takes the members that lack some of their share, or room for a checkpoint. One with no room for live waves is about to.
     pub fn on_refilling(&mut self, nodes: impl Iterator<Item = NodeId>) {
         let full = self.disks.values().copied().filter(|disk| disk.is_failing && disk.is_full);
         let tight = nodes.filter_map(|node| self.disk(node)).filter(|disk| disk.is_tight).chain(full);

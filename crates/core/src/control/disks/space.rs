@@ -61,6 +61,11 @@ impl Space {
         self.spare.is_none_or(|spare| spare >= (count + 1) * self.top + self.usable / LAST_PARTS[0])
     }
 
+    /// Whether not even one has room there.
+    pub fn overruns_sinks(self) -> bool {
+        self.spare.is_some_and(|spare| spare < self.top)
+    }
+
     /// Whether a checkpoint fits that asks for so much.
     pub fn fits(self, bytes: usize) -> bool {
         Allowance::new(self.for_checkpoint()).covers(bytes)
@@ -168,6 +173,15 @@ impl Allowance {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_checkpoint_overruns_a_sink_only_once_writes_are_refused_for_it() {
+        let space = |spare| Space { top: 18_886, usable: 249_600, free: 183_864, spare, ..Space::AMPLE };
+        assert!(space(Some(9780)).overruns_sinks() && !space(None).overruns_sinks());
+        assert!(
+            (0..60_000).map(|spare| space(Some(spare))).all(|it| !it.overruns_sinks() || it.for_log(0, false) == 0)
+        );
+    }
 
     #[test]
     fn whatever_is_allowed_leaves_room_for_a_whole_checkpoint() {
