@@ -11,7 +11,7 @@ And each change of the roster has the unsaved blocks sent again, which a node st
 
 Some of the failures were the simulator's own. Its operator dropped a sink during an outage, and never repeated the refused command. It now does, while the status rightly warns of that sink.
 
-**Still open.** About 3 seeds in 100 fail. A minority of the disks is full, others are wiped, and two elections in a row each save a block of a twentieth of a disk again. Chunks of a 64th of the tightest disk, one at a time, did not help: 6 of 60 seeds failed, against 3.
+**What was left,** until [a later fix](a-checkpoint-filled-a-disk-that-was-needed.md): about 3 seeds in 100 failed. A minority of the disks is full, others are wiped, and two elections in a row each save a block of a twentieth of a disk again. Chunks of a 64th of the tightest disk, one at a time, did not help: 6 of 60 seeds failed, against 3.
 
 **Cost.** With named sinks, a new leader's first checkpoint begins one save later.
 
