@@ -2,7 +2,8 @@
 
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 
-const LOWEST_PORT: u16 = 10_000;
+/// Browsers refuse some ports up to 10,080, and the page is served on the first.
+const LOWEST_PORT: u16 = 10_082;
 const DEFAULT_FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
 /// One node's two ports. Nobody else draws them until this is dropped.
